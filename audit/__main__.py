@@ -34,7 +34,7 @@ def parse() -> argparse.Namespace:
     resize = modes.add_parser("resize", help="the same, with changes of replicas, and a catalog with no majority")
     changes = modes.add_parser("changes", help="the same, with units that change while unheard, and rival masters")
     backups = modes.add_parser("backups", help="the same, with faults in backups, a lost pool, and a restore")
-    upgrade = modes.add_parser("upgrade", help="start an earlier release, and upgrade all its nodes together under load")
+    upgrade = modes.add_parser("upgrade", help="start an earlier release, and upgrade all nodes at once under load")
     upgrade.add_argument("--earlier", type=Path, required=True, help="the launcher in a checkout of that release")
     here = [local, staged, answers, rejoin, steps, moves, schedule, links, outages, resize, changes, backups, upgrade]
     remote = modes.add_parser("remote", help="use a running cluster, whose faults are yours to cause")

@@ -6,7 +6,8 @@ from ..history import History, now
 from .operators import PERIOD_S
 from .web import Directory, Web, await_true
 
-SILENCE_S = 10
+SILENCE_S = 12
+STALE_TARGETS = 5
 HUGE_SEQ = 1 << 62
 
 
@@ -14,13 +15,13 @@ class Counter:
     def __init__(self, pool: str, operator: Web, nodes: Directory, history: History) -> None:
         self.pool, self.operator, self.nodes, self.history = pool, operator, nodes, history
         self.followed: list[int] = []
-        self.followed_at = 0.0
 
     def lose_count(self) -> None:
         probe = self.history.probe
         for seq in 1, 2, 3, 500:
             probe("seq", f"seq {seq} is followed", True, self._follows(seq))
-        self._start_again("with the very targets that it began with", 1)
+        probe("seq", "the very target that it began with is followed again", False, self._follows(1))
+        self._start_again("with seqs that it never used", 4)
         probe("seq", "a huge seq is followed", True, self._follows(HUGE_SEQ))
         self._start_again("after a huge seq", 1000)
         probe("seq", "the highest seq is refused", "refused", self._send((1 << 63) - 1).get("answer"))
@@ -29,12 +30,14 @@ class Counter:
         probe("seq", "the seqs of the record's epochs", self.followed, [firsts[epoch] for epoch in sorted(firsts)])
 
     def _start_again(self, how: str, first: int) -> None:
-        """Three targets after the last repeat, and once the silence is long enough, the count must be followed."""
-        silent_since = self.followed_at
-        seq = next((seq for seq in range(first, first + 8) if self._follows(seq)), None)
-        self.history.probe("seq", f"counting again from {first}, {how}, is followed (at {seq}), and not too soon", True,
-                           seq is not None and self.followed_at >= silent_since + SILENCE_S - 1)
-        self.history.probe("seq", "so is the next", True, seq is not None and self._follows(seq + 1))
+        """Low seqs that come at the period after a silence may be stale. The answer must say where to go on."""
+        time.sleep(SILENCE_S)
+        self.history.probe("seq", f"counting again from {first}, {how}, is followed at", [],
+                           [seq for seq in range(first, first + STALE_TARGETS) if self._follows(seq)])
+        last = self._send(first).get("last_seq")
+        self.history.probe("seq", "the refusal's last_seq", self.followed[-1], last)
+        self.history.probe("seq", "the next two above it are followed", True,
+                           last is not None and self._follows(last + 1) and self._follows(last + 2))
 
     def _follows(self, seq: int) -> bool:
         """Takes a period. What the answer says must be what the pool does."""
@@ -45,7 +48,6 @@ class Counter:
         self.history.probe("seq", f"the status has seq {seq}, whose answer was {answer}", claimed, shown)
         if claimed and shown:
             self.followed.append(seq)
-            self.followed_at = sent
         time.sleep(max(0, sent + PERIOD_S - now()))
         return claimed and shown
 

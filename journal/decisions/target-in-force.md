@@ -46,7 +46,7 @@ An operator that restarted at seq 1 was told `accepted` for old targets, and one
 | Take any seq after a silence | A stale target that was stuck on the way would be followed. |
 | **A silence, and three rising seqs at the operator's period** | Costs 10 s of targets. |
 
-Stale targets come alone or in a burst, so they never pass. A repeat of an old target is still `accepted`, since a retry must learn its epoch, but it is marked, and a client
+I took it that stale targets come alone or in a burst. They do not, and [the rule was withdrawn](order-of-targets.md). A repeat of an old target is still `accepted`, since a retry must learn its epoch, but it is marked, and a client
 that took it for new gets a notice.
 
 ## Settings at their ends

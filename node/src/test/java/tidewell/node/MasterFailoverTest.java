@@ -48,7 +48,9 @@ class MasterFailoverTest {
     private static final int NODES = 4;
 
     private static final int ECHO = 104;
-    private static final long OWN_SEQ = 1_000;
+    /** Above those of the setpoints, which begin with a leap. */
+    private static final long OWN_SEQ = 1_000_000_001_000L;
+
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
     private static final Identity OPERATOR = new Identity(Role.OPERATOR, "tso", Set.of("north", "held"));
 
@@ -233,6 +235,10 @@ class MasterFailoverTest {
             while (!master.offer(300, 1.1f)) {
                 Thread.sleep(200);
             }
+            assertThatThrownBy(() ->
+                            operator.post("/v1/pools/held/targets", Map.of("seq", 1_000, "target_kw", 9), Reply.class))
+                    .as("a target that may have been on its way since before the setpoint")
+                    .isInstanceOf(InputException.class);
             Eventually.holds("the target is accepted", () -> isAccepted(operator, "held"));
 
             PoolSeen seen;

@@ -1,5 +1,7 @@
 package tidewell.dispatch;
 
+import java.util.OptionalLong;
+
 /** What the operator is told of one attempt at a target. */
 public sealed interface Answer {
     /**
@@ -13,8 +15,16 @@ public sealed interface Answer {
         }
     }
 
-    /** This attempt was never proposed, so it never takes effect. */
-    record Refused(Cause cause, String reason) implements Answer {}
+    /**
+     * This attempt was never proposed, so it never takes effect.
+     *
+     * @param lastSeq the pool's, if the attempt was refused for not being above it
+     */
+    record Refused(Cause cause, String reason, OptionalLong lastSeq) implements Answer {
+        public Refused(Cause cause, String reason) {
+            this(cause, reason, OptionalLong.empty());
+        }
+    }
 
     /** The target was proposed or forwarded, and its fate is not known yet. A retry is safe. */
     record Unknown(String reason) implements Answer {}

@@ -39,6 +39,16 @@ final class Attempt {
         return offer.setpointId();
     }
 
+    /** It came over IEC 104, so a station chose its seq. */
+    boolean isSetpoint() {
+        return offer.setpointId() > Offer.UNKNOWN_ORIGIN;
+    }
+
+    /** The same attempt under a higher seq. */
+    Attempt leaping(long seqs) {
+        return new Attempt(offer.withSeq(offer.seq() + seqs), arrivedMillis, transitMillis, this::answer);
+    }
+
     /** The earliest that it can have been due. */
     long dueMillis() {
         return arrivedMillis - ageOnArrivalMillis();

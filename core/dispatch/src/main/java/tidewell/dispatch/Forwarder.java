@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -137,8 +138,10 @@ final class Forwarder {
                 reply.setOutcome(Reply.Outcome.ACCEPTED).setEpoch(epoch).setOutdated(outdated);
             case Answer.Unknown(String reason) ->
                 reply.setOutcome(Reply.Outcome.UNKNOWN).setReason(reason);
-            case Answer.Refused(Answer.Cause cause, String reason) ->
-                reply.setOutcome(Reply.Outcome.valueOf(cause.name())).setReason(reason);
+            case Answer.Refused(Answer.Cause cause, String reason, OptionalLong lastSeq) -> {
+                lastSeq.ifPresent(reply::setLastSeq);
+                yield reply.setOutcome(Reply.Outcome.valueOf(cause.name())).setReason(reason);
+            }
         };
     }
 
@@ -146,7 +149,11 @@ final class Forwarder {
         return switch (reply.getOutcome()) {
             case ACCEPTED -> new Answer.Accepted(reply.getEpoch(), reply.getOutdated());
             case INVALID -> new Answer.Refused(Answer.Cause.INVALID, reply.getReason());
-            case CONFLICT -> new Answer.Refused(Answer.Cause.CONFLICT, reply.getReason());
+            case CONFLICT ->
+                new Answer.Refused(
+                        Answer.Cause.CONFLICT,
+                        reply.getReason(),
+                        reply.hasLastSeq() ? OptionalLong.of(reply.getLastSeq()) : OptionalLong.empty());
             // The wire may repeat a message, and a copy that came at a better moment may have been proposed.
             case UNAVAILABLE, UNKNOWN, UNRECOGNIZED -> new Answer.Unknown(reply.getReason());
         };

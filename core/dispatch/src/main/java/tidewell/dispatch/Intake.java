@@ -8,13 +8,26 @@ import java.util.function.Predicate;
 import tidewell.dispatch.wire.AcceptedTarget;
 import tidewell.protocol.log.Notice;
 
-/** The coordinator's waiting room: decides which attempts are new targets, and answers all the others. */
+/**
+ * The coordinator's waiting room: decides which attempts are new targets, and answers all the others.
+ *
+ * <p>Only a higher seq makes a new target. A request may have been on its way for any time, so nothing else shows that it
+ * was sent after the last one. See journal/decisions/order-of-targets.md.
+ */
 final class Intake {
     private static final int MAX_WAITING = 256;
 
+    /**
+     * An IEC 104 setpoint that follows no other leaps over this many seqs. Requests that are still on their way over HTTP
+     * may bear them, and must not replace it.
+     */
+    static final long LEAP = 1_000_000_000_000L;
+
+    /** A mistake cannot take a pool beyond this, so there is always room to count on. */
+    private static final long MAX_SEQ_AT_A_JUMP = 1L << 62;
+
     private final Parts parts;
     private final PoolState state;
-    private final Probation probation = new Probation();
     private final List<Attempt> waiting = new ArrayList<>();
 
     Intake(Parts parts) {
@@ -26,11 +39,11 @@ final class Intake {
         Optional<String> absurdity = Offer.absurdity(attempt.targetWatts(), state.settings());
         if (attempt.seq() < 0) {
             attempt.refuse(Answer.Cause.INVALID, "seq is negative: count up from 0 or 1");
-        } else if (attempt.seq() > PoolState.MAX_SEQ) {
+        } else if (leavesNoRoom(attempt.seq())) {
             attempt.refuse(
                     Answer.Cause.INVALID,
                     "seq is over %d, which leaves no room to count on: go on from the last one"
-                            .formatted(PoolState.MAX_SEQ));
+                            .formatted(MAX_SEQ_AT_A_JUMP));
         } else if (absurdity.isPresent()) {
             attempt.refuse(Answer.Cause.INVALID, absurdity.get());
         } else if (waiting.size() >= MAX_WAITING) {
@@ -41,26 +54,33 @@ final class Intake {
         }
     }
 
+    private boolean leavesNoRoom(long seq) {
+        return seq > PoolState.MAX_SEQ
+                || (seq > MAX_SEQ_AT_A_JUMP && seq - state.newestSeq().orElse(0) > LEAP);
+    }
+
     /** The oldest attempt that is a new target. No allocation may be in flight, or its seq would be missed. */
     Optional<Attempt> next() {
         while (!waiting.isEmpty()) {
             Attempt attempt = waiting.removeFirst();
-            if (attempt.seq() > state.newestSeq().orElse(-1) || startsAgain(attempt)) {
-                return Optional.of(attempt);
+            if (attempt.seq() > state.newestSeq().orElse(-1)) {
+                return Optional.of(attempt.isSetpoint() && !lastWasASetpoint() ? attempt.leaping(LEAP) : attempt);
             }
-            answerOld(attempt);
+            answerOld(asLogged(attempt));
         }
         return Optional.empty();
     }
 
-    /** A new target is committed. */
-    void accepted() {
-        probation.reset();
+    private boolean lastWasASetpoint() {
+        return state.accepted(state.last().getSeq())
+                .filter(last -> last.getSetpointId() > Offer.UNKNOWN_ORIGIN)
+                .isPresent();
     }
 
-    private boolean startsAgain(Attempt attempt) {
-        long newestAgeMillis = parts.target().leastAgeMillis(parts.world().nowMillis());
-        return repeated(attempt).isEmpty() && probation.passes(state.settings(), attempt, newestAgeMillis);
+    /** A station tries again with the seq that it chose, and not the one that its setpoint leapt to. */
+    private Attempt asLogged(Attempt attempt) {
+        Attempt leapt = attempt.leaping(LEAP);
+        return attempt.isSetpoint() && repeated(leapt).isPresent() ? leapt : attempt;
     }
 
     private Optional<AcceptedTarget> repeated(Attempt attempt) {
@@ -82,7 +102,10 @@ final class Intake {
         Optional<AcceptedTarget> earlier = repeated(attempt);
         if (earlier.isEmpty()) {
             String fault = state.accepted(attempt.seq()).isEmpty() ? "is outdated" : "was accepted with another value";
-            attempt.refuse(Answer.Cause.CONFLICT, "seq %d %s. %s".formatted(attempt.seq(), fault, wayOn()));
+            attempt.answer(new Answer.Refused(
+                    Answer.Cause.CONFLICT,
+                    "seq %d %s. %s".formatted(attempt.seq(), fault, wayOn()),
+                    state.newestSeq()));
             return;
         }
         // Even a true "accepted" must not come from a node that has been cut off.
@@ -112,11 +135,7 @@ final class Intake {
     }
 
     private String wayOn() {
-        return "The pool is at seq %d: go on above that, or keep counting, and it follows you after %d s and %d targets"
-                .formatted(
-                        state.last().getSeq(),
-                        Probation.silenceMillis(state.settings()) / 1_000,
-                        Probation.TARGETS_IN_A_ROW);
+        return "The pool is at seq %d: go on above that".formatted(state.last().getSeq());
     }
 
     void refuse(Predicate<Attempt> which, String reason) {

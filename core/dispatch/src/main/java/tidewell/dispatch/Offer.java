@@ -60,6 +60,10 @@ public record Offer(long seq, long targetWatts, long ageMillis, long setpointId,
         return laterId == OWN_SEQ || earlierId == laterId;
     }
 
+    Offer withSeq(long other) {
+        return new Offer(other, targetWatts, ageMillis, setpointId, slackMillis, reading);
+    }
+
     public Offer olderBy(long millis) {
         return new Offer(seq, targetWatts, ageMillis + millis, setpointId, slackMillis, reading);
     }

@@ -99,7 +99,7 @@ final class PoolState {
         retirements.apply(allocation);
         boolean newTarget = allocation.getRevision() == 0 && allocation.getKeptMs() == 0;
         if (newTarget && allocation.getSeq() <= last.getSeq()) {
-            // The operator has started counting again, so the former count's seqs will mean other targets.
+            // Up to 0.5.0 an operator could start counting again, so the former count's seqs will mean other targets.
             recentBySeq.clear();
         }
         var next = allocation.toBuilder().clearSetpoints().clearEchoes().clearStoredEpochs();

@@ -73,7 +73,7 @@ final class StatusReader {
     Optional<LastTarget> lastTarget() {
         long nowMillis = parts.world().nowMillis();
         return ofPool().map(status -> new LastTarget(
-                status.seq() <= PoolState.MAX_SEQ ? status.seq() : 0,
+                parts.state().newestSeq().orElse(LastTarget.NO_SEQ),
                 status.targetWatts(),
                 status.targetAgeMillis(),
                 status.targetStands(),

@@ -82,7 +82,7 @@ final class FakePlant implements Plant {
     @Override
     public CompletableFuture<Optional<LastTarget>> lastTarget(String pool) {
         var last = accepted.isEmpty()
-                ? new LastTarget(0, 0, 0, false, 0, 0)
+                ? new LastTarget(LastTarget.NO_SEQ, 0, 0, false, 0, 0)
                 : new LastTarget(
                         lastSeq(),
                         accepted.getLast().targetWatts(),
@@ -128,6 +128,6 @@ final class FakePlant implements Plant {
     }
 
     private long lastSeq() {
-        return accepted.isEmpty() ? 0 : accepted.getLast().seq();
+        return accepted.isEmpty() ? LastTarget.NO_SEQ : accepted.getLast().seq();
     }
 }

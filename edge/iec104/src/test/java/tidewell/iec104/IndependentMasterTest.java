@@ -153,7 +153,7 @@ class IndependentMasterTest implements ConnectionEventListener, Clock {
                 .hasSize(40)
                 .last()
                 .extracting(Offer::seq, Offer::targetWatts, Offer::ageMillis)
-                .containsExactly(40L, -40_000L, 0L);
+                .containsExactly(39L, -40_000L, 0L);
     }
 
     @Test
@@ -174,7 +174,7 @@ class IndependentMasterTest implements ConnectionEventListener, Clock {
         assertThat(plant.accepted)
                 .singleElement()
                 .extracting(Offer::seq, Offer::targetWatts, Offer::ageMillis)
-                .containsExactly(1L, 9_000L, 0L);
+                .containsExactly(0L, 9_000L, 0L);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package tidewell.node.api;
 
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.Answer;
 import tidewell.input.Words;
@@ -11,20 +12,28 @@ import tidewell.web.Response;
  *
  * @param outdated true or absent
  * @param cause of a refusal: invalid, conflict or unavailable
+ * @param lastSeq see {@link Answer.Refused}
  */
 record Reply(
         String answer,
         @Nullable Long epoch,
         @Nullable Boolean outdated,
         @Nullable String cause,
-        @Nullable String reason) {
+        @Nullable String reason,
+        @Nullable Long lastSeq) {
     static Reply of(Answer answer) {
         return switch (answer) {
             case Answer.Accepted(long epoch, boolean outdated) ->
-                new Reply("accepted", epoch, outdated ? true : null, null, null);
-            case Answer.Refused(Answer.Cause cause, String reason) ->
-                new Reply("refused", null, null, Words.of(cause), reason);
-            case Answer.Unknown(String reason) -> new Reply("unknown", null, null, null, reason);
+                new Reply("accepted", epoch, outdated ? true : null, null, null, null);
+            case Answer.Refused(Answer.Cause cause, String reason, OptionalLong lastSeq) ->
+                new Reply(
+                        "refused",
+                        null,
+                        null,
+                        Words.of(cause),
+                        reason,
+                        lastSeq.isPresent() ? lastSeq.getAsLong() : null);
+            case Answer.Unknown(String reason) -> new Reply("unknown", null, null, null, reason, null);
         };
     }
 
@@ -49,7 +58,8 @@ record Reply(
         String why = Objects.requireNonNullElse(reason, "");
         for (Answer.Cause known : Answer.Cause.values()) {
             if (Words.of(known).equals(cause)) {
-                return new Answer.Refused(known, why);
+                return new Answer.Refused(
+                        known, why, lastSeq == null ? OptionalLong.empty() : OptionalLong.of(lastSeq));
             }
         }
         return new Answer.Unknown(why);

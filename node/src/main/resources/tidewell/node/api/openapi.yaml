@@ -38,7 +38,7 @@ paths:
           description: Accepted. It is on a majority's disks.
           content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}
         "409":
-          description: Refused. The seq is outdated, or was used for another value.
+          description: Refused. The seq is outdated, or was used for another value. Send the next target above last_seq.
           content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}
         "422":
           description: Refused. The target makes no sense for this pool, or is too old to meet its deadline.
@@ -1158,6 +1158,7 @@ components:
         outdated: {const: true, description: "It was accepted, but the pool does not follow it, or no longer."}
         cause: {enum: [invalid, conflict, unavailable], description: "If refused."}
         reason: {type: string, description: "Unless accepted."}
+        last_seq: {type: integer, format: int64, description: "The pool's, if the target is refused for not being above it."}
     Notice:
       type: object
       required: [pool, epoch, kind, kw, cause, node, raised]
