@@ -27,6 +27,7 @@ class WalkthroughTest {
             "^(useradd|tar|ln|install|cp|systemctl|openssl|packaging/release|export PATH)",
             "tidewell (demo|test)",
             // These need more than three nodes, or a service manager.
+            "systemctl restart",
             "tidewell nodes (add|drain|remove|replace|restart)"));
 
     private static final String TABLES = """
