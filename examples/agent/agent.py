@@ -659,6 +659,9 @@ class Unit:
             for receipt in message.receipts.receipts:
                 if receipt.slot == self.slot and not self.slot_in_doubt():
                     self.agent.journal.forget(receipt.epoch, receipt.revision)
+            for receipt in message.receipts.addressed:
+                if (receipt.slot, receipt.boot_id) == (self.slot, self.agent.boot_id):
+                    self.agent.journal.forget(receipt.epoch, receipt.revision)
 
     def keep_links(self, wanted: set[str]) -> None:
         for address in self.links.keys() - wanted:

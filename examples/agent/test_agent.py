@@ -98,6 +98,15 @@ class AgentTest(unittest.TestCase):
         welcome("c", 2, 800)
         self.assertEqual(receipts(2), [])
 
+    def test_it_takes_an_addressed_receipt_only_for_its_own_boot(self) -> None:
+        _, device = Bench().play(self.path(), 6)
+        unit = agent.Unit(device, argparse.Namespace(unit="c", pool="north", broker="127.0.0.1:1"))
+        unit.receive(pb.Downlink(welcome=pb.Welcome(
+            shards=[pb.ShardHolders()], layout_version=5, units=[pb.Admission(unit="c", slot=1)])))
+        for boot_id, left in (device.boot_id ^ 1, 3), (device.boot_id, 0):
+            unit.receive(pb.Downlink(receipts=pb.Receipts(addressed=[pb.Receipt(slot=1, epoch=900, boot_id=boot_id)])))
+            self.assertEqual(len(device.journal.records), left)
+
     def test_whichever_calls_fail_the_hold_ends_and_every_record_is_saved(self) -> None:
         for calls in 1, 3, 30:
             for first in range(1, 100):

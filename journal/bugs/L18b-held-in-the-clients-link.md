@@ -1,4 +1,6 @@
-# L18b: A change that lay in its client's link undid a later one (partly open)
+# L18b: A change that lay in its client's link undid a later one
+
+This page tells how it stood in 0.5.0. What it leaves open was closed by [a later rule](../decisions/nothing-is-passed-over.md#a-change-with-no-ticket).
 
 Found by: a tester of the fix of [L18](L18-overtaken-change.md).
 

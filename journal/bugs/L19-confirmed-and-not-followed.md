@@ -1,4 +1,6 @@
-# L19: A confirmed change was not followed by a pool that was cut off (partly open)
+# L19: A confirmed change was not followed by a pool that was cut off
+
+This page tells how it stood in 0.5.0. What it leaves open was closed by [a later rule](../decisions/the-pool-dates-a-change.md).
 
 Found by: a tester of the promises (the partition), and a tester of the connectors (the sign).
 

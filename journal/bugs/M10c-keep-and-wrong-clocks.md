@@ -1,5 +1,7 @@
 # M10c: A change of the keep, dated by a wrong clock, cut requests that it never touched
 
+This page tells how it stood in 0.5.0. What it leaves open was closed by [a later rule](../decisions/the-pool-dates-a-change.md).
+
 Found by: a developer who tried to break fixes that others had made.
 
 **Showed.** A target was followed for 100 s. A later cut of `keep_target_ms`, dated by a node whose clock was behind, left 20 s of it in `requested_*`. A clock that was ahead did the same to later targets.

@@ -1,4 +1,6 @@
-# R22b: New commands made up for lost ones in a correction (partly open)
+# R22b: New commands made up for lost ones in a correction
+
+This page tells how it stood in 0.5.0. What it leaves open was closed by [a later rule](../decisions/corrections-rest-on-the-same-record.md).
 
 Found by: a tester of the fix of [R22](R22-correction-after-a-restore.md).
 

@@ -1,4 +1,6 @@
-# R3f: After a restore, an older agent behind a broker can take another unit's receipt (open)
+# R3f: After a restore, an older agent behind a broker can take another unit's receipt
+
+This page tells how it stood in 0.5.0. What it leaves open was closed by [a later rule](../decisions/addressed-receipts.md).
 
 Found by: the author of the fix of R3e.
 

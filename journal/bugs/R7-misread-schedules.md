@@ -1,5 +1,7 @@
 # R7: Tables of awards and trades were misread
 
+This page tells how it stood in 0.5.0. What it leaves open was closed by [a later rule](../decisions/nothing-is-passed-over.md).
+
 Found by: the outside review of 0.4.0.
 
 **Seen.** `08:00-08:15` was loaded as 16:15. An end under `to` or no heading was dropped. `18.000` between tabs was 18 kW. `1200,5,800` scheduled 800 kW.

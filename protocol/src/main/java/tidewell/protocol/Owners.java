@@ -23,6 +23,25 @@ public final class Owners {
         return changed(unit, owner, fromMicros, nowMicros);
     }
 
+    /** The wanted unit, with the owners that the logged one had before this time. */
+    public static Unit spliced(Unit logged, Unit wanted, long atMicros) {
+        if (areSame(logged, wanted)) {
+            return wanted;
+        }
+        Unit past = changed(logged, at(wanted.getOwner(), wanted.getFormerOwnersList(), atMicros), atMicros, atMicros);
+        var next = wanted.toBuilder().clearFormerOwners().addAllFormerOwners(past.getFormerOwnersList());
+        wanted.getFormerOwnersList().stream()
+                .filter(former -> former.getUntilUs() > atMicros)
+                .forEach(next::addFormerOwners);
+        return next.build();
+    }
+
+    /** At all times. */
+    public static boolean areSame(Unit one, Unit other) {
+        return one.getOwner().equals(other.getOwner())
+                && one.getFormerOwnersList().equals(other.getFormerOwnersList());
+    }
+
     /** Whether a change of owner is still to come. */
     public static boolean isChanging(Unit unit, long nowMicros) {
         return unit.getFormerOwnersList().stream().anyMatch(former -> former.getUntilUs() > nowMicros);

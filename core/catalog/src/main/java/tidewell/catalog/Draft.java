@@ -10,12 +10,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import tidewell.catalog.Contents.PageKey;
+import tidewell.catalog.wire.DatedChange;
 import tidewell.catalog.wire.Delta;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Page;
 import tidewell.catalog.wire.PageRows;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.UnitRow;
+import tidewell.protocol.Owners;
 import tidewell.protocol.log.Unit;
 
 /** The catalog's next version while it is being worked out. Dropping a draft leaves nothing half done. */
@@ -32,8 +34,12 @@ final class Draft {
     private long versionForWitnesses;
     private boolean leavesTrace;
 
+    /** The catalog was filled from a backup, and may have lost slots that it had given out. */
+    private final boolean wasRestored;
+
     Draft(Contents base) {
         this.base = base;
+        wasRestored = base.directory().poolRows().stream().anyMatch(PoolRow::hasFilledFrom);
     }
 
     Contents base() {
@@ -79,7 +85,9 @@ final class Draft {
         if (slot % Contents.PAGE_SLOTS == 0) {
             pool.addPageVersions(version());
         }
-        var row = UnitRow.newBuilder().setUnit(unit.toBuilder().setSlot(slot)).build();
+        var row = UnitRow.newBuilder()
+                .setUnit(unit.toBuilder().setSlot(slot).setSlotGivenAnew(wasRestored))
+                .build();
         pageOf(name, slot).add(row.toByteString());
         written(pool, row);
     }
@@ -89,17 +97,27 @@ final class Draft {
         int slot = row.getUnit().getSlot();
         var old = unit(name, slot);
         count(pool, old, -1);
-        Unit before = UnitRows.latest(old);
-        Unit after = UnitRows.latest(row);
-        if (!before.getFormerOwnersList().equals(after.getFormerOwnersList())
-                || !before.getOwner().equals(after.getOwner())) {
+        if (!Owners.areSame(UnitRows.latest(old), UnitRows.latest(row))) {
             withNewOwners.add(name);
         }
         if (!retired(old) && retired(row)) {
             pool.setRetirementVersion(version());
         }
-        pageOf(name, slot).set(slot % Contents.PAGE_SLOTS, row.toByteString());
+        var next = row.toBuilder().clearSale();
+        if (!Owners.areSame(old.getUnit(), row.getUnit())) {
+            next.setSale(Dating.sale(pool, old.getUnit(), row.getUnit(), version()));
+        } else if (old.hasSale()) {
+            next.setSale(old.getSale());
+        }
+        pageOf(name, slot).set(slot % Contents.PAGE_SLOTS, next.build().toByteString());
         written(pool, row);
+    }
+
+    void dateSale(String name, int slot, DatedChange sale) {
+        UnitRow row = unit(name, slot).toBuilder().setSale(sale).build();
+        pageOf(name, slot).set(slot % Contents.PAGE_SLOTS, row.toByteString());
+        count(pool(name), row, -1);
+        written(pool(name), row);
     }
 
     /** A request sets something that this pool already has. It may be a repeat, and change nothing. See {@link Uptake}. */

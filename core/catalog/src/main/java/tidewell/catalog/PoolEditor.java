@@ -17,14 +17,10 @@ import tidewell.input.InputException;
 import tidewell.input.Replicas;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Shards;
-import tidewell.protocol.log.KeepChange;
 import tidewell.protocol.log.PoolSettings;
 
 /** Creates and places pools, and changes their settings. */
 final class PoolEditor {
-    /** Each segment of the record carries them. */
-    private static final int MAX_KEEP_CHANGES = 16;
-
     private final Draft draft;
     private final Tally tally;
     private final int defaultReplicas;
@@ -168,7 +164,7 @@ final class PoolEditor {
 
     private void change(PoolRow pool, PoolEdit edit, PoolEdits request) {
         var old = pool.getSettings();
-        long askedMicros = request.getAskedUs();
+
         // A damaged log takes nothing until this is done.
         if (!request.getLostEntries()) {
             draft.concerns(old.getName());
@@ -209,19 +205,17 @@ final class PoolEditor {
             changed.setWantedShards(edit.getShards());
         }
         if (!settings.equals(old)) {
-            changed.setSettings(withKeepChange(old, settings, askedMicros)).setDefinitionVersion(draft.version());
+            changed.setSettings(settings).setDefinitionVersion(draft.version());
+        }
+        for (var dated : List.of(PoolSetting.OFFTAKE_POSITIVE, PoolSetting.KEEP_TARGET_MS)) {
+            if (!dated.in(old).equals(dated.in(settings))) {
+                Dating.setting(changed, dated.column(), draft.version());
+            }
+        }
+        if (address != pool.getCommonAddress()) {
+            Dating.setting(changed, "common_address", draft.version());
         }
         tally.changed("changed", () -> "change " + old.getName() + ": " + differences);
-    }
-
-    private static PoolSettings withKeepChange(PoolSettings old, PoolSettings settings, long askedMicros) {
-        if (askedMicros == 0 || settings.getKeepTargetMs() == old.getKeepTargetMs()) {
-            return settings;
-        }
-        var noted = settings.toBuilder()
-                .addKeepChanges(
-                        KeepChange.newBuilder().setFromUs(askedMicros).setKeepTargetMs(settings.getKeepTargetMs()));
-        return (noted.getKeepChangesCount() > MAX_KEEP_CHANGES ? noted.removeKeepChanges(0) : noted).build();
     }
 
     private static PoolSettings merged(PoolSettings old, PoolEdit edit) {

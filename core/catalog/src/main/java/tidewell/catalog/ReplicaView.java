@@ -2,6 +2,7 @@ package tidewell.catalog;
 
 import java.util.List;
 import tidewell.catalog.wire.ReplicaReport;
+import tidewell.protocol.log.Taking;
 
 /**
  * What one replica of a pool says of itself.
@@ -17,6 +18,7 @@ import tidewell.catalog.wire.ReplicaReport;
  * @param disputesDefinition its log has taken a definition of another history
  * @param lost its log has had a record, and waits for a restore
  * @param damagedAndAlone its log has lost entries that no peer has, and waits for a person
+ * @param dated when its log took its latest changes of an owner, the keep, the sign or the address
  */
 public record ReplicaView(
         String pool,
@@ -31,9 +33,11 @@ public record ReplicaView(
         boolean blank,
         boolean disputesDefinition,
         boolean lost,
-        boolean damagedAndAlone) {
+        boolean damagedAndAlone,
+        List<Taking> dated) {
 
-    ReplicaReport report() {
+    /** @param datedVersion the catalog needs no time of this version or an earlier one */
+    ReplicaReport report(long datedVersion) {
         return ReplicaReport.newBuilder()
                 .setPool(pool)
                 .setCoordinator(coordinator)
@@ -47,6 +51,9 @@ public record ReplicaView(
                 .setBlank(blank)
                 .setDisputesDefinition(disputesDefinition)
                 .setLost(lost)
+                .addAllDated(dated.stream()
+                        .filter(taking -> taking.getVersion() > datedVersion)
+                        .toList())
                 .setDamagedAndAlone(damagedAndAlone)
                 .build();
     }

@@ -129,8 +129,9 @@ record Uptake(
         return 2 * lacking.size() < directory.seats().size() ? List.of() : lacking;
     }
 
-    /** What any replica has applied is committed. That of a pool speaks for its shards too. */
+    /** What any replica has applied is committed. That of a pool speaks for its shards too. No listing may still call it pending. */
     private static boolean logged(PoolRow pool, long version, Census census) {
-        return census.latest(pool).anyMatch(report -> report.getEnrolmentVersion() >= version);
+        return census.latest(pool).anyMatch(report -> report.getEnrolmentVersion() >= version)
+                && Dating.isDone(pool, version);
     }
 }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.DatedChange;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.Outcome.Status;
@@ -22,8 +23,8 @@ import tidewell.catalog.wire.ScheduleEdit;
 import tidewell.catalog.wire.ScheduleEdits;
 import tidewell.catalog.wire.UnitEdit;
 import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Taking;
 import tidewell.protocol.log.Unit;
-import tidewell.testkit.ExpectedToFail;
 
 /** A change is confirmed only once those who act on it have it. Node 3 is no member of the catalog. */
 class ConfirmedChangeTest {
@@ -165,14 +166,60 @@ class ConfirmedChangeTest {
 
     /** The pool is heard as the sale is judged, and takes nothing from then on. */
     @Test
-    @ExpectedToFail("L19")
-    void aSaleIsEitherConfirmedOrNotStored() {
-        long version = cluster.directory().version();
+    void aSaleIsPendingUntilThePoolTakesItAndThenHasThePoolsTime() {
+        cluster.stalled.add("p0");
+        CatalogRequest.Builder sale = sale("u0");
+        sale.getUnitsBuilder().setAskedUs(1_000);
+
+        assertThat(cluster.ask(0, sale).getProblem()).contains("is stored", "pools [p0]");
+        long version = saleOf("u0").getPendingVersion();
+        assertThat(version).isPositive();
+
+        cluster.dated.put(
+                "p0", List.of(taking(version - 1, 5_000), taking(version, 9_000), taking(version + 1, 12_000)));
+        cluster.stalled.clear();
+        assertThat(cluster.ask(0, sale).getStatus()).isEqualTo(Status.DONE);
+        assertThat(saleOf("u0"))
+                .isEqualTo(DatedChange.newBuilder().setFromUs(9_000).build());
+    }
+
+    @ParameterizedTest
+    @MethodSource("changesOfHowTargetsAreRead")
+    void soIsASignOrAnAddress(CatalogRequest.Builder change) {
         cluster.stalled.add("p0");
 
-        Status status = cluster.ask(0, sale("u0")).getStatus();
+        assertThat(cluster.ask(0, change).getProblem()).contains("is stored", "pools [p0]");
+        long version = settingOfP0().getPendingVersion();
+        assertThat(version).isPositive();
 
-        assertThat(status == Status.DONE).isEqualTo(cluster.directory().version() > version);
+        cluster.dated.put("p0", List.of(taking(version, 9_000)));
+        cluster.stalled.clear();
+        assertThat(cluster.ask(0, change).getStatus()).isEqualTo(Status.DONE);
+        assertThat(settingOfP0())
+                .isEqualTo(DatedChange.newBuilder().setFromUs(9_000).build());
+    }
+
+    private DatedChange saleOf(String unit) {
+        return cluster.ask(0, CatalogRequest.newBuilder().setFindUnit(unit))
+                .getUnits(0)
+                .getRow()
+                .getSale();
+    }
+
+    private DatedChange settingOfP0() {
+        return cluster.directory()
+                .poolRow("p0")
+                .orElseThrow()
+                .getSettingChanges(0)
+                .getChange();
+    }
+
+    private static Taking taking(long version, long micros) {
+        return Taking.newBuilder()
+                .setVersion(version)
+                .setThroughSlot(Integer.MAX_VALUE)
+                .setAtUs(micros)
+                .build();
     }
 
     /** Its old pool steers it until that has logged the move. */

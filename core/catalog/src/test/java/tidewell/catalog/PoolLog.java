@@ -104,7 +104,8 @@ final class PoolLog implements StateMachine {
                 status.lastIndex() == 0,
                 false,
                 false,
-                status.need() == ReplicaStatus.Need.WORD_FOR_DAMAGE);
+                status.need() == ReplicaStatus.Need.WORD_FOR_DAMAGE,
+                List.of());
     }
 
     @Override

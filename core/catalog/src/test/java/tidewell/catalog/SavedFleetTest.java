@@ -64,6 +64,17 @@ class SavedFleetTest {
     }
 
     @Test
+    void onlySlotsThatAreGivenOutAfterwardsMayHaveBeenAnothers() throws InterruptedException {
+        restore(save(() -> {}));
+        cluster.insist(0, Edits.units(Stream.of(Edits.unit("late", "p1"))));
+
+        assertThat(slots(save(() -> {})))
+                .filteredOn(slot -> slot.getUnit().getSlotGivenAnew())
+                .extracting(slot -> slot.getUnit().getName())
+                .containsExactly("late");
+    }
+
+    @Test
     void aNameThatTwoPoolsClaimIsInServiceInOne() throws InterruptedException {
         var fleet = save(() -> {}).toBuilder();
         fleet.getPoolsBuilder(1).addSlots(fleet.getPools(0).getSlots(0));

@@ -30,13 +30,13 @@ public record Offer(long seq, long targetWatts, long ageMillis, long setpointId,
         this(seq, targetWatts, ageMillis, setpointId, 0, 0);
     }
 
-    /** Its sign, and for IEC 104 its pool, were worked out from this node's copy of the settings, which may be old. */
+    /** Its sign, and for IEC 104 its pool, were worked out from this node's copy of the settings, which may be older or newer than the log's. */
     public Offer readBy(PoolSettings pool) {
         return new Offer(seq, targetWatts, ageMillis, setpointId, slackMillis, readingOf(pool));
     }
 
     boolean wasMisread(PoolSettings current) {
-        return reading > 0 && reading < readingOf(current);
+        return reading > 0 && reading != readingOf(current);
     }
 
     private static long readingOf(PoolSettings pool) {

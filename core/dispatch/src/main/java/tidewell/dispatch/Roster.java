@@ -8,8 +8,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tidewell.protocol.Owners;
 import tidewell.protocol.log.Enrolment;
+import tidewell.protocol.log.KeepChange;
 import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Taking;
 import tidewell.protocol.log.Unit;
 
 /** A pool's settings and units, as the log has enrolled them. */
@@ -17,14 +21,28 @@ final class Roster {
     /** Keeps an enrolment small enough not to hold up a target. */
     private static final int MAX_UNITS_PER_ENTRY = 10_000;
 
+    /** Each segment of the record carries them. */
+    private static final int MAX_KEEP_CHANGES = 16;
+
+    /** Far more than a log takes between two polls of the catalog. */
+    private static final int MAX_DATED = 64;
+
     private final List<Unit> units = new ArrayList<>();
     private final Map<String, Integer> slotByName = new HashMap<>();
     private PoolSettings settings = PoolSettings.getDefaultInstance();
     private long version = -1;
     private long author;
+    private List<Taking> dated = List.of();
     private List<ByteString> chunks = List.of();
 
     void apply(Enrolment enrolment) {
+        if (enrolment.getDatedCount() > 0) {
+            dated = enrolment.getDatedList();
+        } else if (enrolment.hasTaking() && changesWhatIsDated(enrolment)) {
+            dated = Stream.concat(
+                            dated.stream().skip(dated.size() < MAX_DATED ? 0 : 1), Stream.of(enrolment.getTaking()))
+                    .toList();
+        }
         settings = enrolment.getSettings();
         version = enrolment.getVersion();
         author = enrolment.getAuthor();
@@ -39,25 +57,51 @@ final class Roster {
         }
     }
 
+    private boolean changesWhatIsDated(Enrolment step) {
+        return defined()
+                && (step.getSettings().getKeepTargetMs() != settings.getKeepTargetMs()
+                        || step.getSettings().getReadingChanges() != settings.getReadingChanges()
+                        || step.getUnitsList().stream()
+                                .anyMatch(unit -> has(unit.getSlot()) && !Owners.areSame(unit(unit.getSlot()), unit)));
+    }
+
+    /** The latest steps that changed an owner, the keep, the sign or the address, oldest first. */
+    List<Taking> dated() {
+        return dated;
+    }
+
     /** The next step toward the wanted roster. Only the last step carries its version. */
-    Optional<Enrolment> stepToward(Enrolment wanted) {
+    Optional<Enrolment> stepToward(Enrolment wanted, long nowMicros) {
         if (!wanted.hasSettings() || wanted.getVersion() <= version) {
             return Optional.empty();
         }
         var step = Enrolment.newBuilder()
                 .setVersion(wanted.getVersion())
                 .setAuthor(wanted.getAuthor())
-                .setSettings(wanted.getSettings());
+                .setSettings(withKeepChanges(wanted.getSettings(), nowMicros));
+        step.getTakingBuilder()
+                .setVersion(wanted.getVersion())
+                .setThroughSlot(Integer.MAX_VALUE)
+                .setAtUs(nowMicros);
         for (Unit unit : wanted.getUnitsList()) {
             if (has(unit.getSlot()) && unit(unit.getSlot()).equals(unit)) {
                 continue;
             }
             if (step.getUnitsCount() == MAX_UNITS_PER_ENTRY) {
+                step.getTakingBuilder().setThroughSlot(unit.getSlot() - 1);
                 return Optional.of(step.setVersion(version).setAuthor(author).build());
             }
             step.addUnits(unit);
         }
         return Optional.of(step.build());
+    }
+
+    private PoolSettings withKeepChanges(PoolSettings wanted, long nowMicros) {
+        var next = wanted.toBuilder().clearKeepChanges().addAllKeepChanges(settings.getKeepChangesList());
+        if (defined() && wanted.getKeepTargetMs() != settings.getKeepTargetMs()) {
+            next.addKeepChanges(KeepChange.newBuilder().setFromUs(nowMicros).setKeepTargetMs(wanted.getKeepTargetMs()));
+        }
+        return (next.getKeepChangesCount() > MAX_KEEP_CHANGES ? next.removeKeepChanges(0) : next).build();
     }
 
     /**
@@ -94,6 +138,7 @@ final class Roster {
                 .setVersion(version)
                 .setAuthor(author)
                 .setSettings(settings)
+                .addAllDated(dated)
                 .addAllUnits(units.subList(from, Math.min(units.size(), from + MAX_UNITS_PER_ENTRY)))
                 .build()
                 .toByteString();

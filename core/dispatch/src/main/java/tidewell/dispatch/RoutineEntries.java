@@ -1,5 +1,6 @@
 package tidewell.dispatch;
 
+import tidewell.protocol.Clock;
 import tidewell.protocol.Ledger;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Enrolment;
@@ -13,6 +14,7 @@ final class RoutineEntries {
 
     private final PoolState state;
     private final Ledger ledger;
+    private final Clock clock;
     private final Proposer proposer;
     private final RecordQueue records;
     private final RecordRouter router;
@@ -23,6 +25,7 @@ final class RoutineEntries {
         this.state = parts.state();
         this.ledger = parts.ledger();
         this.proposer = proposer;
+        clock = parts.world().clock();
         this.records = new RecordQueue(state);
         router = new RecordRouter(parts, records);
         recordsDueMillis = nowMillis;
@@ -47,7 +50,7 @@ final class RoutineEntries {
         router.tick();
         if (proposer.idle(Entry.KindCase.ENROLMENT)) {
             state.roster()
-                    .stepToward(wanted)
+                    .stepToward(wanted, clock.wallMicros())
                     .ifPresent(step -> proposer.propose(Entry.newBuilder().setEnrolment(step)));
         }
         if (proposer.idle(Entry.KindCase.DELIVERIES) && (nowMillis >= recordsDueMillis || records.hasFullEntry())) {

@@ -109,9 +109,13 @@ final class SlotTrust {
         }
     }
 
-    /** Whether only the slot's own unit can take a receipt that goes down this link. */
-    boolean mayGetReceipt(int slot, Ledger ledger, long nowMillis) {
-        return shared == null || !shared.mayInclude(slot, ledger.tokenBase(), nowMillis);
+    /**
+     * Whether only the slot's own unit can take a receipt that goes down this link and names no boot. A broker tells no node
+     * of a device that subscribes, so behind a bridge a slot that was given anew is never safe.
+     */
+    boolean mayGetPlainReceipt(int slot, Roster roster, Ledger ledger, long nowMillis) {
+        return shared == null
+                || !(roster.unit(slot).getSlotGivenAnew() || shared.mayInclude(slot, ledger.tokenBase(), nowMillis));
     }
 
     /** A busy node may have shed a part of its Hello. The cloud cannot know, since those units still have slots. */

@@ -25,6 +25,15 @@ class OutdatedSettingsTest {
     }
 
     @Test
+    void soIsOneThatWasReadByASignThatTheLogHasYetToTake() {
+        PoolSettings changed = Bench.POOL.toBuilder().setReadingChanges(1).build();
+
+        assertThat(answer(0, new Offer(1, -5_000, 0).readBy(changed)).toString())
+                .contains("sign or address");
+        assertThat(bench.allocations()).isEmpty();
+    }
+
+    @Test
     void aLogThatHasLostItsEndTakesNoneBeforeItsLeap() {
         bench.run(2_000);
         bench.node(0).replica.awaitLeap(1_000);

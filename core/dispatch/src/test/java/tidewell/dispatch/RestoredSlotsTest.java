@@ -11,9 +11,9 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Hello;
+import tidewell.protocol.unit.Receipt;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
-import tidewell.testkit.ExpectedToFail;
 
 /** One link speaks for the units u0 and u1, which may have had each other's slots before the restore. */
 class RestoredSlotsTest {
@@ -164,8 +164,12 @@ class RestoredSlotsTest {
 
     /** An agent of 0.4.0 takes every receipt that names its slot, from the moment at which it subscribes. */
     @Test
-    @ExpectedToFail("R3f")
     void norBeforeTheFirstWordOfOneThatWasAwayFromItsBroker() {
+        var units = Bench.UNITS.stream()
+                .map(unit -> unit.toBuilder().setSlotGivenAnew(true).build())
+                .toList();
+        bench.nodes.forEach(node -> node.replica.define(2, Bench.POOL, units));
+        bench.run(300);
         link.bridge = true;
         bench.answer(0, 1, 5_000);
         long version = hello("u0");
@@ -179,6 +183,9 @@ class RestoredSlotsTest {
         assertThat(receipts())
                 .as("receipts for the slot 0 ahead of its Welcome")
                 .isEmpty();
+        assertThat(link.sent.stream().flatMap(message -> message.getReceipts().getAddressedList().stream()))
+                .as("the slot's own unit gets one, which no other can take")
+                .containsExactly(Receipt.newBuilder().setEpoch(1).setBootId(7).build());
     }
 
     private void reportARecordFor(int seconds, long version) {

@@ -3,7 +3,9 @@ package tidewell.mqtt;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import tidewell.protocol.unit.Downlink;
+import tidewell.protocol.unit.Receipts;
 import tidewell.protocol.unit.ShardHolders;
 
 /** Splits a batch. Its entries are each for one unit, so two halves mean what the whole did. */
@@ -27,13 +29,7 @@ final class Downlinks {
                                 .setCommands(whole.getCommands().toBuilder()
                                         .clearCommands()
                                         .addAllCommands(half)));
-            case RECEIPTS ->
-                halves(
-                        whole.getReceipts().getReceiptsList(),
-                        half -> Downlink.newBuilder()
-                                .setReceipts(whole.getReceipts().toBuilder()
-                                        .clearReceipts()
-                                        .addAllReceipts(half)));
+            case RECEIPTS -> halves(whole.getReceipts());
             case STANDBY, KIND_NOT_SET -> List.of();
         };
     }
@@ -50,6 +46,25 @@ final class Downlinks {
             }
         }
         return Optional.of(Downlink.newBuilder().setWelcome(welcome).build()).filter(less -> !less.equals(whole));
+    }
+
+    private static List<Downlink> halves(Receipts whole) {
+        if (whole.getReceiptsCount() > 0 && whole.getAddressedCount() > 0) {
+            return Stream.of(
+                            whole.toBuilder().clearAddressed(),
+                            whole.toBuilder().clearReceipts())
+                    .map(part -> Downlink.newBuilder().setReceipts(part).build())
+                    .toList();
+        }
+        return whole.getAddressedCount() == 0
+                ? halves(
+                        whole.getReceiptsList(),
+                        half -> Downlink.newBuilder()
+                                .setReceipts(Receipts.newBuilder().addAllReceipts(half)))
+                : halves(
+                        whole.getAddressedList(),
+                        half -> Downlink.newBuilder()
+                                .setReceipts(Receipts.newBuilder().addAllAddressed(half)));
     }
 
     private static <T> List<Downlink> halves(List<T> entries, Function<List<T>, Downlink.Builder> batch) {

@@ -180,7 +180,8 @@ public final class HostedPools implements PoolHost, AutoCloseable {
                 seen.log().lastIndex() == 0,
                 seen.disputesDefinition(),
                 seen.lost(),
-                seen.log().need() == ReplicaStatus.Need.WORD_FOR_DAMAGE);
+                seen.log().need() == ReplicaStatus.Need.WORD_FOR_DAMAGE,
+                seen.dated());
     }
 
     @Override

@@ -3,6 +3,7 @@ package tidewell.node.pool;
 import java.util.List;
 import java.util.Optional;
 import tidewell.dispatch.PoolStatus;
+import tidewell.protocol.log.Taking;
 import tidewell.replication.ReplicaStatus;
 
 /**
@@ -19,6 +20,7 @@ public record Sighting(
         List<Integer> members,
         boolean whole,
         boolean disputesDefinition,
+        List<Taking> dated,
         boolean lost,
         long takenMillis) {
     /** A replica that has not been seen for this long is stuck. */

@@ -1376,6 +1376,8 @@ components:
         units: {type: integer}
         direct_units: {type: integer}
         moving_units: {type: integer}
+        pending: {type: array, items: {type: string}, description: "Those of offtake_positive, common_address and keep_target_ms whose value here the pool is not known to have taken."}
+        since: {type: object, additionalProperties: {type: string}, description: "When the pool's log took the last change of each of those."}
     Unit:
       type: object
       required: [unit, pool, maker, link, discharge_kw, charge_kw, capacity_kwh, standing, slot, superseded]
@@ -1396,6 +1398,8 @@ components:
         command_gap_ms: {type: integer}
         former_owner: {type: string, description: "Who is paid until owner_from."}
         owner_from: {type: string, description: "Only while a change of owner is still to come."}
+        pending: {type: boolean, description: "The pool is not known to have taken the last change of owner, and until then pays by what it had."}
+        owner_since: {type: string, description: "From when the record names the owner, if a sale of this slot has come into force."}
     Units:
       type: object
       required: [units]

@@ -3,6 +3,7 @@ package tidewell.catalog.desk;
 import static tidewell.input.Address.MAX_PORT;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +30,7 @@ import tidewell.catalog.wire.NodeRow.State;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.ScheduleEdit;
+import tidewell.catalog.wire.SettingChange;
 import tidewell.catalog.wire.UnitQuery;
 import tidewell.input.FleetRow;
 import tidewell.input.InputException;
@@ -142,6 +144,17 @@ public final class CatalogApi {
         json.put("units", pool.getUnits());
         json.put("direct_units", pool.getDirectUnits());
         json.put("moving_units", pool.getTransfers());
+        var pending = new ArrayList<String>();
+        var since = new TreeMap<String, String>();
+        for (SettingChange setting : pool.getSettingChangesList()) {
+            if (setting.getChange().getPendingVersion() > 0) {
+                pending.add(setting.getColumn());
+            } else if (setting.getChange().getFromUs() > 0) {
+                since.put(setting.getColumn(), UnitJson.time(setting.getChange().getFromUs()));
+            }
+        }
+        json.put("pending", pending);
+        json.put("since", since);
         return json;
     }
 
@@ -149,7 +162,7 @@ public final class CatalogApi {
         var edits = Sheets.pools(sheet(request, MAX_POOLS_BYTES));
         long leap = request.queryLong("leap", 0);
         checkLeap(leap);
-        return change(request, question().setPools(edits.setLeap(leap).setAskedUs(clock.wallMicros())));
+        return change(request, question().setPools(edits.setLeap(leap)));
     }
 
     static void checkLeap(long leap) {

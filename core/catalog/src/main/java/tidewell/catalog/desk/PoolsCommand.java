@@ -57,7 +57,15 @@ public final class PoolsCommand implements Subcommand {
             Columns.printCsv(out, columns, listing.rows(columns));
         } else {
             var columns = List.of(
-                    "pool", "sold_kw", "units", "direct_units", "moving_units", "period_ms", "deadline_ms", "nodes");
+                    "pool",
+                    "sold_kw",
+                    "units",
+                    "direct_units",
+                    "moving_units",
+                    "period_ms",
+                    "deadline_ms",
+                    "nodes",
+                    "pending");
             Columns.print(out, columns, listing.rows(columns));
         }
     }

@@ -1,6 +1,7 @@
 package tidewell.catalog.desk;
 
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -9,6 +10,7 @@ import tidewell.catalog.UnitRows;
 import tidewell.catalog.wire.FoundUnit;
 import tidewell.input.FleetRow;
 import tidewell.input.Words;
+import tidewell.protocol.Owners;
 import tidewell.protocol.log.FormerOwner;
 
 /**
@@ -16,6 +18,8 @@ import tidewell.protocol.log.FormerOwner;
  *
  * @param owner left out for a grid operator, who has no business with it
  * @param formerOwner who is paid until {@code ownerFrom}. Both are left out unless a change of owner is still to come
+ * @param pending the pool is not known to have taken its last change of owner, and until then pays by what it had
+ * @param ownerSince from when the record names the owner, if a sale of this slot has come into force
  * @param movingTo the pool in which a retired unit is about to be enrolled
  * @param superseded the unit has since been enrolled in another slot
  */
@@ -35,7 +39,9 @@ record UnitJson(
         int meterLagMs,
         int commandGapMs,
         @Nullable String formerOwner,
-        @Nullable String ownerFrom) {
+        @Nullable String ownerFrom,
+        boolean pending,
+        @Nullable String ownerSince) {
     static final List<String> COLUMNS = List.of(
             "unit",
             "pool",
@@ -96,6 +102,12 @@ record UnitJson(
         Optional<FormerOwner> seller = unit.getFormerOwnersList().stream()
                 .filter(former -> withOwner && former.getUntilUs() > nowMicros)
                 .findFirst();
+        boolean pending = withOwner && row.getSale().getPendingVersion() > 0;
+        boolean inForce = withOwner
+                && !pending
+                && seller.isEmpty()
+                && row.getSale().getFromUs() > 0
+                && Owners.areSame(slot, unit);
         return new UnitJson(
                 unit.getName(),
                 found.getPool(),
@@ -114,6 +126,13 @@ record UnitJson(
                 seller.map(FormerOwner::getOwner).orElse(null),
                 seller.map(former -> Instant.ofEpochMilli(former.getUntilUs() / 1_000)
                                 .toString())
-                        .orElse(null));
+                        .orElse(null),
+                pending,
+                inForce ? time(row.getSale().getFromUs()) : null);
+    }
+
+    /** As exact as the record's. */
+    static String time(long micros) {
+        return Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString();
     }
 }

@@ -1,8 +1,10 @@
 package tidewell.catalog.desk;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -92,22 +94,39 @@ public final class UnitsCommand implements Subcommand {
                     .units();
             Columns.print(
                     spec.commandLine().getOut(),
-                    UnitJson.COLUMNS,
-                    slots.stream().map(UnitJson::cells).toList());
+                    Stream.concat(UnitJson.COLUMNS.stream(), Stream.of("owner_since"))
+                            .toList(),
+                    slots.stream()
+                            .map(slot -> Stream.concat(
+                                            slot.cells().stream(),
+                                            Stream.of(slot.pending() ? "pending" : Columns.text(slot.ownerSince())))
+                                    .toList())
+                            .toList());
         }
     }
 
     @Command(description = "Prints the slots of these pools, or of all, as CSV that `units apply` reads.")
     void list(@Mixin NodeOptions node, @Parameters(paramLabel = "POOL") @Nullable List<String> pools) {
+        var pending = new ArrayList<String>();
         var table = new TableWriter(spec.commandLine().getOut(), UnitJson.COLUMNS);
         try (var client = node.client()) {
             Slots.forEach(
                     client, pools == null ? PoolsCommand.Listing.from(client).names() : pools, slot -> {
                         slot.cells().forEach(table::text);
                         table.endRow();
+                        if (slot.pending()) {
+                            pending.add(slot.unit());
+                        }
                     });
         }
         table.flush();
+        if (!pending.isEmpty()) {
+            spec.commandLine()
+                    .getErr()
+                    .printf(
+                            "pending: %d changes of owner count only once their pools take them, such as that of %s%n",
+                            pending.size(), pending.getFirst());
+        }
     }
 
     private static void edit(Upload upload, List<String> units, Map<String, String> values) {

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import tidewell.catalog.Cluster;
+import tidewell.catalog.wire.Founding;
 import tidewell.input.InputException;
 import tidewell.protocol.Clock;
 import tidewell.web.Router;
@@ -59,6 +60,15 @@ abstract class DeskFixture {
             }
         });
         run("pools", "apply", file("pool,sold_kw\nnorth,1000\nsouth,500\n"));
+        awaitFounding();
+    }
+
+    /** From then on a change is confirmed only once its pool has it, and is never listed as pending afterwards. */
+    private void awaitFounding() {
+        while (cluster.node(3).catalog().directory().poolRows().stream()
+                .anyMatch(pool -> pool.getFounding() != Founding.FOUNDED)) {
+            LockSupport.parkNanos(1_000_000);
+        }
     }
 
     @AfterEach

@@ -7,7 +7,6 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidewell.protocol.log.KeepChange;
 
 class ScheduleDeskTest extends DeskFixture {
     private static final String HEADER = "pool,from,until,up_kw,down_kw\n";
@@ -57,30 +56,6 @@ class ScheduleDeskTest extends DeskFixture {
 
         now = Instant.parse("2027-01-05T09:29:00Z");
         assertThat(run("schedule", "apply", next)).isEqualTo("1 unchanged\n");
-    }
-
-    @Test
-    void theLatestChangesOfTheKeepHaveTheirTimes() {
-        for (int seconds = 11; seconds <= 30; seconds++) {
-            now = now.plusSeconds(1);
-            run("pools", "set", "north", "keep_target_ms=" + seconds * 1_000);
-        }
-        long changedMicros = now.toEpochMilli() * 1_000;
-        now = now.plusSeconds(1);
-        run("pools", "set", "north", "keep_target_ms=30000", "band_pct=4");
-
-        assertThat(cluster.node(3)
-                        .catalog()
-                        .directory()
-                        .poolRow("north")
-                        .orElseThrow()
-                        .getSettings()
-                        .getKeepChangesList())
-                .hasSize(16)
-                .endsWith(KeepChange.newBuilder()
-                        .setFromUs(changedMicros)
-                        .setKeepTargetMs(30_000)
-                        .build());
     }
 
     @Test

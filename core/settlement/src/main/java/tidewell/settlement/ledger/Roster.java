@@ -74,7 +74,16 @@ final class Roster {
             for (; size < unit.getSlot(); size++) {
                 put(next, Unit.newBuilder().setSlot(size).build());
             }
-            put(next, unit);
+            // However late a sale comes, what was commanded before it stays its owner's.
+            boolean dated = enrolment.hasTaking() && unit.getSlot() < size();
+            put(
+                    next,
+                    dated
+                            ? Owners.spliced(
+                                    unit(unit.getSlot()),
+                                    unit,
+                                    enrolment.getTaking().getAtUs())
+                            : unit);
             size = Math.max(size, unit.getSlot() + 1);
         }
         return new Roster(enrolment.hasSettings() ? enrolment.getSettings() : settings, next);
