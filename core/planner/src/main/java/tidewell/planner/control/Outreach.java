@@ -8,6 +8,7 @@ import tidewell.planner.estimate.UnitLink;
  * Commands for units that are out of reach, some of which may hear all the same. Each is told to do what it is presumed
  * to do anyway, so that it no longer matters whether it hears. Only when the rest of the pool is not enough are silent ones
  * asked for more, since there is then nothing to lose. A deaf one shows when it hears again, and is loaded then.
+ * What probes it is never a load against the target.
  */
 final class Outreach {
     private static final double PROBE_SECONDS = 1;
@@ -49,7 +50,7 @@ final class Outreach {
                             sign * shares[survey.table.lagClass(unit.slot)] * unit.usableWatts(sign),
                             survey.nowSeconds());
                 } else {
-                    confirm(unit, survey);
+                    confirm(unit, survey, target);
                 }
             }
         }
@@ -85,12 +86,17 @@ final class Outreach {
         }
     }
 
-    private void confirm(TrackedUnit unit, Survey survey) {
+    private void confirm(TrackedUnit unit, Survey survey, Targets.Target target) {
         double arrivesSeconds = presumption.arrivesSeconds();
         double watts = presumption.wattsOnArrival();
         boolean agrees = presumption.isOrdered();
         boolean send;
         if (survey.absentees.isAnswering(unit.slot)) {
+            if (watts * target.watts <= 0) {
+                // It may have refused to turn, and would take its former setpoint with a new hold.
+                watts = 0;
+                agrees = unit.commands.newestWatts(arrivesSeconds) == 0;
+            }
             double probeSeconds =
                     unit.link.trusted(survey.nowSeconds()) && watts != 0 ? PROBE_SECONDS : SLOW_PROBE_SECONDS;
             send = !agrees || survey.nowSeconds() > unit.link.sentSeconds() + probeSeconds;
