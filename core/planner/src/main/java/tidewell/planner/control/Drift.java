@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 /**
  * How far each tier moves toward its duty in one revision. While a slow tier moves, the sum of the setpoints runs ahead
  * of power by its speed times its lag. That sum should stay in the band, so the pace is set by what the band leaves,
- * and by how far power may trail a target that ramps.
+ * and by how far power may trail a target that ramps. Only an {@link Unwinding} goes faster.
  */
 final class Drift {
 
@@ -24,9 +24,11 @@ final class Drift {
     /**
      * In bands, by the tiers' places.
      *
+     * @param unwoundShare see {@link Unwinding#share}
      * @param first whether the revision is the first of its target
      */
-    static double[] bands(List<Tier> tiers, Targets targets, Duties duties, boolean first, boolean round) {
+    static double[] bands(
+            List<Tier> tiers, Targets targets, Duties duties, double unwoundShare, boolean first, boolean round) {
         double bandWatts = targets.newest().bandWatts;
         double ramp = targets.rampWattsPerSecond() / bandWatts;
         double jump = first ? targets.jumpWatts() / bandWatts : 0;
@@ -40,9 +42,12 @@ final class Drift {
         for (int i = 0; i < away.length; i++) {
             Tier tier = tiers.get(i);
             double lagSeconds = LEAST_LAG_SECONDS + Math.max(0, tier.lagSeconds() - quickLagSeconds);
-            double haste = away[i] * tier.levelWatts < 0 ? SHEDDING_HASTE : duties.haste();
+            boolean sheds = away[i] * tier.levelWatts < 0;
+            double haste = sheds ? SHEDDING_HASTE : duties.haste();
             double ahead = haste * DRIFT_AHEAD_BANDS + TRAILING_SECONDS * Math.abs(ramp) * share(away, i, ramp);
-            double most = ahead / lagSeconds * Holds.ROUND_SECONDS;
+            double unwound =
+                    sheds ? unwoundShare * Math.min(Math.abs(away[i]), Math.abs(tier.levelWatts) / bandWatts) : 0;
+            double most = Math.max(unwound, ahead / lagSeconds * Holds.ROUND_SECONDS);
             double drift = round ? Math.clamp(DRIFT_SHARE * away[i], -most, most) : 0;
             double leap = share(away, i, jump)
                     * Math.min(Math.abs(jump), TAIL_BANDS / Math.max(0.01, 1 - tier.shareAfter(TAIL_SECONDS)));
@@ -66,7 +71,7 @@ final class Drift {
     }
 
     /** The lag of the tiers that follow the target, by their claims on a move. */
-    private static double quickLagSeconds(List<Tier> tiers) {
+    static double quickLagSeconds(List<Tier> tiers) {
         return tiers.stream()
                         .mapToDouble(tier -> tier.pull() * tier.lagSeconds())
                         .sum()

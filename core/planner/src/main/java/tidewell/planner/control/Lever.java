@@ -63,10 +63,16 @@ final class Lever {
 
     /** A lever for each of these tiers. In a round of renewals each also drifts toward where it should rest. */
     static List<Lever> of(
-            List<Tier> tiers, Course course, Targets targets, Duties duties, boolean first, boolean round) {
+            List<Tier> tiers,
+            Course course,
+            Targets targets,
+            Duties duties,
+            double unwoundShare,
+            boolean first,
+            boolean round) {
         double bandWatts = targets.newest().bandWatts;
         double pull = pullWithRoom(tiers, course.wantedWatts());
-        double[] drifts = Drift.bands(tiers, targets, duties, first, round);
+        double[] drifts = Drift.bands(tiers, targets, duties, unwoundShare, first, round);
         return IntStream.range(0, drifts.length)
                 .mapToObj(i -> new Lever(
                         tiers.get(i),

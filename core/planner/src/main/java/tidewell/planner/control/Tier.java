@@ -5,6 +5,7 @@ import static tidewell.planner.control.Tuning.RINGING_RAMP_TAUS;
 import static tidewell.planner.control.Tuning.TYPICAL_MOVE;
 
 import java.util.Arrays;
+import java.util.List;
 import tidewell.planner.estimate.Decay;
 import tidewell.planner.estimate.Response;
 import tidewell.planner.estimate.TrackedUnit;
@@ -126,6 +127,15 @@ final class Tier {
             lagClass += lagSeconds > boundSeconds ? 1 : 0;
         }
         return lagClass;
+    }
+
+    /** How much of the load on these tiers' units is cancelled by load the other way. */
+    static double opposedWatts(List<Tier> tiers) {
+        return Math.min(loadedWatts(tiers, 1), loadedWatts(tiers, -1));
+    }
+
+    static double loadedWatts(List<Tier> tiers, int sign) {
+        return tiers.stream().mapToDouble(tier -> tier.side(sign).loadedWatts).sum();
     }
 
     void clear() {

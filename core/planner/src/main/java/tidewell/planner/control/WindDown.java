@@ -70,7 +70,7 @@ final class WindDown {
         this.forecastWatts = forecastWatts;
         this.targets = targets;
         movedWatts = new double[tiers.size()];
-        opposedWatts = Math.min(loadedWatts(1), loadedWatts(-1));
+        opposedWatts = Tier.opposedWatts(tiers);
         double pacedShare = Math.min(1, Math.max(PACE_SHARE * soldWatts, LEAST_PACE_WATTS) / Math.max(1, opposedWatts));
         double strayShare = Math.abs(backWatts(movedWatts, FIRST_CAUGHT_STEP, 0)) / soldWatts;
         boolean released = targets.newest().watts == 0 && pacedShare == 1 && staysIfReleased(soldWatts);
@@ -94,7 +94,7 @@ final class WindDown {
         double beyondWatts = Math.min(sign * forecastWatts[ANSWER_STEP], sign * forecastWatts[Forecast.STEPS])
                 - Math.max(0, sign * aim.watts);
         double watts = evenShare * opposedWatts + Math.max(beyondWatts, comingStrayWatts(sign));
-        double loadedWatts = loadedWatts(sign);
+        double loadedWatts = Tier.loadedWatts(tiers, sign);
         boolean last = aim.watts == 0 && loadedWatts - watts < aim.bandWatts;
         return Math.min(mostShare(tier), last ? 1 : watts / Math.max(1, loadedWatts));
     }
@@ -122,10 +122,6 @@ final class WindDown {
             neededWatts = Math.abs(askedWatts) > Math.abs(neededWatts) ? askedWatts : neededWatts;
         }
         return neededWatts;
-    }
-
-    private double loadedWatts(int sign) {
-        return tiers.stream().mapToDouble(tier -> tier.side(sign).loadedWatts).sum();
     }
 
     private boolean staysIfReleased(double soldWatts) {

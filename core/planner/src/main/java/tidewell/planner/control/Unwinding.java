@@ -1,0 +1,58 @@
+package tidewell.planner.control;
+
+import static tidewell.planner.control.Forecast.STEPS;
+import static tidewell.planner.control.Forecast.STEP_SECONDS;
+
+import java.util.List;
+
+/**
+ * How fast loads that cancel each other come off. After a jump, quick units work against slow ones, which could not have
+ * stopped in time. Both then ramp toward zero together. The error of a ramp grows with its speed, so the speed is even, and
+ * just enough to be done in time. See journal/decisions/no-fighting.md.
+ */
+final class Unwinding {
+    /** The most that was opposed comes off in this time. */
+    private static final double WHOLE_SECONDS = 45;
+
+    /** The ramp ends as softly as a lag of this length. */
+    private static final double ENDING_SECONDS = 4;
+
+    /** Up to this share of the sold power is left to the tiers' drift. Test loads and readying come to as much. */
+    private static final double BEARABLE_SHARE = 0.005;
+
+    private double opposedWatts;
+    private double wattsPerSecond;
+    private int answerStep;
+
+    void follow(Survey survey, double soldWatts) {
+        opposedWatts = Math.max(0, Tier.opposedWatts(List.of(survey.tiers)) - BEARABLE_SHARE * soldWatts);
+        wattsPerSecond = Math.clamp(wattsPerSecond, opposedWatts / WHOLE_SECONDS, opposedWatts / ENDING_SECONDS);
+        List<Tier> movable = survey.movableTiers();
+        answerStep = movable.isEmpty()
+                ? STEPS
+                : Math.clamp(Math.round(Drift.quickLagSeconds(movable) / STEP_SECONDS), 0, STEPS);
+    }
+
+    /** The share of each opposed load that comes off in a round. */
+    double share() {
+        return wattsPerSecond * Holds.ROUND_SECONDS / Math.max(1, opposedWatts);
+    }
+
+    /** What the ramp keeps on its way on slow units. It is steady, so their readings correct its error as it goes. */
+    double underWayWatts() {
+        return wattsPerSecond * STEPS * STEP_SECONDS;
+    }
+
+    /**
+     * A forecast, less what later rounds will make up for. It has the slow units' part of the ramp and not yet the quick
+     * ones', so steering would otherwise run ahead of it, and call the slow units back.
+     */
+    double[] matched(double[] forecastWatts) {
+        double[] watts = forecastWatts.clone();
+        for (int step = answerStep + 1; step <= STEPS; step++) {
+            double mostWatts = wattsPerSecond * (step - answerStep) * STEP_SECONDS;
+            watts[step] += Math.clamp(watts[answerStep] - watts[step], -mostWatts, mostWatts);
+        }
+        return watts;
+    }
+}
