@@ -23,6 +23,9 @@ final class Sockets implements Network {
     /** Stands for firmware that sends something else than the agent has made. */
     UnaryOperator<Reports> firmware = UnaryOperator.identity();
 
+    /** Stands for firmware that refuses some commands. */
+    UnaryOperator<Downlink> taken = UnaryOperator.identity();
+
     private final String pool;
     private final Map<String, Integer> slotByName = new HashMap<>();
     private final Cluster cluster;
@@ -105,7 +108,7 @@ final class Sockets implements Network {
 
         @Override
         public void send(Downlink message) {
-            toFleet.accept(message);
+            toFleet.accept(taken.apply(message));
         }
 
         @Override

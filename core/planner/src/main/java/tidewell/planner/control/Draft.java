@@ -12,6 +12,7 @@ final class Draft {
     }
 
     private final UnitTable table;
+    private final Targets targets;
     private final Commands commands;
     private final Holds holds;
     private Tier tier = new Tier(Tier.Kind.FREE);
@@ -20,7 +21,8 @@ final class Draft {
     private int[] commandedRows = {};
     private int commandedCount;
 
-    Draft(UnitTable table, Commands commands, Holds holds) {
+    Draft(UnitTable table, Targets targets, Commands commands, Holds holds) {
+        this.targets = targets;
         this.table = table;
         this.commands = commands;
         this.holds = holds;
@@ -52,6 +54,11 @@ final class Draft {
         return movedWatts;
     }
 
+    /** A deaf unit is steered only if nearly all are. It may be refusing the target's direction, and would take the other. */
+    boolean isBarred(int row, double watts) {
+        return table.is(tier.slots[row], UnitTable.DEAF) && targets.newest().isOpposedBy(watts);
+    }
+
     boolean isCommanded(int row) {
         return kinds[row] != Command.NONE;
     }
@@ -78,6 +85,7 @@ final class Draft {
             int watts = kinds[row] == Command.RENEWAL
                     ? oldWatts
                     : (int) Math.rint(newGoalWatts[row] / table.value(slot, UnitTable.GAIN));
+            watts = isBarred(row, watts) ? 0 : watts;
             assert watts == 0 || watts == oldWatts || !tier.is(row, Tier.LOCKED);
             commands.add(slot, watts, holds.seconds(slot, nowSeconds));
             changeWatts += watts - (double) oldWatts;

@@ -92,7 +92,7 @@ final class Outreach {
         boolean agrees = presumption.isOrdered();
         boolean send;
         if (survey.absentees.isAnswering(unit.slot)) {
-            if (watts * target.watts <= 0) {
+            if (target.isOpposedBy(watts)) {
                 // It may have refused to turn, and would take its former setpoint with a new hold.
                 watts = 0;
                 agrees = unit.commands.newestWatts(arrivesSeconds) == 0;

@@ -48,6 +48,11 @@ public final class Targets {
             seenSeconds = dueSeconds;
         }
 
+        /** Any load is against a target of zero. */
+        boolean isOpposedBy(double loadWatts) {
+            return loadWatts != 0 && loadWatts * watts <= 0;
+        }
+
         /** Whether power has been observed without a break since it was due. */
         public boolean wasSeenThroughout() {
             return !missed && highWatts >= lowWatts;

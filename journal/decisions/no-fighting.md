@@ -1,0 +1,48 @@
+# Loads that cancel each other come off at their own pace
+
+**Problem.** A review of 0.5.0 found 2.8 MW discharging against 2.9 MW charging, minutes after a pool that sells 4 MW had been asked for zero.
+
+**Cause**, from a trace of each tier's level in the lab. A lasting high target is moved to slow units, to free a reserve. At a fall they stay where they are,
+since their tails would be outside the band for seconds, and quick units charge against them. That much is right. But load then moved between tiers
+by a share of a band in each round, and the band at zero is 0.3% of the sold power, a tenth of the usual one. Loads within one tier came off as slowly.
+
+**Rule.** The most that was opposed comes off in 45 s, at an even speed (`Unwinding`). An even ramp has the least top speed, and its error is steady, so late meters correct it.
+
+Each row adds to the one above. The figures are gross power a minute after a fall from 75% and 100% to zero, in % of the sold power, for 600 real units on one seed.
+
+| step | 75% | 100% | what it showed |
+| --- | --- | --- | --- |
+| 0.5.0 | 40 | 118 | |
+| The tiers' drift has that pace | 31 | 112 | Power was up to 6.6 bands off. The forecast had the slow units' part of the ramp and not yet the quick ones', so steering called the slow ones back. |
+| Steering leaves out what later rounds will match | 4 | 35 | |
+| Opposed loads within a tier come off too, and the forecast is matched from when quick units answer | 0.8 | 23 | The quickest units ran out of their budget of commands, and left the count of what is opposed. |
+| All units count, and a quick tier's move goes to 3 units in place of 32 | 0.9 | 1.8 | Slow tiers keep 32, or each step's timing shows in the sum. |
+
+The margin for moves that late meters have not shown held a small target half a band off throughout, so the ramp no longer counts in it.
+
+**Failed.** Slowing the ramp while the estimate is off its target changed nothing in small pools: their errors are in no estimate. Stopping slow units at the fall was not tried, since a tail of a
+third of the sold power cannot be cancelled to within 0.3%.
+
+**Result**, on seeds that were not tuned on. Falls from 75%, 100% and -90% to zero, and from 90% to -5%. With shards, from 90% to zero. Misses are of the 43 targets from 4 s after the fall.
+
+| pool | runs | gross power after a minute, mean and worst, % | misses in a run |
+| --- | --- | --- | --- |
+| 3,000 real units | 16 | 62, 106 → **0.3, 0.4** | 0.4 → 0.1 |
+| the same in 3 shards | 4 | 69, 76 → **0.7, 0.8** | 0.5 → 0.3 |
+| 600 real units | 40 | 76, 121 → **1.0, 1.7** | 3.1 → 2.0 |
+| the same in 3 shards | 10 | 82, 98 → 12, 43 | 2.9 → 2.3 |
+| 600 ideal units | 40 | 14, 25 → **0.5, 0.9** | 0.3 → 0.2 |
+| the same in 3 shards | 10 | 16, 21 → **1.5, 1.9** | 0.0 → 0.1 |
+| 150 real units | 16 | 68, 101 → 12, 28 | 7.1 → 8.8 |
+
+Twenty families of the gate passed it: delivery went from 98.38 to 98.26%, throughput from 1.059 to 1.044, and commands fell by 7%.
+
+**Cost.** A log of 200 real units or fewer misses the minute, and the smallest miss more targets. Two or three large units are all its quick ones, and each takes 1.4 commands a second.
+While the ramp lasts, the sum of the setpoints is several bands from the target. If the coordinator is lost then, power strays by as much until its successor steers.
+
+## A probe never goes against the target
+
+An inverter that refuses to reverse looks like one that lost the command. It was sent its former setpoint again: as a probe, or, with no other unit within reach, as a renewal.
+It took that, so its hold never ended. It is now sent zero in both cases (`ProbeTest`). A silent unit is still told to do what it is presumed to do, since no report would show a stop.
+
+**Cost.** If that zero lands, the pool lacks the unit's former load until its next report.
