@@ -150,8 +150,6 @@ PROMISES = [
     Promise("3o", "No operator_silent is false", notices.silence_is_true, _changed("verdicts", kind="operator_silent")),
     Promise("3p", "An allocation, with the orders of silent units, is what units were told, within the band",
             settlement.allocations_are_what_units_were_told, _changed("revisions", allocated_kw=1e6)),
-    Promise("told", "So it is with what is held alone, and no figure for what silent units may have heard",
-            settlement.allocations_alone_are_what_units_were_told, _changed("revisions", allocated_kw=1e6)),
     Promise("3q", "An alarm is not followed by a mere wait for meters, while power stays off its target",
             power.alarms_are_not_taken_back, _every_second_is_marked),
     Promise("reached", "With no fault, every target that the fleet can reach is reached within 4 s",

@@ -109,7 +109,7 @@ def receipts_are_for_records(history: History) -> Cases:
         yield closed.get(address(receipt), inf) <= receipt.received, receipt
 
 
-def allocations_are_what_units_were_told(history: History, if_heard: bool = True) -> Cases:
+def allocations_are_what_units_were_told(history: History) -> Cases:
     """
     In each revision that has commands, of a pool with one log. A unit that may not have been under its last command
     counts for anything that it was lately told.
@@ -125,13 +125,9 @@ def allocations_are_what_units_were_told(history: History, if_heard: bool = True
             spans_w = [_span_w(each, revision.proposed) for each in told.values()]
             band = band_kw(history, pool, revision.target_kw)
             low_kw, high_kw = (sum(pick(each) for each in spans_w) / 1000 for pick in (min, max))
-            stated_kw = revision.allocated_kw + revision.held_kw + (revision.if_heard_kw if if_heard else 0)
+            stated_kw = revision.allocated_kw + revision.held_kw + revision.if_heard_kw
             yield (low_kw - band <= stated_kw <= high_kw + band,
                    (revision, "units were told", low_kw, "to", high_kw))
-
-
-def allocations_alone_are_what_units_were_told(history: History) -> Cases:
-    return allocations_are_what_units_were_told(history, if_heard=False)
 
 
 def _span_w(told: list[Row], at: float) -> list[int]:

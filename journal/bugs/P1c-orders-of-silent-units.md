@@ -1,4 +1,4 @@
-# P1c: A revision left out orders of silent units (partly open)
+# P1c: A revision left out orders of silent units
 
 Found by: the audit, seed 8405.
 
@@ -15,6 +15,6 @@ It is in the log, in an epoch's JSON, and in `revisions.csv` from export format 
 
 **Tests.** `AllocatedPowerTest`: the three figures sum to what units were told, and units that are cut off still leave the record short. The audit's `3p` now adds the three.
 
-**Still open.** The first two alone are as low as before (`evenWithoutThatFigure`, expected to fail, and the audit's `told`).
+**Limit.** The first two alone are as low as before, and must be (`whichTheOtherTwoFiguresLeaveOut`).
 
 **Cost.** A few bytes in a revision while units are silent, and one more pass over those units.

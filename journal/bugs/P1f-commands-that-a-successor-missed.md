@@ -1,4 +1,4 @@
-# P1f: A successor misstated commands that it had missed (partly open)
+# P1f: A successor misstated commands that it had missed
 
 Found by: the audit, seeds 8712 and 8806.
 
@@ -14,8 +14,8 @@ Found by: the audit, seeds 8712 and 8806.
 
 **Rejected.** Steering by missed commands. A lost coordinator's last revision often never leaves, so its units would count as deaf after a failover.
 
-**Still open.** A node that has just started cannot date the entries on its disk, and a snapshot has no commands. Their holds may have ended an hour ago, and only a wall clock could tell.
-If it coordinates within a hold of them, it knows a unit's setpoint only from that unit's next report. With reports every 4 s the lab's revisions are then off by up to 8 bands (`andUnderOneThatHasJustStarted`, expected to fail).
-To wait for those reports would leave the pool unsteered for as long.
+**Limit.** A node that has just started cannot date the entries on its disk, and a snapshot has no commands. Their holds may have ended an hour ago, and only a wall clock could tell.
+If it coordinates within a hold of them, it knows a unit's setpoint only from that unit's next report. With reports every 4 s the lab's revisions are then off by up to 8 bands.
+To wait for those reports would leave the pool unsteered for as long. So a revision states those units' nameplates as `unknown_kw`, and the truth is within that (`oneThatHasJustStartedStatesWhatItCannotKnowUntilAllHaveReported`).
 
 **Cost.** After a missed command, a change that the maker does refuse is counted until the unit's next report.

@@ -1,10 +1,14 @@
 package tidewell.planner.proof;
 
+import java.util.BitSet;
+import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import tidewell.planner.control.Holds;
 import tidewell.planner.estimate.SentCommands;
+import tidewell.planner.estimate.TrackedUnit;
 import tidewell.protocol.Stamp;
+import tidewell.protocol.log.Setpoints;
 
 /**
  * How complete this replica's knowledge of the pool's commands is. A unit that is not heard is bounded by what it was
@@ -118,6 +122,22 @@ public final class KnownCommands {
     /** Commands that are unknown here may have left after this time. */
     double completeUntilSeconds() {
         return claim == null ? currentSeconds : Math.min(currentSeconds, claim.appliedSeconds);
+    }
+
+    /** The nameplates of the units that may be under an unknown command, once these setpoints have left. */
+    public double unknownWatts(List<TrackedUnit> units, Setpoints leaving, double nowSeconds) {
+        double leftSeconds = Math.min(missedSeconds, nowSeconds);
+        if (nowSeconds > leftSeconds + SentCommands.LONGEST_HOLD_SECONDS) {
+            return 0;
+        }
+        var replaced = new BitSet();
+        leaving.getSlotsList().forEach(replaced::set);
+        return units.stream()
+                .filter(unit -> !unit.isRetired() && !replaced.get(unit.slot))
+                .filter(unit -> unit.link.sentSeconds() <= leftSeconds
+                        && unit.link.reportSeconds() <= leftSeconds + unit.link.fenceSeconds())
+                .mapToDouble(unit -> unit.nameplateWatts)
+                .sum();
     }
 
     /** Commands that are unknown here may have left up to this time. */
