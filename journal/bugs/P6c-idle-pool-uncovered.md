@@ -12,7 +12,7 @@ They may have had power of their own just before, so three prompt starts vouch f
 **Test.** `InTimePowerTest.soDoesASmallOneWithinHalfAMinute`.
 
 **Cannot be fixed.** With no target nothing is commanded, and a pool that sleeps sends the same reports (`untilThenAPoolOfSleepersLooksJustTheSame`). Calling both covered once offered 10 MW that did not come for 15 s.
-Loads of the coordinator's own would move batteries with no order from the operator. `soDoesOneThatHasHadNoTarget` is expected to fail.
+Loads of the coordinator's own would move batteries with no order from the operator. So such a pool is called [`untested`](../decisions/untested.md).
 
 **Limit.** Where the band has room for only one or two trials at a time, as with 150 to 300 units, cover can come and go in the first 70 s. A small pool whose units have a minimum power stays `uncovered` until it has had work.
 

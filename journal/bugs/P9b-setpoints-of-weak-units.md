@@ -1,4 +1,4 @@
-# P9b: A weak unit got a setpoint beyond its rating (partly open)
+# P9b: A weak unit got a setpoint beyond its rating
 
 Found by: the author of the fix of P1e.
 
@@ -10,7 +10,8 @@ Found by: the author of the fix of P1e.
 
 **Test.** `AmendedUnitsTest.noSetpointIsRenewedBeyondALoweredRating`.
 
-**Still open.** A unit whose own limit is no higher than its rating is sent more than that, as before (`norIsOneSentBeyondARatingThatStays`, expected to fail).
+**Later.** A unit whose own limit is no higher than its rating was still sent a tenth more. It now gets 1.1% more at most (`norIsOneSentBeyondARatingThatStays`). With no such slack, every unit that had not been learned lost 1% of its usable power.
+A weak unit at its limit gives about 9% less. Over ten seeds the gate's `real-tight-outage` went from 92.1 to 90.7% delivered, and `loss-in-a-tight-fleet` from 92.9 to 92.6%.
 
 **Tried, and undone.** Holding every unit's setpoint to its rating, and 1.1% more. That takes 9% off each weak unit, and tight pools need it: one missed two targets in a short silence that it rides out now,
 and another was off its target for 3.9 s after a trip (`LossTest`).

@@ -15,6 +15,8 @@ public enum Condition {
     OPERATOR_SILENT,
     /** The pool could not hold what it has sold through the loss of its worst failure domain. */
     UNCOVERED,
+    /** It could, if its idle units are awake. No load has shown that yet. */
+    UNTESTED,
     /** The target in force uses power that would be needed at once if the worst failure domain were lost. */
     SPENDING_RESERVE,
     /** No target has come yet, or nothing is sold and none is in force. */
@@ -35,8 +37,8 @@ public enum Condition {
         if (pool.operatorSilent()) {
             holding.add(pool.award().isNothing() ? IDLE : OPERATOR_SILENT);
         }
-        if (!pool.covered(1) || !pool.covered(-1)) {
-            holding.add(UNCOVERED);
+        for (int sign : new int[] {1, -1}) {
+            pool.lack(sign).ifPresent(lack -> holding.add(lack == Lack.UNTESTED ? UNTESTED : UNCOVERED));
         }
         if (pool.isSpendingReserve()) {
             holding.add(SPENDING_RESERVE);

@@ -7,5 +7,7 @@ public enum Lack {
     /** Its units are too slow to reach an award by the deadline. */
     SPEED,
     /** Their charge would not hold an award for as long as it takes to trade energy. */
-    CHARGE
+    CHARGE,
+    /** It is quick enough only if its idle units are awake, which no load has shown yet. */
+    UNTESTED
 }

@@ -99,10 +99,13 @@ public record PoolStatus(
         if (way.firmWatts() < Math.max(awardWatts, operatorSilent ? 0 : sign * targetWatts)) {
             return Optional.of(Lack.POWER);
         }
-        if (way.inTimeWatts() < awardWatts) {
+        if (way.inTimeWatts() + way.untestedWatts() < awardWatts) {
             return Optional.of(Lack.SPEED);
         }
-        return way.lastingWatts() < awardWatts ? Optional.of(Lack.CHARGE) : Optional.empty();
+        if (way.lastingWatts() < awardWatts) {
+            return Optional.of(Lack.CHARGE);
+        }
+        return way.inTimeWatts() < awardWatts ? Optional.of(Lack.UNTESTED) : Optional.empty();
     }
 
     /** Whether the loss of the worst failure domain, now, would take power out of the band before it was made up. */

@@ -38,7 +38,8 @@ public record BesideSchedule(PoolSettings pool, long scheduledWatts, long nowSec
                 less(way.inTimeWatts(), usedWatts),
                 way.energyWattHours(),
                 less(way.sellableQuarterHourWatts(), mostWatts(sign, SELLING_QUARTER_MINUTES)),
-                less(way.sellableFourHoursWatts(), mostWatts(sign, FOUR_HOURS_MINUTES)));
+                less(way.sellableFourHoursWatts(), mostWatts(sign, FOUR_HOURS_MINUTES)),
+                way.untestedWatts());
     }
 
     private long mostWatts(int sign, int minutes) {

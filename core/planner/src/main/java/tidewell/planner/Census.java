@@ -45,6 +45,7 @@ final class Census {
         private final Reserve fourHours;
         private double usableWatts;
         private double inTimeWatts;
+        private double untestedWatts;
         private double joules;
 
         Side(int sign, int makers) {
@@ -59,7 +60,9 @@ final class Census {
             double watts = unit.dependableWatts(sign);
             double unitJoules = watts > 0 ? unit.charge.joules(sign) : 0;
             usableWatts += watts;
-            double reachedWatts = reachedWatts(unit, watts);
+            double awakeWatts = reachedWatts(unit, watts);
+            double reachedWatts = unit.maySleepUnseen(nowSeconds) ? 0 : awakeWatts;
+            untestedWatts += awakeWatts - reachedWatts;
             inTimeWatts += reachedWatts;
             double sellableWatts = SELLABLE_SHARE * reachedWatts;
             joules += unitJoules;
@@ -75,8 +78,7 @@ final class Census {
         private double reachedWatts(TrackedUnit unit, double watts) {
             boolean reverses = sign * (unit.watts() + unit.charge.baselineWatts()) < 3 * unit.response.noiseWatts();
             double stallSeconds = Math.max(unit.wakeSeconds(nowSeconds), reverses ? unit.restSeconds() : 0);
-            if (Leeway.isLong(Math.max(stallSeconds, unit.wakeSeconds(nowSeconds + DOZING_SECONDS)))
-                    || unit.maySleepUnseen(nowSeconds)) {
+            if (Leeway.isLong(Math.max(stallSeconds, unit.wakeSeconds(nowSeconds + DOZING_SECONDS)))) {
                 return 0;
             }
             double waitSeconds = Math.max(0, unit.commands.changeFromSeconds() - nowSeconds)
@@ -95,7 +97,8 @@ final class Census {
                     Math.round(inTimeWatts),
                     Math.round(joules / HOUR_SECONDS),
                     Math.min(quarterHour.firmWatts(), Math.round(inTimeWatts)),
-                    Math.min(fourHours.firmWatts(), Math.round(inTimeWatts)));
+                    Math.min(fourHours.firmWatts(), Math.round(inTimeWatts)),
+                    Math.round(untestedWatts));
         }
     }
 

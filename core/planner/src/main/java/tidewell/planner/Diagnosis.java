@@ -48,11 +48,14 @@ final class Diagnosis {
         if (unit.meter.health() != Meter.Health.SOUND) {
             return unit.meter.health() == Meter.Health.STUCK ? Trouble.METER_STUCK : Trouble.METER_WRONG;
         }
-        if (unit.isFailing()) {
+        if (unit.hasFailedAnExam()) {
             return Trouble.NOT_FOLLOWING;
         }
         if (unit.link.isDeaf()) {
             return Trouble.COMMANDS_LOST;
+        }
+        if (unit.seemsToFail()) {
+            return Trouble.UNTESTED;
         }
         if (unit.response.leastGain() > NAMED_GAIN) {
             return Trouble.METER_HIGH;

@@ -59,12 +59,14 @@ public record Figures(
         METER_STUCK,
         /** The meter has the wrong sign or scale. The unit gets no load. */
         METER_WRONG,
-        /** It acknowledges commands, but delivers less. It is asked only for what it has metered. */
+        /** It acknowledges commands, and has stood still under a load that nothing else explains. */
         NOT_FOLLOWING,
         /** It reports, but commands do not reach it. */
         COMMANDS_LOST,
         /** Its reports are over 4 s old when they come. */
         REPORTS_LATE,
+        /** It has metered too little, and has failed no exam. It is asked only for what it has metered. */
+        UNTESTED,
         /** The meter shows more than was asked. The excess does not count as proof of a target. */
         METER_HIGH,
         /** Its charge readings do not follow its meter, so its charge is reckoned instead. */
@@ -82,6 +84,7 @@ public record Figures(
      * @param reserveWatts headroom beyond the target in force
      * @param lastingWatts the firm power that the energy sustains for {@link #COVER_MINUTES}
      * @param inTimeWatts how far the answering units get from rest within the deadline
+     * @param untestedWatts how much further they get if idle ones that may be asleep are not
      */
     public record Direction(
             long usableWatts,
@@ -91,7 +94,30 @@ public record Figures(
             long inTimeWatts,
             long energyWattHours,
             long sellableQuarterHourWatts,
-            long sellableFourHoursWatts) {}
+            long sellableFourHoursWatts,
+            long untestedWatts) {
+        /** With no untested units. */
+        public Direction(
+                long usableWatts,
+                long firmWatts,
+                long reserveWatts,
+                long lastingWatts,
+                long inTimeWatts,
+                long energyWattHours,
+                long sellableQuarterHourWatts,
+                long sellableFourHoursWatts) {
+            this(
+                    usableWatts,
+                    firmWatts,
+                    reserveWatts,
+                    lastingWatts,
+                    inTimeWatts,
+                    energyWattHours,
+                    sellableQuarterHourWatts,
+                    sellableFourHoursWatts,
+                    0);
+        }
+    }
 
     /** One maker's units, by state. Those set aside are among the answering, but are given no load. */
     public record Maker(String name, int answering, int silent, int setAside) {}

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.planner.Figures.Suspect;
 import tidewell.planner.Figures.Trouble;
 import tidewell.protocol.Pools;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
 
@@ -72,6 +76,39 @@ class TroublesTest {
         run(10, (slot, report) -> slot == 52 ? report.setBootId(nowMillis) : report);
 
         assertThat(planner.figures(nowMillis).suspects()).isEmpty();
+    }
+
+    /** Its house has it above any minimum, and its meter may round the load away. */
+    @ParameterizedTest
+    @CsvSource({"210, false", "900, true"})
+    void onlyALoadThatNoMeterRoundsAwayCanBeFailed(int setpointWatts, boolean listed) {
+        run(50, (_, report) -> report.setBaselineW(1_500 + (int) (nowMillis % 7)));
+        for (int revision = 0; revision < 15; revision++) {
+            int applied = revision;
+            long sentMillis = nowMillis;
+            planner.commanded(
+                    Stamp.of(1, revision),
+                    Setpoints.newBuilder()
+                            .addSlots(50)
+                            .addWatts(setpointWatts)
+                            .addHoldMs(3_000)
+                            .build(),
+                    nowMillis);
+            run(
+                    1,
+                    (slot, report) -> slot != 50
+                            ? report
+                            : report.setBaselineW(1_500)
+                                    .setDeliveredW((int) (nowMillis / 500 % 3))
+                                    .setEpoch(1)
+                                    .setRevision(applied)
+                                    .setSetpointW(setpointWatts)
+                                    .setAppliedAgeMs((int) (nowMillis - sentMillis - 50))
+                                    .setHoldLeftMs((int) (3_050 - nowMillis + sentMillis)));
+        }
+
+        assertThat(planner.figures(nowMillis).suspects().contains(new Suspect("u50", Trouble.NOT_FOLLOWING)))
+                .isEqualTo(listed);
     }
 
     @Test

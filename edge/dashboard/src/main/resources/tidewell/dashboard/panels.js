@@ -14,6 +14,7 @@ const CONDITIONS = {
   unconfirmed: { words: "Unconfirmed", level: "warning" },
   operator_silent: { words: "Operator silent", level: "warning" },
   uncovered: { words: "Reserve low", level: "warning" },
+  untested: { words: "Untested", level: "warning" },
   spending_reserve: { words: "Reserve in use", level: "warning" },
   idle: { words: "Idle", level: "calm" },
   normal: { words: "Normal", level: "calm" },
@@ -22,6 +23,7 @@ const CONDITIONS = {
 const LACKS = {
   POWER: { words: "Without its largest maker it has only", figure: "firm_watts" },
   SPEED: { words: "By the deadline it reaches only", figure: "in_time_watts" },
+  UNTESTED: { words: "Idle units may be asleep. The rest reach only", figure: "in_time_watts" },
   CHARGE: { words: "For 45 minutes it can hold only", figure: "lasting_watts" },
 };
 const MAX_MAKERS = 30;
@@ -67,7 +69,7 @@ function amountAndCause(notice, scale) {
 export function reason(pool) {
   const view = liveView(pool);
   if (view?.trouble && ["short", "unconfirmed"].includes(pool.condition)) return amountAndCause(view.trouble, view.sold_watts);
-  if (!view || pool.condition !== "uncovered") return "";
+  if (!view || !["uncovered", "untested"].includes(pool.condition)) return "";
   const way = view.up.lack ? "up" : "down";
   const lack = LACKS[view[way].lack ?? ""];
   return lack ? el("small", `${lack.words} ${power(view.figures[way][lack.figure], view.sold_watts)} ${way}ward`) : "";

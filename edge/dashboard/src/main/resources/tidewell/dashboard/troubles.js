@@ -15,6 +15,7 @@ const TROUBLES = {
   meter_stuck: "Meter stuck",
   meter_wrong: "Meter has the wrong sign or scale",
   not_following: "Does not follow",
+  untested: "Gives too little, untested",
   commands_lost: "Commands do not reach it",
   reports_wrong: "Reports cannot be true",
   reports_late: "Reports come too late",

@@ -73,7 +73,9 @@ enum Point {
             case UNCONFIRMED -> bit(feed.conditions().contains(Condition.UNCONFIRMED) || feed.awaitingMeters());
             case AWAITING_METERS -> bit(feed.awaitingMeters());
             case OPERATOR_SILENT -> bit(feed.conditions().contains(Condition.OPERATOR_SILENT));
-            case COVER_LOST -> bit(feed.conditions().contains(Condition.UNCOVERED));
+            case COVER_LOST ->
+                bit(feed.conditions().contains(Condition.UNCOVERED)
+                        || feed.conditions().contains(Condition.UNTESTED));
         };
     }
 

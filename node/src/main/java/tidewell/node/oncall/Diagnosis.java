@@ -189,6 +189,11 @@ final class Diagnosis {
                         "the charge would not hold what is sold for " + Figures.COVER_MINUTES + " minutes",
                         "Trade energy now: rebalance_kw says how much.",
                         pool);
+            case UNTESTED ->
+                Finding.warning(
+                        "no load has shown yet that the idle units are awake",
+                        "Send the pool targets for two minutes. Targets of zero will do.",
+                        pool);
         };
     }
 

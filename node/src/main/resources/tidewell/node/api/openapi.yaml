@@ -1208,7 +1208,7 @@ components:
         firm_kw: {type: number, description: "What is left after losing the worst failure domain."}
         reserve_kw: {type: number}
         covered: {type: boolean, description: "firm_kw reaches the target, and lasting_kw and in_time_kw every award of the next 45 minutes."}
-        lacks: {enum: [power, speed, charge], description: "Why it is not covered: firm_kw, in_time_kw or lasting_kw is too low."}
+        lacks: {enum: [power, speed, charge, untested], description: "Why it is not covered: firm_kw, in_time_kw or lasting_kw is too low, or idle units may be asleep."}
         energy_kwh: {type: number}
         sellable_quarter_hour_kw: {type: number}
         sellable_four_hours_kw: {type: number}
@@ -1235,7 +1235,7 @@ components:
         conditions:
           type: array
           description: Each that holds, worst first.
-          items: {enum: [no_coordinator, short, unconfirmed, operator_silent, uncovered, spending_reserve, idle, normal]}
+          items: {enum: [no_coordinator, short, unconfirmed, operator_silent, uncovered, untested, spending_reserve, idle, normal]}
         phase: {enum: [starting, asking, catching_up, current]}
         waiting_for: {type: array, items: {type: integer}, description: "Those it must hear from after a restart."}
         voters: {type: array, items: {type: integer}, description: "A dead replica is none until it is back."}
@@ -1281,7 +1281,7 @@ components:
         trouble:
           type: string
           enum: [name_shared, clock_went_back, reports_wrong, meter_stuck, meter_wrong, not_following, commands_lost, reports_late,
-            meter_high, charge_stale, silent, never_heard]
+            untested, meter_high, charge_stale, silent, never_heard]
     Troubles:
       type: object
       required: [counts, units]

@@ -13,7 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Unit;
-import tidewell.testkit.ExpectedToFail;
 
 /** The fleet desk corrects what is enrolled of units while they are under load. */
 class AmendedUnitsTest {
@@ -79,9 +78,8 @@ class AmendedUnitsTest {
         assertThat(highestShareOfTheFormerRating(85)).isBetween(0.8, 0.88);
     }
 
-    /** A weak unit, or one that is taken for weak, is asked for more to make up for that. Its own limit keeps it to its rating. */
+    /** A weak unit, or one that is taken for weak, is asked for more to make up for that. */
     @Test
-    @ExpectedToFail("P9b")
     void norIsOneSentBeyondARatingThatStays() {
         assertThat(highestShareOfTheFormerRating(100)).isBetween(0.95, 1.012);
     }

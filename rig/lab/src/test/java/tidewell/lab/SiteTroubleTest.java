@@ -71,7 +71,7 @@ class SiteTroubleTest {
         Run run = rideOut("{at_s: 15, do: misscale, units: {share: 0.05}, factor: 0.001}", 1);
 
         assertThat(run.loadLeft(15, 18)).isLessThan(0.3);
-        assertNamed(run, Trouble.NOT_FOLLOWING);
+        assertNamed(run, Trouble.UNTESTED);
     }
 
     @Test
@@ -91,7 +91,7 @@ class SiteTroubleTest {
         Run run = rideOut("{at_s: 16.1, do: ignore, units: {share: 0.15}}", 2);
 
         assertThat(run.score().outsideSeconds()).isLessThan(3);
-        assertNamed(run, Trouble.NOT_FOLLOWING);
+        assertNamed(run, Trouble.UNTESTED);
     }
 
     @Test

@@ -41,6 +41,7 @@ public final class Statuses {
                 .setFirmW(way.firmWatts())
                 .setLastingW(way.lastingWatts())
                 .setInTimeW(way.inTimeWatts())
+                .setUntestedW(way.untestedWatts())
                 .setEnergyWh(way.energyWattHours())
                 .setSellableQuarterHourW(way.sellableQuarterHourWatts())
                 .setSellableFourHoursW(way.sellableFourHoursWatts());
@@ -116,7 +117,8 @@ public final class Statuses {
                 Math.round(kept * total(parts, ShardStatus.Direction::getInTimeW)),
                 total(parts, ShardStatus.Direction::getEnergyWh),
                 Math.round(kept * total(parts, ShardStatus.Direction::getSellableQuarterHourW)),
-                Math.round(kept * total(parts, ShardStatus.Direction::getSellableFourHoursW)));
+                Math.round(kept * total(parts, ShardStatus.Direction::getSellableFourHoursW)),
+                Math.round(kept * total(parts, ShardStatus.Direction::getUntestedW)));
     }
 
     /** Leaves out a trouble that only a later release knows. */

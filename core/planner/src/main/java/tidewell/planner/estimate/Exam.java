@@ -27,6 +27,9 @@ final class Exam {
     /** A load shows in readings if it is this many times their doubt. */
     private static final double TELLING_DOUBTS = 3;
 
+    /** A meter that has only shown zero may count in steps of 200 W, so no smaller load than this can be failed. */
+    private static final double LEAST_FAILED_WATTS = TELLING_DOUBTS * 200;
+
     /** A load that is given for the purpose is this much above the least that tells, since baselines wander. */
     private static final double MARGIN = 1.1;
 
@@ -82,7 +85,9 @@ final class Exam {
         asked(setpointWatts, atSeconds);
         if (isTelling(setpointWatts)) {
             goingSeconds = lasts ? goingSeconds : Math.max(atSeconds, freeSeconds) + START_SECONDS;
-            large = (large || !lasts) && totalWatts(setpointWatts) >= Stalls.MOST_MIN_WATTS;
+            large = (large || !lasts)
+                    && totalWatts(setpointWatts) >= Stalls.MOST_MIN_WATTS
+                    && Math.abs(setpointWatts) >= LEAST_FAILED_WATTS;
             lasts = true;
             sign = setpointWatts > 0 ? 1 : -1;
             untilSeconds = atSeconds;
@@ -126,15 +131,13 @@ final class Exam {
     }
 
     private double loadWatts(int way) {
-        double watts = MARGIN
-                * Math.max(
-                        TELLING_DOUBTS * doubtWatts(),
-                        (leastWatts() - way * unit.charge.baselineWatts()) / WEAKEST_GAIN);
+        double watts =
+                MARGIN * Math.max(tellingWatts(), (leastWatts() - way * unit.charge.baselineWatts()) / WEAKEST_GAIN);
         return watts < unit.charge.usableWatts(way) ? way * watts : 0;
     }
 
     boolean isTelling(double setpointWatts) {
-        return Math.abs(setpointWatts) >= TELLING_DOUBTS * doubtWatts()
+        return Math.abs(setpointWatts) >= tellingWatts()
                 && side(setpointWatts) != 0
                 && unit.charge.allows(setpointWatts)
                 && !unit.isSetAside();
@@ -154,6 +157,10 @@ final class Exam {
     private double totalWatts(double setpointWatts) {
         int way = way(setpointWatts);
         return way * unit.charge.baselineWatts() + Math.min(way * setpointWatts, way * WEAKEST_GAIN * setpointWatts);
+    }
+
+    private double tellingWatts() {
+        return Math.max(TELLING_DOUBTS * doubtWatts(), strict ? LEAST_FAILED_WATTS : 0);
     }
 
     private double leastWatts() {
