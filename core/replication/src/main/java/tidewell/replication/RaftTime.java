@@ -17,7 +17,7 @@ final class RaftTime implements InstantSource {
         BUSY(TICK_MILLIS),
         /** A follower with nothing to wait for. */
         CALM(2 * TICK_MILLIS),
-        /** Any replica of a group that has long had no entry. A follower of 0.3.0 waits for 800 ms. */
+        /** Any replica of a group that has long had no entry. */
         RESTING(5 * TICK_MILLIS);
 
         final long millis;

@@ -42,10 +42,8 @@ record Overview(int servedBy, List<Pool> pools, List<Node> nodes, List<NoticeVie
 
     static Overview of(Site site, List<NodeView> answers, Predicate<String> mayRead) {
         List<NoticeView> notices = newestNotices(answers, mayRead);
-        Map<String, List<PoolView>> views = answers.stream()
-                .flatMap(answer -> answer.pools().stream())
-                .filter(view -> view.condition() != null)
-                .collect(groupingBy(PoolView::pool));
+        Map<String, List<PoolView>> views =
+                answers.stream().flatMap(answer -> answer.pools().stream()).collect(groupingBy(PoolView::pool));
         List<Pool> pools = site.pools().stream()
                 .filter(mayRead)
                 .sorted()
@@ -86,18 +84,10 @@ record Overview(int servedBy, List<Pool> pools, List<Node> nodes, List<NoticeVie
                 MAX_NOTICES);
     }
 
-    private static Site.Readiness readiness(List<PoolView> replicas) {
-        int behind = (int) replicas.stream()
-                .filter(view -> !view.ready() || view.ageMs() > STALE_MILLIS)
-                .count();
-        return new Site.Readiness(behind == 0, replicas.size(), behind);
-    }
-
     private static Node node(int id, URI address, List<NodeView> answers, List<Pool> pools) {
         Optional<NodeView> answer =
                 answers.stream().filter(view -> view.node() == id).findAny();
-        Site.Readiness readiness = answer.map(NodeView::readiness)
-                .orElseGet(() -> readiness(answer.map(NodeView::pools).orElse(List.of())));
+        Site.Readiness readiness = answer.map(NodeView::readiness).orElse(new Site.Readiness(false, 0, 0));
         return new Node(
                 id,
                 address,

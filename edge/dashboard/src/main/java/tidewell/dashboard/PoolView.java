@@ -11,7 +11,7 @@ import tidewell.planner.Figures;
  *
  * @param node the replica that saw it
  * @param coordinator negative if there is none
- * @param condition the worst that holds. A peer of 0.3.0 gives none, and its view is not used
+ * @param condition the worst that holds
  * @param targetWatts 0 once it has run out
  * @param trouble the shortfall or doubt that stands
  */
@@ -24,7 +24,7 @@ public record PoolView(
         long token,
         boolean ready,
         long epoch,
-        @Nullable Condition condition,
+        Condition condition,
         Cover up,
         Cover down,
         long soldWatts,

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Notice.Kind;
 
 class OverviewTest {
+    private static final Site.Readiness READY = new Site.Readiness(true, 1, 0);
+
     private final FakeCluster cluster = new FakeCluster(() -> {});
 
     @Test
@@ -71,7 +73,7 @@ class OverviewTest {
     @Test
     void aCoordinatorThatWasAwayBorrowsAnotherReplicasHistory() {
         var history = List.of(new PoolView.Sample(9_000, 1, 1, 1, 0));
-        var follower = new NodeView(1, List.of(PoolView.of(1, seen("a", 0, 2, true, 0), history)), List.of(), null);
+        var follower = new NodeView(1, List.of(PoolView.of(1, seen("a", 0, 2, true, 0), history)), List.of(), READY);
         Overview overview = Overview.of(cluster, List.of(view(0, seen("a", 0, 2, true, 0)), follower), _ -> true);
 
         assertThat(overview.pools().getFirst().view())
@@ -91,6 +93,6 @@ class OverviewTest {
                 node,
                 List.of(PoolView.of(node, pool, List.of())),
                 Stream.of(notices).map(NoticeView::of).toList(),
-                null);
+                READY);
     }
 }

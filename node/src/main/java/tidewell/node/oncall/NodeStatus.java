@@ -2,14 +2,13 @@ package tidewell.node.oncall;
 
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import tidewell.web.identity.Identity;
 
 /**
  * One node, in its own words.
  *
  * @param processId differs after every start
- * @param version its release, which a node of 0.3.0 or older does not give
+ * @param version its release
  * @param ready every pool that it hosts is ready and whole
  * @param links the MQTT clients that are connected
  * @param shards the replicas of large pools' shards, each described like a pool
@@ -17,7 +16,7 @@ import tidewell.web.identity.Identity;
 public record NodeStatus(
         int node,
         String processId,
-        @Nullable String version,
+        String version,
         boolean ready,
         long wallUs,
         long uptimeS,

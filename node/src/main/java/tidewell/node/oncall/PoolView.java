@@ -1,7 +1,6 @@
 package tidewell.node.oncall;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +29,9 @@ import tidewell.replication.ReplicaStatus;
  * @param alarm the one that stands
  * @param phase starting, asking (the restart rule), catching_up or current
  * @param waitingFor the nodes whose answer the restart rule still needs
- * @param voters a dead replica is none until it is back. A node of 0.3.0 does not say.
- * @param targetStands the pool follows its last target. A node of 0.4.0 does not say.
- * @param atRest the pool has wound down, and commands nothing. A node of 0.4.0 does not say.
+ * @param voters a dead replica is none until it is back.
+ * @param targetStands the pool follows its last target.
+ * @param atRest the pool has wound down, and commands nothing.
  * @param whole the replica holds every sealed segment
  */
 public record PoolView(
@@ -44,7 +43,7 @@ public record PoolView(
         @Nullable AlarmView alarm,
         String phase,
         List<Integer> waitingFor,
-        @Nullable List<Integer> voters,
+        List<Integer> voters,
         boolean whole,
         long enrolmentVersion,
         int units,
@@ -56,8 +55,8 @@ public record PoolView(
         long seq,
         double soldKw,
         double targetKw,
-        @Nullable Boolean targetStands,
-        @Nullable Boolean atRest,
+        boolean targetStands,
+        boolean atRest,
         double meanTargetKw,
         double scheduledKw,
         long targetAgeMs,
@@ -76,11 +75,6 @@ public record PoolView(
     private static final Figures.Direction NOTHING = new Figures.Direction(0, 0, 0, 0, 0, 0, 0, 0);
     private static final Figures NO_FIGURES = new Figures(0, 0, 0, 0, 0, NOTHING, NOTHING, List.of());
 
-    /** A peer of 0.3.0 gives no conditions. */
-    public PoolView {
-        conditions = Objects.requireNonNullElse(conditions, List.of());
-    }
-
     /** See {@link Figures.Suspect}. */
     public record Suspect(String unit, String trouble) {
         static Suspect of(Figures.Suspect suspect) {
@@ -91,7 +85,7 @@ public record PoolView(
     /**
      * See {@link Figures.Direction}.
      *
-     * @param lacks the {@link Lack} while it is not covered. A node of 0.3.0 does not say.
+     * @param lacks the {@link Lack} while it is not covered.
      */
     public record Direction(
             double soldKw,

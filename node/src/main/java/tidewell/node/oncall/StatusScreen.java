@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -118,7 +117,7 @@ final class StatusScreen {
                 node.coordinates(),
                 status.links(),
                 free,
-                Objects.requireNonNullElse(status.version(), "older"));
+                status.version());
     }
 
     private static String pool(PoolView pool) {
@@ -127,9 +126,7 @@ final class StatusScreen {
                 pool.pool(),
                 pool.ready() ? "node " + pool.coordinator() : "none",
                 pool.epoch(),
-                pool.ready() && !Boolean.FALSE.equals(pool.targetStands())
-                        ? format("%,d", Math.round(pool.targetKw()))
-                        : "-",
+                pool.ready() && pool.targetStands() ? format("%,d", Math.round(pool.targetKw())) : "-",
                 pool.ready() ? format("%,d", Math.round(pool.deliveredKw())) : "-",
                 format("%,d/%,d", pool.answering(), pool.units()),
                 pool.covered() ? "covers" : "thin",

@@ -58,7 +58,7 @@ public final class VouchCommand implements Subcommand, Runnable {
                     ("Nothing has changed. Giving up node %1$s loses every target and record that is on no node that runs."
                                     + " There can be such only if node %2$d was down or cut off while node %1$s went on, and"
                                     + " another node has lost its disk since. Node %1$s can then come back only with an empty"
-                                    + " data folder, and nodes of 0.4.0 take no part until they are upgraded. If it cannot be"
+                                    + " data folder. If it cannot be"
                                     + " brought back as it is, run this again with --yes.")
                             .formatted(named, number));
         }

@@ -15,7 +15,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidewell.node.runtime.Machine;
 import tidewell.web.Json;
-import tools.jackson.databind.DeserializationFeature;
 
 /** Questions from one node to another. A payload is the call's 8-byte id, then JSON. */
 public final class Calls {
@@ -117,10 +116,6 @@ public final class Calls {
     }
 
     private static <T> T unpack(ByteString payload, Class<T> type) {
-        // During an upgrade, a peer of the release before leaves out the newest fields.
-        return Json.MAPPER
-                .readerFor(type)
-                .without(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-                .readValue(payload.substring(Long.BYTES).newInput());
+        return Json.MAPPER.readValue(payload.substring(Long.BYTES).newInput(), type);
     }
 }

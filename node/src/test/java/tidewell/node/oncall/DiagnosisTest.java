@@ -163,6 +163,8 @@ class DiagnosisTest {
 
     private PoolView viewOf(String pool) {
         view.put("pool", pool);
+        view.putIfAbsent("conditions", List.of());
+        view.putIfAbsent("target_stands", true);
         return Json.MAPPER
                 .rebuild()
                 .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)

@@ -46,12 +46,9 @@ record NodeJson(
 
     /**
      * @param moves words the replicas that are on their way
-     * @param needOneSite the groups that the loss of some one site would stop. A node of 0.3.0 does not say.
+     * @param needOneSite the groups that the loss of some one site would stop
      */
-    record Listing(
-            List<NodeJson> nodes,
-            List<String> moves,
-            @Nullable List<String> needOneSite) {
+    record Listing(List<NodeJson> nodes, List<String> moves, List<String> needOneSite) {
         NodeJson node(int id) {
             return nodes.stream()
                     .filter(node -> node.id() == id)

@@ -78,7 +78,7 @@ public final class NodesCommand implements Subcommand {
                     .toList();
             Columns.print(spec.commandLine().getOut(), header, rows);
             listing.moves().forEach(spec.commandLine().getOut()::println);
-            if (listing.needOneSite() != null && !listing.needOneSite().isEmpty()) {
+            if (!listing.needOneSite().isEmpty()) {
                 spec.commandLine()
                         .getOut()
                         .println("The loss of one site would stop: " + String.join(", ", listing.needOneSite())

@@ -73,7 +73,7 @@ public final class Aggregates {
                 side.hasReachableW() ? side.getReachableW() : side.getAvailableW());
     }
 
-    /** A shard that is not yet heard does not say, and nor does one of 0.4.0. */
+    /** A shard that is not yet heard does not say. */
     static long ratedWatts(Sums.Side side) {
         return side.hasRatedW() ? side.getRatedW() : UNKNOWN_RATED_WATTS;
     }

@@ -15,18 +15,17 @@ public final class Lessons {
         return lessons.array();
     }
 
-    /** A replica of 0.3.0 tells nothing of kinds. Lessons of any other length are ignored. */
+    /** Lessons for another number of units or kinds are ignored. */
     public static void learn(List<TrackedUnit> units, float[] lessons) {
         List<Kind> kinds = kinds(units);
         int unitValues = units.size() * Response.LESSON_VALUES;
-        if (lessons.length == unitValues + kinds.size() * Kind.LESSON_VALUES) {
-            // Kinds come first, or the units would follow a change that their own lessons already hold.
-            var unread = FloatBuffer.wrap(lessons).position(unitValues);
-            kinds.forEach(kind -> kind.learn(unread));
-        } else if (lessons.length != unitValues) {
+        if (lessons.length != unitValues + kinds.size() * Kind.LESSON_VALUES) {
             return;
         }
-        var unread = FloatBuffer.wrap(lessons);
+        // Kinds come first, or the units would follow a change that their own lessons already hold.
+        var unread = FloatBuffer.wrap(lessons).position(unitValues);
+        kinds.forEach(kind -> kind.learn(unread));
+        unread.rewind();
         units.forEach(unit -> unit.response.adoptIfSurer(unread));
     }
 
