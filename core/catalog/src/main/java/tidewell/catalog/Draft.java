@@ -103,7 +103,7 @@ final class Draft {
         if (!retired(old) && retired(row)) {
             pool.setRetirementVersion(version());
         }
-        var next = row.toBuilder().clearSale();
+        var next = row.toBuilder();
         if (!Owners.areSame(old.getUnit(), row.getUnit())) {
             next.setSale(Dating.sale(pool, old.getUnit(), row.getUnit(), version()));
         } else if (old.hasSale()) {

@@ -94,6 +94,10 @@ public final class FleetCopy {
                 .setReplicas(pool.getWantedReplicas())
                 .setCommonAddress(pool.getCommonAddress())
                 .setWantedShards(pool.getWantedShards());
+        pool.getSettingChangesList().stream()
+                .filter(setting -> setting.getChange().getFromUs() > 0)
+                .forEach(setting -> saved.putSinceUs(
+                        setting.getColumn(), setting.getChange().getFromUs()));
         for (int index = 0; index < pool.getPageVersionsCount(); index++) {
             saved.addAllSlots(
                     Objects.requireNonNull(pages.get(key(pool, index))).encoded());

@@ -200,6 +200,15 @@ final class FleetRestorer {
                 .filter(shard -> shard.getStage() != Shard.Stage.OWNING)
                 .forEach(shard -> shard.setStage(Shard.Stage.OWNING)
                         .setAfterEpoch(shard.getAfterEpoch() > 0 ? shard.getAfterEpoch() : leap));
+        pool.clearSettingChanges();
+        saved.getSinceUsMap().forEach((column, micros) -> {
+            if (!column.equals("common_address") || pool.getCommonAddress() == saved.getCommonAddress()) {
+                pool.addSettingChangesBuilder()
+                        .setColumn(column)
+                        .getChangeBuilder()
+                        .setFromUs(micros);
+            }
+        });
         present.getShardsList().stream().skip(settings.getShardsCount()).forEach(settings::addShards);
         pool.setSettings(settings)
                 .setFilledFrom(saved.getOrigin().toBuilder().setLeap(leap))
@@ -232,6 +241,10 @@ final class FleetRestorer {
                 Slot holder = holders.get(unit.getName());
                 var row = saved.toBuilder();
                 row.getUnitBuilder().setSlot(number);
+                if (row.getSale().getPendingVersion() > 0) {
+                    // Its version was another catalog's. The new log takes it with its first definition.
+                    row.clearSale();
+                }
                 if (holder == null || !holder.pool().equals(name(pool)) || holder.number() != number) {
                     row.clearTransfer().setSuperseded(true).getUnitBuilder().setStanding(Unit.Standing.RETIRED);
                 } else if (row.hasTransfer()

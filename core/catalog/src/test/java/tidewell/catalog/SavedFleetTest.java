@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -12,12 +13,19 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.DatedChange;
 import tidewell.catalog.wire.FoundUnit;
 import tidewell.catalog.wire.Outcome;
+import tidewell.catalog.wire.PoolEdit;
+import tidewell.catalog.wire.PoolEdits;
+import tidewell.catalog.wire.UnitEdit;
 import tidewell.catalog.wire.UnitQuery;
 import tidewell.catalog.wire.UnitRow;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Taking;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedFleet;
+import tidewell.protocol.saved.SavedPool;
 import tidewell.protocol.saved.SavedSlot;
 
 /** The whole fleet out of one catalog and into another. */
@@ -72,6 +80,40 @@ class SavedFleetTest {
                 .filteredOn(slot -> slot.getUnit().getSlotGivenAnew())
                 .extracting(slot -> slot.getUnit().getName())
                 .containsExactly("late");
+    }
+
+    @Test
+    void withTheTimesThatItsLogsGaveAndNothingPending() throws InterruptedException {
+        cluster.run(3_000);
+        cluster.dated.put(
+                "p0",
+                List.of(Taking.newBuilder()
+                        .setVersion(1_000)
+                        .setThroughSlot(UNITS)
+                        .setAtUs(9_000)
+                        .build()));
+        var address = PoolEdit.newBuilder()
+                .setSettings(PoolSettings.newBuilder().setName("p0"))
+                .setCommonAddress(9);
+        cluster.insist(
+                0, CatalogRequest.newBuilder().setPools(PoolEdits.newBuilder().addEdits(address)));
+        cluster.insist(0, sale("u0"));
+        cluster.stalled.add("p0");
+        cluster.ask(0, sale("u2"));
+
+        restore(save(() -> {}));
+
+        SavedPool pool = save(() -> {}).getPools(0);
+        assertThat(pool.getSinceUsMap()).isEqualTo(Map.of("common_address", 9_000L));
+        assertThat(pool.getSlotsList().subList(0, 2))
+                .map(bytes -> Codec.decode(UnitRow.parser(), bytes).getSale())
+                .containsExactly(DatedChange.newBuilder().setFromUs(9_000).build(), DatedChange.getDefaultInstance());
+    }
+
+    private static CatalogRequest.Builder sale(String unit) {
+        var sale = Edits.units(Stream.of(UnitEdit.newBuilder().setName(unit).setOwner("Buyer")));
+        sale.getUnitsBuilder().setAskedUs(1_000);
+        return sale;
     }
 
     @Test
