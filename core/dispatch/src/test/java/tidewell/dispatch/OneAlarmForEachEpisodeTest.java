@@ -145,17 +145,29 @@ class OneAlarmForEachEpisodeTest {
     }
 
     @Test
-    void theTimerSpeaksInTimeWhileEveryReplicaIsHeldUp() {
+    void theTimerSpeaksEarlyWhileEveryReplicaIsHeldUp() {
         bench.nodes.forEach(node -> node.planner.outlook = new Outlook.Open());
         bench.answer(0, 2, 60_000);
         bench.nodes.forEach(node -> node.paused = true);
 
-        for (int millis = 0; millis < 3_900; millis += 50) {
+        for (int millis = 0; millis < 2_000; millis += 50) {
             bench.run(50);
-            bench.node(0).replica.watchdog().tick(0);
+            bench.node(0).replica.watchdog().tickBeside(0);
         }
 
         assertThat(bench.heard).anyMatch(notice -> notice.getSeq() == 2 && NoticeKinds.isAlarm(notice));
+    }
+
+    @Test
+    void butNotAfterAPauseOfTheWholeNode() {
+        bench.nodes.forEach(node -> node.planner.outlook = new Outlook.Open());
+        bench.answer(0, 2, 60_000);
+        bench.node(1).paused = true;
+        bench.run(2_500);
+
+        bench.node(1).replica.watchdog().tickBeside(0);
+
+        assertThat(bench.heard).noneMatch(NoticeKinds::isAlarm);
     }
 
     private void lapse(Outlook outlook, long millis) {

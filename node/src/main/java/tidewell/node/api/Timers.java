@@ -28,7 +28,7 @@ public final class Timers {
                 () -> {
                     keepTicking();
                     long allowanceMillis = tardiness.allowanceMillis();
-                    watchdogs.get().forEach(watchdog -> watchdog.tick(allowanceMillis));
+                    watchdogs.get().forEach(watchdog -> watchdog.tickBeside(allowanceMillis));
                     tardiness.ticked(clock.nowMillis() - plannedMillis);
                 },
                 EVERY_MILLIS);

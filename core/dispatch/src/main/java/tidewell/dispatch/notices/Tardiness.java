@@ -27,6 +27,10 @@ public final class Tardiness {
     public long allowanceMillis() {
         long[] sorted = lateMillis.clone();
         Arrays.sort(sorted);
-        return WAITS_PER_NOTICE * Math.max(0, sorted[TICKS_REMEMBERED - 2] - USUAL_MILLIS);
+        return allowanceFor(sorted[TICKS_REMEMBERED - 2]);
+    }
+
+    static long allowanceFor(long lateMillis) {
+        return WAITS_PER_NOTICE * Math.max(0, lateMillis - USUAL_MILLIS);
     }
 }

@@ -31,6 +31,8 @@ public final class Watchdog {
     private static final int LOOKING_MILLIS = 2_000;
     /** It leaves a target's last word to the coordinator for this much longer. */
     private static final int PATIENCE_MILLIS = 1_000;
+    /** Two ticks of a pool that has a target. */
+    private static final int USUAL_GAP_MILLIS = 200;
     /** Several failovers' time. */
     private static final int CRITICAL_AFTER_MILLIS = 10_000;
 
@@ -74,6 +76,10 @@ public final class Watchdog {
     private long graceMillis;
 
     private long tickedMillis;
+    private long poolsAllowanceMillis;
+    /** For how long this has been ticked from another thread alone. */
+    private long heldUpMillis;
+
     private long quietUntilMillis = NEVER;
 
     public Watchdog(Clock clock, Outlet outlet) {
@@ -161,8 +167,29 @@ public final class Watchdog {
         return Math.max(wordMillis + Math.min(word.getAssuredMs(), deadlineMillis), alarmedMillis + deadlineMillis);
     }
 
-    /** @param allowanceMillis see {@link Tardiness} */
+    /**
+     * From the pool's own thread.
+     *
+     * @param allowanceMillis see {@link Tardiness}
+     */
     public synchronized void tick(long allowanceMillis) {
+        poolsAllowanceMillis = allowanceMillis;
+        heldUpMillis = 0;
+        look(allowanceMillis);
+    }
+
+    /**
+     * From another. While the pool's thread is held up, targets have waited unseen on their way in, and notices will on
+     * their way out. So it then speaks earlier. A pause of the whole node does not count.
+     */
+    public synchronized void tickBeside(long allowanceMillis) {
+        heldUpMillis += Math.min(clock.nowMillis() - tickedMillis, USUAL_GAP_MILLIS);
+        long heldAllowanceMillis =
+                Math.min(Tardiness.allowanceFor(heldUpMillis - USUAL_GAP_MILLIS), deadlineMillis / 2);
+        look(Math.max(allowanceMillis, Math.max(poolsAllowanceMillis, heldAllowanceMillis)));
+    }
+
+    private void look(long allowanceMillis) {
         long nowMillis = clock.nowMillis();
         long leadMillis = LEAD_MILLIS + allowanceMillis;
         boolean trusted =
