@@ -20,23 +20,25 @@ record Startup(SunSpecInverter inverter, LongSupplier clockMillis, Pause pause) 
                 + settleMillis
                 + Reversal.LONGEST_MILLIS
                 + Delivery.BASELINE_READINGS * Delivery.FRESH_MILLIS;
-        IOException problem = null;
+        long slowestMillis = 0;
         while (inverter.meterWatts().isEmpty()) {
             long lookMillis = clockMillis.getAsLong();
-            if (problem != null && (lookMillis > giveUpMillis || lookMillis > wellMillis + PATIENCE_MILLIS)) {
-                throw problem;
-            } else if (lookMillis > giveUpMillis) {
-                throw new IOException("it does not show its power (W of model 701), or shows more than its rating");
+            if (lookMillis > giveUpMillis) {
+                throw slowestMillis > Delivery.FRESH_MILLIS
+                        ? tooSlow(slowestMillis)
+                        : new IOException("it does not show its power (W of model 701), or shows more than its rating");
             }
             try {
+                boolean scans = !inverter.isKnown();
                 inverter.poll();
                 pause.pass(Agent.LOOK_PERIOD_MILLIS);
-                long tookMillis = clockMillis.getAsLong() - lookMillis;
-                problem = tookMillis > Delivery.FRESH_MILLIS ? tooSlow(tookMillis) : null;
                 wellMillis = clockMillis.getAsLong();
+                slowestMillis = scans ? slowestMillis : Math.max(slowestMillis, wellMillis - lookMillis);
             } catch (IOException failure) {
-                problem = failure;
                 pause.pass(Site.RECONNECT_MILLIS);
+                if (clockMillis.getAsLong() > Math.min(giveUpMillis, wellMillis + PATIENCE_MILLIS)) {
+                    throw failure;
+                }
             }
         }
     }

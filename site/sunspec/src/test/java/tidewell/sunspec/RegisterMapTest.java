@@ -142,9 +142,11 @@ class RegisterMapTest {
         assertThat(device.nowMillis).isBetween(7_000L, 12_000L);
     }
 
-    @Test
-    void aSlowDeviceIsCalledSo() {
-        device.beforeRead = _ -> device.pass(350);
+    /** Its looks differ in length, and the wait may end after any of them. */
+    @ParameterizedTest
+    @ValueSource(ints = {310, 320, 330, 340, 350, 360, 370, 380, 390})
+    void aSlowDeviceIsCalledSo(int answerMillis) {
+        device.beforeRead = _ -> device.pass(answerMillis);
         assertThatThrownBy(this::start).hasMessageContaining("too slowly");
     }
 
