@@ -10,6 +10,6 @@ Found by: the audit.
 
 **Tests.** `EveryWarningIsRecordedTest.aReplicaThatHasLeftTheLogHandsItsWarningsOn` and the two after it.
 
-**Limit.** A node that is cut off until its replica is dropped still loses them.
+**Later.** A node that was cut off until its replica was dropped still lost them. It now keeps them on disk: see [one judge](../decisions/one-judge.md#warnings-of-a-replica-that-stops).
 
 **Cost.** That needless warning now reaches every stream of the pool.

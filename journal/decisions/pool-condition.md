@@ -25,6 +25,8 @@ The first three share a cause: a state was rebuilt from a stream of events. Even
 
 It is a set and not one value. IEC 104 has a point for each, and a silent operator must not hide lost cover. The page shows the worst.
 
+Since [one judge](one-judge.md), `short` and `unconfirmed` come from the coordinator's alarm, and no replica derives them from notices.
+
 ## Cover
 
 Cover is judged against what is sold, since a pool is paid for being able to deliver while its target is zero. The open question was for

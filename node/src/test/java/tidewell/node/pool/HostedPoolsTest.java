@@ -21,6 +21,7 @@ import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
 import tidewell.dispatch.PoolStatus;
 import tidewell.node.Eventually;
+import tidewell.node.peer.Calls;
 import tidewell.node.peer.SocketPeers;
 import tidewell.node.runtime.Machine;
 import tidewell.node.runtime.ProcessClock;
@@ -29,6 +30,7 @@ import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Pools;
+import tidewell.protocol.log.Notice;
 import tidewell.settlement.Archive;
 
 @Timeout(90)
@@ -127,6 +129,41 @@ class HostedPoolsTest {
         assertThat(dropped).isNotEmptyDirectory();
         new DroppedLogs(dropped).add(logs.resolve("b"), Instant.now().plus(DroppedLogs.KEPT.multipliedBy(2)));
         assertThat(dropped).isEmptyDirectory();
+    }
+
+    @Test
+    void aWarningThatTheLogLacksWhenItsReplicaStopsIsKeptUntilALogHasIt() throws Exception {
+        HostedPool pool = host("a");
+        awaitAccepted(pool, 1, 1);
+        // No log takes it before its epoch is committed.
+        Notice warning = Notice.newBuilder()
+                .setEpoch(2)
+                .setKind(Notice.Kind.UNCONFIRMED)
+                .setRepeat(77)
+                .build();
+        pool.run(replica -> replica.dispatch().log(List.of(warning)));
+        Eventually.holds(
+                "it waits", () -> pool.watchdog().orElseThrow().unlogged().contains(warning));
+        pools.close();
+        var kept = KeptWarnings.of(premises);
+        assertThat(KeptWarnings.parse(Files.readAllBytes(kept.files().getFirst())))
+                .contains(warning);
+
+        try (var restarted = new HostedPools(premises, _ -> {})) {
+            HostedPool again = host(restarted, "a");
+            var calls = new Calls(premises.peers(), premises.machine());
+            new WarningCourier(kept, restarted, calls, _ -> List.of(0)).keepOffering(worker);
+            Eventually.holds(
+                    "it is handed over",
+                    () -> again.watchdog().stream()
+                            .anyMatch(timer -> timer.unlogged().contains(warning)));
+            assertThat(kept.files()).isNotEmpty();
+
+            awaitAccepted(again, 2, 2);
+
+            Eventually.holds(
+                    "the log has it, and the file is gone", () -> kept.files().isEmpty());
+        }
     }
 
     @Test

@@ -1,0 +1,46 @@
+# One judge, and one alarm
+
+## The problem
+
+On an ordinary day with real hardware, 76% of the targets that a pool delivered soundly got an alarm. A pool that was wholly dead raised the same one, and `status` said "0 critical".
+In overload, 1,000 small pools had 466 silent misses. A review of 345 bug pages put 37 down to one cause: every replica judged, from its own estimator.
+Three watches raised notices, and each replica then had to reconcile its own with those that it heard of, late or never.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Every replica goes on judging, by a better rule | Followers skim, so they know less and disagree. Their code runs on the pool's thread, which is what overload holds up. |
+| Only the coordinator speaks | A target whose coordinator dies would be silent until a successor comes, or for ever without a majority. |
+| The coordinator logs each verdict, and followers stream the log | A verdict is wanted most when nothing can be committed. |
+| **The coordinator judges, and every node runs a timer** | Chosen. A timer needs the deadlines from its log and the coordinator's last word, and no planner. |
+
+## The design
+
+- `Judge` lives for one term. `TargetVerdicts` says whether each target was reached, and `PowerVerdict` whether power keeps to the corridor.
+- Its word goes with each summary: what it has lately said, which targets are open or on track, until when the pool is assured, and the alarm.
+  It gives none unless a majority has echoed its clock within 1.4 s, so a coordinator that wakes from a pause is silent until it learns who leads.
+- `Watchdog` is the timer. It shares only a small lock with the pool's thread, and the node ticks it every 50 ms from a thread of its own.
+  A node with no replica keeps the `Lookout`, which asks the replicas' timers.
+- **A timer may mark its notice.** It speaks 80 ms after the judge would have, so any hitch or failover at a last call would be a false alarm. It marks the notice if the judge
+  called that very target on track within 1.2 s. A mark for the pool alone would not do: the alarm for a real miss would then come after the deadline.
+- **Keys.** Only a coordinator gives a marked notice the number 0, and a timer's alarm has 1. So no alarm can be dropped as the copy of a mark, and the code that noticed such twins is gone.
+- **The alarm is in the word, and not in the log**, for the reason above. Its id is its start in milliseconds, and a successor goes on with it. After a restart of every replica, trouble that lasts gets a new id.
+
+## What went wrong on the way
+
+- The first build foretold each target by an extra look at the planner. That is a survey and a proof of every unit, three more times a target, and a survey also moves the steering. The ordinary look now answers it.
+- A timer on its own thread was not enough. On a starved machine it was prompt, and notices still came 4.1 to 4.8 s after their targets were due, since both wait unseen in sockets. It now also allows for how late its pool is.
+- Lab tests that pin one seed flipped, though steering had not changed. The lab draws a time for each entry's sync, so one more logged notice changes every later draw.
+  Over 24 seeds a tripped maker left power outside for 3.77 s before and 3.78 s after, and 10 seeds were over that test's 3.75 s before. Over 48, a split overshot by more than 3% in 4 before and 2 after.
+
+## Warnings of a replica that stops
+
+A replica that was cut off until it was dropped took its last warnings with it ([N15b](../bugs/N15b-warnings-of-a-dropped-replica.md)). Leaving timers' notices out of the record would have ended the case, and weakened a promise.
+So a replica that stops writes what its log lacks to `notices/`, and the node offers that file to the pool's replicas every 2 s until one has seen it all logged. A crash still loses them: a sync for each warning would hold up the timer.
+
+## Cost
+
+- No follower gives a `met` or a `short` while there is no coordinator, not even for a target that is cut to its award.
+- A target's last word can take 30 s, and each revision lists up to 15 open epochs in place of 6.
+- `core/dispatch` did not get shorter by this: the watches' 1,830 lines became about as many, which now include the alarm, refusals and the handover.
