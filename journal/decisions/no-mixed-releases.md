@@ -7,7 +7,7 @@ existed only while releases were mixed. One gate also misfired for a replica tha
 | --- | --- | --- |
 | Keep running beside the release before | An upgrade costs no target | Every redesign needs its old twin, and the twin has faults that cannot be mended from outside |
 | One logged cluster version, raised when all can follow | One signal in place of five | The old behaviour must still be kept until it is raised |
-| **Restart all together, and put a range of versions into the greeting** | No old behaviour is kept. A later release can offer two versions | One gap in dispatch: see [figures](../../docs/figures.md) |
+| **Restart all together, and put a range of versions into the greeting** | No old behaviour is kept. A later release can offer two versions | One gap in dispatch: see [figures](../../docs/figures.md#an-upgrade) |
 
 ## The first start
 
