@@ -55,6 +55,7 @@ the agent reported zero, while the battery still stood and its house lacked the 
 ## Cost
 
 - A pool of sites with no meter proves no target, and its bounds of pay say next to nothing. Its best figure is as wrong as before.
+- One such unit, or one that lies about its doubt, takes up to twice its nameplate of the band. That cost a pool of 150 units its `met`, and one of 600 nothing (`FalseReportsTest`). Loading such units last would mend it, and was not built.
 - Agents of 0.5.0 state no doubt, and so prove nothing under load.
 - A hybrid in the sun that does not follow its house has up to 7% of its battery's power in doubt.
 - The module grew by half, from 2,100 lines to 3,200. We had hoped to delete the nudges and `Stillness`, but a doubt neither frees a frozen unit's load nor improves the best figure.

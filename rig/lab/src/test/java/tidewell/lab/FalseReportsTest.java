@@ -19,7 +19,10 @@ import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
 
-/** Whatever one unit reports costs that unit alone. */
+/**
+ * Whatever one unit reports costs that unit alone. A doubt that it states cannot be told from a true one, so it also
+ * takes up to twice its nameplate of the band that a proof needs.
+ */
 class FalseReportsTest {
     private static final long[] EDGES = {
         0,
@@ -43,8 +46,17 @@ class FalseReportsTest {
 
     private Unit liar = Unit.getDefaultInstance();
 
+    /** Any doubt that it states or implies is one that the band has room for. */
     private Hearing withLiar(int seed, Consumer<Report.Builder> lie) {
-        Hearing run = Hearing.of("seed: " + seed + ", units: 150, duration_s: 30, drops_per_h: 0", _ -> 0.6);
+        return withLiar(seed, 150, lie.andThen(report -> {
+            if (report.hasDoubtW() || report.getRecordsFromReadings()) {
+                report.setDoubtW(Integer.remainderUnsigned(report.getDoubtW(), 1_000));
+            }
+        }));
+    }
+
+    private Hearing withLiar(int seed, int units, Consumer<Report.Builder> lie) {
+        Hearing run = Hearing.of("seed: " + seed + ", units: " + units + ", duration_s: 30, drops_per_h: 0", _ -> 0.6);
         liar = run.pool.roster().stream()
                 .filter(unit -> unit.getDischargeW() <= 6_000)
                 .findFirst()
@@ -85,11 +97,15 @@ class FalseReportsTest {
     }
 
     private void assertThePoolIsUnharmed(Hearing run) {
-        assertThat(run.score().verdicts()).allMatch(verdict -> !verdict.scored() || verdict.delivered(true));
+        assertThePoolDelivers(run);
         assertThat(IntStream.range(5, run.pool.targets().size()))
                 .as("targets that are met")
                 .allMatch(target ->
                         run.told.stream().anyMatch(told -> told.target() == target && told.is(Notice.Kind.MET)));
+    }
+
+    private void assertThePoolDelivers(Hearing run) {
+        assertThat(run.score().verdicts()).allMatch(verdict -> !verdict.scored() || verdict.delivered(true));
         for (Recording.Revision revision : run.recording.revisions) {
             Setpoints sent = revision.allocation().getSetpoints();
             int row = sent.getSlotsList().indexOf(liar.getSlot());
@@ -122,6 +138,16 @@ class FalseReportsTest {
                         .forEach(field -> scramble(report, field, random)));
 
         assertThePoolIsUnharmed(run.run());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theGreatestDoubtCostsASmallPoolNoPowerAndALargerOneNoProof(boolean stated) {
+        Consumer<Report.Builder> lie =
+                stated ? report -> report.setDoubtW(-1) : report -> report.setRecordsFromReadings(true);
+
+        assertThePoolDelivers(withLiar(1, 150, lie).run());
+        assertThePoolIsUnharmed(withLiar(1, 600, lie).run());
     }
 
     @Test
