@@ -114,12 +114,9 @@ final class PowerVerdict {
     }
 
     private Optional<Unfollowed> unfollowed(long nowMillis) {
-        if (target.dueMillis().isEmpty() || target.hasRunOut(nowMillis)) {
-            return Optional.empty();
-        }
-        return target.leastAgeMillis(nowMillis) < state.last().getDeadlineMs()
-                ? Unfollowed.inTime(state.settings(), state.last())
-                : Unfollowed.of(state.settings(), state.last());
+        return Unfollowed.at(
+                        state.settings(), state.last(), parts.world().clock().wallMicros())
+                .filter(_ -> target.dueMillis().isPresent() && !target.hasRunOut(nowMillis));
     }
 
     /** A doubt is about the time that has passed, and the newest target may yet be proved. */

@@ -22,7 +22,6 @@ final class TargetVerdicts {
 
     /** What this term has done about a target. */
     private static final class Progress {
-        boolean begun;
         boolean called;
         boolean onTrack;
     }
@@ -83,7 +82,10 @@ final class TargetVerdicts {
             return true;
         }
         if (target.wasCut() && !outlet.hasFinished(target.epoch())) {
-            Unfollowed.inTime(parts.state().settings(), target.cut)
+            Unfollowed.at(
+                            parts.state().settings(),
+                            target.cut,
+                            parts.world().clock().wallMicros())
                     .ifPresent(cut -> warn(target, cut.with(power.own(sitting))));
         }
         if (target.left || (!target.wasCut() && outlet.hasClosed(target.epoch()))) {
@@ -132,12 +134,11 @@ final class TargetVerdicts {
         long epoch = target.epoch();
         boolean alarm = !isOnTrack(outlook) && (progress.called || !(outlook instanceof Outlook.Open));
         long gapWatts = Aim.of(first).watts() - first.getAllocatedW();
-        if (!progress.begun
-                && !alarm
+        if (!alarm
+                && !outlet.hasSpokenOf(epoch)
                 && Math.abs(gapWatts) >= Pools.bandWatts(parts.state().settings(), first.getTargetW())) {
             tellOfGap(target, gapWatts, power.own(sitting));
         }
-        progress.begun = true;
         if (outlook instanceof Outlook.Met) {
             notices.raise(notices.draft(epoch, Notice.Kind.MET, 0, "the meters show the target to be met")
                     .setSeq(first.getSeq()));

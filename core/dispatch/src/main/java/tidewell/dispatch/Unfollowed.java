@@ -33,11 +33,12 @@ record Unfollowed(long watts, String cause, boolean sure) {
                 .filter(cut -> cut.watts != 0);
     }
 
-    /** The same before the target's deadline. An award that begins by then may yet let it be reached. */
-    static Optional<Unfollowed> inTime(PoolSettings pool, Allocation revision) {
-        long deadlineMicros = revision.getDueUs() + revision.getDeadlineMs() * 1_000L;
-        boolean grows =
-                awardedWatts(pool, revision, deadlineMicros) > awardedWatts(pool, revision, revision.getProposedUs());
+    /** The same, as far as it can be relied on. An award that has grown since, or does by the deadline, may let it be reached. */
+    static Optional<Unfollowed> at(PoolSettings pool, Allocation revision, long wallMicros) {
+        long byMicros = Math.max(wallMicros, revision.getDueUs() + revision.getDeadlineMs() * 1_000L);
+        boolean grows = revision.getBeyondAwardW() != 0
+                && awardedWatts(pool, revision, byMicros)
+                        > Math.abs(revision.getTargetW() - revision.getBeyondAwardW());
         return of(pool, revision).map(cut -> new Unfollowed(cut.watts, cut.cause, cut.sure && !grows));
     }
 
