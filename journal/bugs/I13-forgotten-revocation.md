@@ -1,5 +1,7 @@
 # I13: A node that lost its disk let a revoked operator steer (partly open)
 
+This page tells of 0.5.0. For what it leaves open, see [A node that has had peers never acts alone](../decisions/never-alone.md).
+
 Found by: a tester of the clients and connectors.
 
 **Showed.** On three real nodes. An operator was revoked through `/v1/revocations`, on all of them. One came back with an empty folder, and accepted that operator's targets.

@@ -1,5 +1,7 @@
 # L13f: Two sound disks of three wait for a full one (open)
 
+Since 0.5.0 this has become a [stated limit](../../docs/concepts/promises.md#1-an-accepted-target-is-kept), and its test expects the wait.
+
 Found by: the outside review of 0.4.0. It is the first case of [L13](L13-majority-without-a-coordinator.md).
 
 **Shows.** Node 0 is restarted on a full disk, and loses its vote. Node 1's disk fills. Node 0 gets room, and the pools stay stopped until node 1 does too, or a person gives it up. `status` names it and the command.

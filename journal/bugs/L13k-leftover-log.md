@@ -1,5 +1,7 @@
 # L13k: A leftover log held up all changes after a restart of all
 
+This page tells of 0.5.0. For what it leaves open, see [A node that has had peers never acts alone](../decisions/never-alone.md).
+
 Found by: a tester of the fix of L13j.
 
 **Showed.** On four real nodes. One was dead until its replica had been replaced, and returned with a flipped bit in its copy of the directory. After a later restart of all, every change got 503, until a person moved a folder.

@@ -1,5 +1,7 @@
 # L2: A group that grew from one replica led alone
 
+This page tells of 0.5.0. For what it leaves open, see [A node that has had peers never acts alone](../decisions/never-alone.md).
+
 Found by: the outside review of 0.4.0.
 
 **Showed.** The founder, with one flipped byte or a folder from before the growth, accepted targets alone under epochs that others had.

@@ -1,5 +1,7 @@
 # L2d: The former home of an only replica leads alone on an old disk
 
+This page tells of 0.5.0. For what it leaves open, see [A node that has had peers never acts alone](../decisions/never-alone.md).
+
 Found by: a tester of the fix of L13j.
 
 **Showed.** On three real nodes, in 3 of 3 runs. A pool's only replica had left a node, which then started on a whole disk from before, cut off from the others.
