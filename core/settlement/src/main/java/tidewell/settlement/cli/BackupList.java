@@ -33,7 +33,9 @@ record BackupList(int format, boolean updating, SortedMap<String, Entry> pools, 
     /** No pool's name starts so. */
     static final String FILE = "_backup.json";
 
-    private static final int FORMAT = 1;
+    /** In 2, the fleet may have the times of changes and the slots that were given anew. */
+    private static final int FORMAT = 2;
+
     private static final String CHECKSUM = "checksum";
     private static final String FLEET = "fleet-";
 
@@ -96,7 +98,8 @@ record BackupList(int format, boolean updating, SortedMap<String, Entry> pools, 
             if (Json.MAPPER.readTree(Files.readAllBytes(file)) instanceof ObjectNode json
                     && StringNode.valueOf(checksum(json)).equals(json.remove(CHECKSUM))) {
                 BackupList list = Json.MAPPER.treeToValue(json, BackupList.class);
-                if (list.format == FORMAT
+                if (list.format >= 1
+                        && list.format <= FORMAT
                         && list.pools != null
                         && list.revoked != null
                         && list.pools.entrySet().stream().allMatch(BackupList::isWellFormed)) {
