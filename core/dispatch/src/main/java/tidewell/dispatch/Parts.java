@@ -17,4 +17,5 @@ record Parts(
         Acceptance acceptance,
         Groups groups,
         Leases leases,
-        Strain strain) {}
+        Strain strain,
+        LastZeros lastZeros) {}

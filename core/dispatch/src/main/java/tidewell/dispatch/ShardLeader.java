@@ -29,6 +29,9 @@ final class ShardLeader implements Leader {
     /** About when a successor's close has come, if the coordinator stopped just as its target was due. */
     private static final int AWAITING_TARGET_MILLIS = 700;
 
+    /** Several grants still come in this time. */
+    private static final int BEFORE_REST_MILLIS = 1_000;
+
     /** A handover that has not happened by then has failed. */
     private static final int HAND_OVER_EVERY_MILLIS = 3_000;
 
@@ -202,7 +205,7 @@ final class ShardLeader implements Leader {
         if (newEpoch || newAim || reviser.fullPlanDue()) {
             plan = Optional.of(parts.planner().plan(nowMillis));
         } else if (correcting && !awaitsTarget(share, nowMillis)) {
-            plan = parts.planner().revise(nowMillis);
+            plan = lastZeros(share, nowMillis).or(() -> parts.planner().revise(nowMillis));
         }
         Allocation.Builder revision = revisionOf(share.grant(), aim).setRevision(newEpoch ? 0 : last.getRevision() + 1);
         plan.ifPresent(split -> {
@@ -214,6 +217,15 @@ final class ShardLeader implements Leader {
                     0,
                     new Reviser.Leave(share.endMillis(), share.grant().getGrantMs()));
         });
+    }
+
+    /** A pool at rest grants nothing, so a shard gives them just before. */
+    private Optional<Plan> lastZeros(Held share, long nowMillis) {
+        Allocation pools = share.grant().getRevision();
+        long epochAgeMillis = pools.getAgeMs() + nowMillis - share.dueMillis() - share.ageMillis();
+        return Rest.hasBegun(parts, pools, epochAgeMillis + BEFORE_REST_MILLIS, nowMillis)
+                ? parts.lastZeros().take(parts.state().roster())
+                : Optional.empty();
     }
 
     /**

@@ -331,7 +331,7 @@ class NoticesTest {
 
         assertThat(bench.allocations())
                 .extracting(Allocation::getAllocatedW)
-                .containsExactly(40_000L, 30_000L, 20_000L, 10_000L, 0L);
+                .containsExactly(40_000L, 30_000L, 20_000L, 10_000L, 0L, 0L);
         assertThat(bench.allocations()).allMatch(step -> step.getAllocatedW() + step.getShortW() == 40_000);
         assertThat(bench.node(2).notices).extracting(Notice::getKind).containsExactly(Notice.Kind.OPERATOR_SILENT);
     }

@@ -2,8 +2,10 @@ package tidewell.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Entry;
 
 class RestTest {
@@ -26,6 +28,23 @@ class RestTest {
 
         assertThat(revisions()).isEqualTo(atRest);
         assertThat(seconds).isEqualTo(opposedWatts == 0 ? 23 : 46);
+    }
+
+    @Test
+    void eachUnitThatHadALoadGetsOneLastZeroWhoseRecordHasItsFall() {
+        bench.answer(0, 1, 50_000);
+        bench.run(30_000);
+        bench.elect(1);
+        bench.run(10_000);
+
+        assertThat(bench.allocations())
+                .map(Allocation::getSetpoints)
+                .filteredOn(commands -> commands.getHoldMs(0) > 8_000)
+                .singleElement()
+                .satisfies(zeros -> {
+                    assertThat(zeros.getSlotsList()).containsExactly(0);
+                    assertThat(zeros.getWattsList()).containsExactly(0);
+                });
     }
 
     private void reviseFor(int millis) {
