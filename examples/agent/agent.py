@@ -136,10 +136,12 @@ class CounterFit:
 class Tally:
     """A running total of delivery. It follows the energy counter, and the power readings wherever that counter resets,
     jumps, stands still or cannot be read. A reading counts only from zero to a recent setpoint: it may be wrong too.
+    Whatever the counter does not bear out is in doubt.
     """
 
     STEP_J = 3_600  # the last digit of a usual counter
     LATEST_COUNTER_S, FADING_MS, SUSPECT_MS = 10, 5_000, 600_000
+    SHAPE_DOUBT = 0.03  # calibrated: where a coarse or late counter bears out the sum, and the readings give its shape
 
     def __init__(self) -> None:
         self.setpoint_w = self.steered_span_w = self.rated_span_w = self.watts = 0
@@ -153,6 +155,9 @@ class Tally:
         self.least_step_j: float = self.digit_j  # one that is refreshed seldom is as coarse as this in time
         self.asked_j = 0.0  # the most that the setpoints explain since it last moved
         self.missed_j = 0.0  # what of the readings the one in force does: late ones go on after a sound counter
+        self.unborne_j = self.doubted_j = 0.0  # the readings since then without a sign, and the part that is in doubt
+        self.reversed_w = 0  # the smaller side of each reversal of the setpoint since then
+        self.doubt_j = 0.0  # since the total was last asked for
         self.fit = CounterFit()
         self.fading: list[tuple[int, int]] = []  # setpoints that were replaced, and until when each may show
 
@@ -163,6 +168,7 @@ class Tally:
         self.missed_j += sorted((0, self.watts, self.setpoint_w))[1] * (now_ms - self.summed_ms) / 1000
         self.asked_j += max(abs(each) for each in asked_w) * (now_ms - self.summed_ms) / 1000
         self.read_j, self.summed_ms = self.read_j + new_j * self.fit.gain(), now_ms
+        self.unborne_j += abs(new_j)
         self.fit.read(new_j, now_ms)
 
     def metered(self, readings: pb.Report, now_ms: int) -> None:
@@ -179,7 +185,7 @@ class Tally:
             self.was_running = (
                 self.setpoint_w != 0 and self.digit_j < self.STEP_J / 2 and self.moved_ms == self.counted_ms)
             self.count, self.moved_ms, self.bridging = count, now_ms, False
-            self.read_j = self.asked_j = self.missed_j = 0.0
+            self.read_j = self.asked_j = self.missed_j = self.unborne_j = self.doubted_j = self.reversed_w = 0
         elif abs(self.missed_j) > self.STEP_J:
             self.bridging = True
             if not self.was_running:  # it may only be coarse or late, and its next step is then no more to be believed
@@ -190,6 +196,7 @@ class Tally:
     def take(self, moved_j: float, now_ms: int) -> None:
         if not self.possible(moved_j, now_ms):
             self.joules, self.readings_used = self.joules + self.read_j, True
+            self.doubt_readings(1)
             return
         self.learn_digit(abs(moved_j))
         if self.digit_j > 1.25 * self.asked_j + self.STEP_J:
@@ -205,8 +212,21 @@ class Tally:
             beyond_j = max(0, abs(off_j) - self.least_step_j)
             new_j = self.read_j - math.copysign(min(beyond_j, 0.1 * abs(self.read_j)), off_j)
         self.joules += new_j
-        most_j = self.steered_span_w / 2 * self.LATEST_COUNTER_S
-        self.ahead_j = max(-most_j, min(self.ahead_j + new_j - moved_j, most_j))
+        ahead_j = self.ahead_j + new_j - moved_j
+        self.ahead_j = max(-self.most_ahead_j(), min(ahead_j, self.most_ahead_j()))
+        self.doubt_j += abs(ahead_j - self.ahead_j)  # no lateness of the counter explains that
+        if suspect:
+            self.doubt_readings(self.SHAPE_DOUBT)
+        elif self.counted_ms > self.moved_ms:  # one that is refreshed seldom shows only the net of a reversal
+            self.doubt_j += self.reversed_w * min(now_ms - self.moved_ms, MAX_HOLD_MS) / 2_000
+
+    def most_ahead_j(self) -> float:
+        return self.steered_span_w / 2 * self.LATEST_COUNTER_S
+
+    def doubt_readings(self, share: float) -> None:
+        """So much of what they have shown since the counter last moved."""
+        self.doubt_j += max(0, share * self.unborne_j - self.doubted_j)
+        self.doubted_j = max(self.doubted_j, share * self.unborne_j)
 
     def learn_digit(self, step_j: float) -> None:
         self.least_step_j = min(self.least_step_j, step_j)
@@ -226,20 +246,28 @@ class Tally:
 
     def change_to(self, setpoint_w: int, now_ms: int) -> None:
         self.fading.append((self.setpoint_w, now_ms + self.FADING_MS))
+        if self.setpoint_w * setpoint_w < 0:
+            self.reversed_w += min(abs(self.setpoint_w), abs(setpoint_w))
         self.setpoint_w, self.steered_span_w = setpoint_w, max(self.steered_span_w, 2 * abs(setpoint_w))
         if now_ms - self.counted_ms > 1_000:  # an older count would move energy from one record to the next
             self.count = math.nan
 
-    def total(self, now_ms: int) -> tuple[float, bool]:
-        """With whether the readings have stood in for the counter since this was last asked."""
-        by_readings = self.bridging or now_ms < self.suspect_until_ms
+    def total(self, now_ms: int) -> tuple[float, bool, float]:
+        """With whether the readings have stood in for the counter since this was last asked, and the doubt since."""
+        suspect = now_ms < self.suspect_until_ms
+        if by_readings := self.bridging or suspect:
+            may_be_sound = suspect and abs(self.read_j) <= self.digit_j + self.most_ahead_j()
+            self.doubt_readings(self.SHAPE_DOUBT if may_be_sound else 1)
         bridged, self.readings_used = by_readings or self.readings_used, False
-        return self.joules + (self.read_j if by_readings else 0), bridged
+        doubt_j, self.doubt_j = self.doubt_j, 0.0
+        return self.joules + (self.read_j if by_readings else 0), bridged, doubt_j
 
 
-def counters_of(bridged: bool, start_ms: int, up_j: int, down_j: int, fall_up_j: int, fall_down_j: int) -> pb.Counters:
+def counters_of(bridged: bool, start_ms: int, up_j: int, down_j: int, fall_up_j: int, fall_down_j: int,
+                doubt_j: int) -> pb.Counters:
+    """A bridged record that states no doubt is all in doubt."""
     return pb.Counters(bridged=bridged, start_clock_ms=start_ms, up_j=up_j, down_j=down_j,
-                       fall_up_j=fall_up_j, fall_down_j=fall_down_j)
+                       fall_up_j=fall_up_j, fall_down_j=fall_down_j, doubt_j=doubt_j or None)
 
 
 class RecordMeter:
@@ -251,22 +279,25 @@ class RecordMeter:
         self.start_ms, self.fall_ends_ms, self.total_j, self.first_since_boot = 0, -1, 0.0, True
         self.in_force_j, self.fall_j = [0.0, 0.0], [float(carried.fall_up_j), float(carried.fall_down_j)]  # up, down
         self.bridged = carried.bridged
+        self.doubt_j = carried.doubt_j or carried.bridged * sum(self.fall_j)
 
     def counting(self, now_ms: int) -> bool:
         return self.stamp is not None or now_ms <= self.fall_ends_ms
 
-    def count(self, total_j: float, bridged: bool, now_ms: int) -> None:
+    def count(self, total_j: float, bridged: bool, doubt_j: float, now_ms: int) -> None:
         moved_j, self.total_j = total_j - self.total_j, total_j
         if self.counting(now_ms):
             (self.in_force_j if self.stamp else self.fall_j)[moved_j < 0] += abs(moved_j)
             self.bridged |= bridged
+            self.doubt_j += doubt_j
 
     def so_far(self, now_ms: int) -> pb.DeliveryRecord:
         """With none open, it has no stamp and only the fall."""
         (epoch, revision), in_force_ms = (self.stamp, now_ms - self.start_ms) if self.stamp else ((0, 0), 0)
         up_j, down_j = self.in_force_j if in_force_ms else (0.0, 0.0)
         mean_w = round((up_j - down_j) * 1000 / max(in_force_ms, 1))
-        whole_j = [min(round(joules), 2**32 - 1) for joules in (up_j, down_j, *self.fall_j)]
+        doubt_j = max(math.ceil(self.doubt_j), self.bridged)
+        whole_j = [min(round(joules), 2**32 - 1) for joules in (up_j, down_j, *self.fall_j, doubt_j)]
         return pb.DeliveryRecord(
             epoch=epoch, revision=revision, in_force_ms=in_force_ms,
             delivered_w=max(-2**31, min(mean_w, 2**31 - 1)), first_since_boot=self.first_since_boot,
@@ -275,19 +306,20 @@ class RecordMeter:
     def close(self, now_ms: int) -> pb.DeliveryRecord | None:
         if record := self.so_far(now_ms) if self.stamp else None:
             self.stamp, self.fall_ends_ms, self.first_since_boot, self.bridged = None, now_ms + FALL_MS, False, False
-            self.in_force_j, self.fall_j = [0.0, 0.0], [0.0, 0.0]
+            self.in_force_j, self.fall_j, self.doubt_j = [0.0, 0.0], [0.0, 0.0], 0.0
         return record
 
 
 class Journal:
-    """One pool's token, closed records and last note. It appends 59 bytes for each, and a receipt costs no write.
+    """One pool's token, closed records and last note. It appends 63 bytes for each, and a receipt costs no write.
 
     After a reboot some acknowledged records are sent again, which is harmless.
     """
 
-    HEADER = re.compile(rb"tidewell example journal (?:2|([34]) ([\w.-]*))\n")
+    HEADER = re.compile(rb"tidewell example journal (?:2|([345]) ([\w.-]*))\n")
     ENTRY_BEFORE_4 = struct.Struct("<QQIiI?")  # the token, and a record unless its epoch is 0
-    ENTRY = struct.Struct(ENTRY_BEFORE_4.format + "B?Q4I")  # and its marks and counters
+    ENTRY_4 = struct.Struct(ENTRY_BEFORE_4.format + "B?Q4I")  # and its marks and counters
+    ENTRY = struct.Struct(ENTRY_4.format + "I")  # and its doubt
     COUNTED, CUT_SHORT, NOTE = 1, 2, 4
     SPARE_ENTRIES = 4_096
 
@@ -339,7 +371,7 @@ class Journal:
         if not header:
             sys.exit(f"{self.path} is not a journal")
         self.pool = (header[2] or b"").decode() or self.pool
-        layout = self.ENTRY if header[1] == b"4" else self.ENTRY_BEFORE_4
+        layout = {b"5": self.ENTRY, b"4": self.ENTRY_4}.get(header[1], self.ENTRY_BEFORE_4)
         size = layout.size + 4
         for at in range(header.end(), len(stored), size):
             body = stored[at:at + layout.size]
@@ -370,7 +402,7 @@ class Journal:
         return self.sealed(self.ENTRY.pack(
             self.token, record.epoch, record.revision, record.delivered_w, record.in_force_ms, record.first_since_boot,
             marks, counters.bridged, counters.start_clock_ms,
-            counters.up_j, counters.down_j, counters.fall_up_j, counters.fall_down_j))
+            counters.up_j, counters.down_j, counters.fall_up_j, counters.fall_down_j, counters.doubt_j))
 
     def save_token(self, token: int) -> None:
         self.token = token
@@ -424,7 +456,7 @@ class Journal:
         self.await_note()
         entries = [self.entry(record) for record in (pb.DeliveryRecord(), *self.records.values(), self.noted) if record]
         draft = self.path.with_name(self.path.name + ".new")
-        self.write(draft, "wb", f"tidewell example journal 4 {self.pool}\n".encode() + b"".join(entries))
+        self.write(draft, "wb", f"tidewell example journal 5 {self.pool}\n".encode() + b"".join(entries))
         draft.replace(self.path)
         self.sync(self.path.parent)
         self.entries, self.sound = len(entries), True

@@ -132,6 +132,20 @@ class AgentTest(unittest.TestCase):
                                        bench.joules, delta=1_000)
                 self.assertTrue(any(record.counters.bridged for record in records))
 
+    def test_what_no_counter_bears_out_is_in_doubt_and_stays_so_in_the_journal(self) -> None:
+        for last_j, doubt_j in (math.inf, 0), (14_000, 47_000):
+            path = self.path()
+            Bench(counter=lambda total: min(total, last_j)).play(path, 30)
+            self.assertAlmostEqual(sum(record.counters.doubt_j for record in agent.Journal(path).records.values()),
+                                   doubt_j, delta=0.05 * doubt_j)
+
+    def test_a_journal_of_0_5_0_keeps_its_counters(self) -> None:
+        path = Path(shutil.copy(Path(__file__).with_name("samples") / "0.5.0.journal", self.path()))
+        for _ in "as it was", "written anew":
+            self.assertEqual([(each.counters.up_j, each.counters.HasField("doubt_j"))
+                              for each in agent.Journal(path).records.values()],
+                             [(4_000, False)] * 2 + [(5_000, False)])
+
     def test_a_counter_that_is_behind_the_readings_is_not_counted_twice(self) -> None:
         bench = Bench()
         with mock.patch.object(agent, "clock_ms", lambda: bench.now_ms), mock.patch.object(agent, "warn"):

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A running total of delivery. It follows the energy counter, and the power readings wherever that counter resets,
  * jumps, stands still or cannot be read. A reading counts only from zero to a recent setpoint, since it may be wrong too.
+ * Whatever the counter does not bear out is in doubt.
  */
 final class EnergyTally {
     /** One watt-hour, the last digit of a usual counter. */
@@ -18,6 +19,8 @@ final class EnergyTally {
     private static final double MARGIN = 1.25;
     /** The share by which a counter that stood still may then differ from the readings, and be taken for only slow. */
     private static final double AGREEMENT = 0.1;
+    /** Calibrated: the share in doubt where a coarse or late counter bears out the sum, and the readings give its shape. */
+    private static final double SHAPE_DOUBT = 0.03;
     /** An older count would move more than a moment's energy from one record to the next. */
     private static final int USABLE_COUNT_MILLIS = 1_000;
 
@@ -89,10 +92,22 @@ final class EnergyTally {
     private boolean bridging;
     private boolean readingsUsed;
 
+    /** What the readings have shown since the counter last moved, without a sign, and how much of that is in doubt. */
+    private double unborneJoules;
+
+    private double doubtedJoules;
+    /** The smaller side of each reversal of the setpoint since then. */
+    private double reversedWatts;
+    /** Since the total was last passed on. */
+    private double doubtJoules;
+
     void steered(int nextWatts, long nowMillis) {
         sum(nowMillis);
         fadingUp.add(setpointWatts, nowMillis);
         fadingDown.add(-(double) setpointWatts, nowMillis);
+        if ((long) setpointWatts * nextWatts < 0) {
+            reversedWatts += Math.min(Math.abs((double) setpointWatts), Math.abs((double) nextWatts));
+        }
         setpointWatts = nextWatts;
         steeredSpanWatts = Math.max(steeredSpanWatts, 2 * Math.abs((double) nextWatts));
     }
@@ -121,7 +136,7 @@ final class EnergyTally {
             wasRunning = setpointWatts != 0 && digitJoules < FINE_JOULES && movedMillis == countedMillis;
             count = counter;
             movedMillis = nowMillis;
-            readJoules = missedJoules = askedJoules = 0;
+            readJoules = missedJoules = askedJoules = unborneJoules = doubtedJoules = reversedWatts = 0;
             bridging = false;
         } else if (Math.abs(missedJoules) > STEP_JOULES) {
             bridging = true;
@@ -148,14 +163,32 @@ final class EnergyTally {
     /** Gives the total as it is now. */
     void passTo(RecordMeter records, long nowMillis) {
         boolean byReadings = bridging || nowMillis < suspectUntilMillis;
-        records.count(byReadings ? joules + readJoules : joules, byReadings || readingsUsed, nowMillis);
+        if (byReadings) {
+            doubtReadings(
+                    nowMillis < suspectUntilMillis && Math.abs(readJoules) <= digitJoules + mostAheadJoules()
+                            ? SHAPE_DOUBT
+                            : 1);
+        }
+        records.count(byReadings ? joules + readJoules : joules, byReadings || readingsUsed, doubtJoules, nowMillis);
         readingsUsed = false;
+        doubtJoules = 0;
+    }
+
+    /** So much of what they have shown since the counter last moved: all, unless that may only be coarse or late. */
+    private void doubtReadings(double share) {
+        doubtJoules += Math.max(0, share * unborneJoules - doubtedJoules);
+        doubtedJoules = Math.max(doubtedJoules, share * unborneJoules);
+    }
+
+    private double mostAheadJoules() {
+        return steeredSpanWatts / 2 * CounterFit.LONGEST_SECONDS;
     }
 
     private void take(double movedJoules, long nowMillis) {
         if (!isPossible(movedJoules, nowMillis)) {
             joules += readJoules;
             readingsUsed = true;
+            doubtReadings(1);
             return;
         }
         learnDigit(Math.abs(movedJoules));
@@ -180,8 +213,16 @@ final class EnergyTally {
             newJoules = readJoules - Math.clamp(beyondJoules, -mostJoules, mostJoules);
         }
         joules += newJoules;
-        double mostAheadJoules = steeredSpanWatts / 2 * CounterFit.LONGEST_SECONDS;
-        aheadJoules = Math.clamp(aheadJoules + newJoules - movedJoules, -mostAheadJoules, mostAheadJoules);
+        double nextAheadJoules = aheadJoules + newJoules - movedJoules;
+        aheadJoules = Math.clamp(nextAheadJoules, -mostAheadJoules(), mostAheadJoules());
+        // No lateness of the counter explains what is cut off here.
+        doubtJoules += Math.abs(nextAheadJoules - aheadJoules);
+        if (suspect) {
+            doubtReadings(SHAPE_DOUBT);
+        } else if (countedMillis > movedMillis) {
+            // A counter that is refreshed seldom shows only the net of a reversal.
+            doubtJoules += reversedWatts * (double) Math.min(nowMillis - movedMillis, Agent.MAX_HOLD_MILLIS) / 2_000;
+        }
     }
 
     private void learnDigit(double stepJoules) {
@@ -216,6 +257,7 @@ final class EnergyTally {
         double newJoules = Math.max(lowestWatts, Math.min(watts, highestWatts)) * seconds;
         missedJoules += Math.clamp(watts, Math.min(0, setpointWatts), Math.max(0, setpointWatts)) * seconds;
         readJoules += fit == null ? newJoules : fit.gain() * newJoules;
+        unborneJoules += Math.abs(newJoules);
         askedJoules += Math.max(highestWatts, -lowestWatts) * ((nowMillis - summedMillis) / 1_000.0);
         if (fit != null) {
             fit.read(newJoules, nowMillis);

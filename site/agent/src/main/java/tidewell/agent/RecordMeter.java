@@ -45,8 +45,10 @@ final class RecordMeter {
     private double totalDoubtJoules;
 
     private double lastMovedJoules;
-    /** Of the open record, and the fall before it. */
+    /** Of the open record, and the fall before it: by the inverter's word, and by the agent's own. */
     private double doubtJoules;
+
+    private double ownDoubtJoules;
 
     RecordMeter(boolean inverterEndsHolds, boolean sumsReadings) {
         this.sumsReadings = sumsReadings;
@@ -58,12 +60,16 @@ final class RecordMeter {
         return stamp != Stamp.NONE || nowMillis <= fallEndsMillis;
     }
 
-    /** @param byReadings power readings have stood in for the counter since the last call */
-    void count(double joules, boolean byReadings, long nowMillis) {
+    /**
+     * @param byReadings power readings have stood in for the counter since the last call
+     * @param moreDoubtJoules of that time
+     */
+    void count(double joules, boolean byReadings, double moreDoubtJoules, long nowMillis) {
         double movedJoules = joules - totalJoules;
         totalJoules = joules;
         lastMovedJoules = Math.abs(movedJoules);
         bridged |= byReadings && isCounting(nowMillis);
+        ownDoubtJoules += isCounting(nowMillis) ? moreDoubtJoules : 0;
         if (stamp != Stamp.NONE) {
             if (inverterEndsHolds && !overdue && nowMillis > endMillis && nowMillis - countedMillis > HELD_UP_MILLIS) {
                 overdue = true;
@@ -105,7 +111,9 @@ final class RecordMeter {
         fallUpJoules = Integer.toUnsignedLong(noted.getFallUpJ());
         fallDownJoules = Integer.toUnsignedLong(noted.getFallDownJ());
         bridged = noted.getBridged();
-        doubtJoules = Integer.toUnsignedLong(noted.getDoubtJ());
+        ownDoubtJoules = noted.hasDoubtJ() || !bridged
+                ? Integer.toUnsignedLong(noted.getDoubtJ())
+                : fallUpJoules + fallDownJoules;
     }
 
     void open(long commandStamp, int watts, long nowMillis, long untilMillis) {
@@ -130,8 +138,8 @@ final class RecordMeter {
                 .setFallUpJ(unsigned(fallUpJoules))
                 .setFallDownJ(unsigned(fallDownJoules))
                 .setBridged(bridged);
-        if (!bridged && (sumsReadings || doubtJoules > 0)) {
-            counters.setDoubtJ(unsigned(Math.ceil(doubtJoules)));
+        if (bridged || sumsReadings || doubtJoules + ownDoubtJoules > 0) {
+            counters.setDoubtJ(unsigned(Math.ceil(doubtJoules + ownDoubtJoules)));
         }
         return DeliveryRecord.newBuilder()
                 .setEpoch(Stamp.epoch(stamp))
@@ -150,7 +158,7 @@ final class RecordMeter {
         recordedSinceBoot = true;
         fallUpJoules = Math.max(laterJoules, 0);
         fallDownJoules = Math.max(-laterJoules, 0);
-        upJoules = downJoules = laterJoules = doubtJoules = 0;
+        upJoules = downJoules = laterJoules = doubtJoules = ownDoubtJoules = 0;
         bridged = overdue = false;
         return record;
     }

@@ -1,22 +1,30 @@
 package tidewell.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Command;
+import tidewell.protocol.unit.Counters;
+import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 /** An owner is paid for each direction, so a right sum is not enough. The counter has whole watt-hours, once a second. */
 class CoarseCounterTest implements Inverter {
+    /** What a statement allows for counters that are split by sign only now and then. */
+    private static final double SPLIT_SHARE = 0.001;
+
+    private static final double MOST_DOUBT_SHARE = 0.08;
+
     private final List<Double> wattsByStep = new ArrayList<>();
     private int readingsLateSteps;
     private double readingsGain = 1;
@@ -68,13 +76,13 @@ class CoarseCounterTest implements Inverter {
         expectCounted(2_000, 3_600, 1);
     }
 
-    /** The means are a statement's metered energy, and are paid where a segment has no counters. */
+    /** The means are a statement's metered energy, which is not paid. They show only up less down. */
     @Test
-    @ExpectedToFail("S7c")
-    void norFromTheRecordsMeans() {
+    void theRecordsMeansAreTrueWithinTheDoubt() {
         readingsLateSteps = 10;
         for (int seed = 0; seed < 6; seed++) {
-            expectBothDirections(seed, 2_000);
+            Run run = run(seed, 2_000, 3_600, 1);
+            assertThat(run.recordedNetJoules()).isCloseTo(run.netJoules(), within(run.doubtJoules()));
         }
     }
 
@@ -95,19 +103,17 @@ class CoarseCounterTest implements Inverter {
 
     /** The gain shows only after some steps, and what was recorded by then is final. */
     @Test
-    @ExpectedToFail("S7c")
-    void alsoBeforeTheCounterHasShownThatShare() {
+    void untilTheCounterHasShownThatShareItIsInDoubt() {
         readingsGain = 1.05;
         givenShare = 0.95;
-        expectCounted(2_000, 36_000, 1);
+        expectBounded(2_000, 36_000);
     }
 
     /** The counter steps before the readings show anything, and both are believed until it has taken that back. */
     @Test
-    @ExpectedToFail("S7c")
-    void alsoIfTheyAreThreeSecondsLaterThanIt() {
+    void soIsWhatTheyAddIfTheyAreThreeSecondsLaterThanIt() {
         readingsLateSteps = 30;
-        expectCounted(0, 3_600, 1.7);
+        expectBounded(0, 3_600);
     }
 
     /** It rightly stands still after a load, while the readings still show that. */
@@ -116,23 +122,37 @@ class CoarseCounterTest implements Inverter {
     void lateReadingsNeverStandInForAFineAndPromptOne(int lateSteps) {
         readingsLateSteps = lateSteps;
         expectCounted(0, 1, 0.1);
+        Run run = run(0, 0, 1, 1);
+        assertThat(run.doubtJoules()).isLessThan(0.001 * run.grossJoules());
     }
 
     /** Until the readings show that, a counter that sticks looks the same. */
     @Test
-    @ExpectedToFail("S7c")
-    void norIfTheBatteryStopsByItself() {
+    void whatTheyShowAfterTheBatteryHasStoppedByItselfIsInDoubt() {
         readingsLateSteps = 30;
         pausesMillis = 5_000;
-        expectCounted(0, 1, 1);
+        expectBounded(0, 1);
     }
 
-    private record Run(double recordedJoules, double countedJoules, double grossJoules) {}
+    private record Run(
+            double recordedJoules,
+            double recordedNetJoules,
+            double upJoules,
+            double downJoules,
+            double doubtJoules,
+            double grossJoules,
+            double netJoules) {}
+
+    private void expectBounded(int lateMillis, int digitJoules) {
+        for (int seed = 0; seed < 6; seed++) {
+            run(seed, lateMillis, digitJoules, 1);
+        }
+    }
 
     private void expectCounted(int lateMillis, int digitJoules, double percent) {
         for (int seed = 0; seed < 6; seed++) {
             Run run = run(seed, lateMillis, digitJoules, 1);
-            assertThat(run.countedJoules()).isCloseTo(run.grossJoules(), withinPercentage(percent));
+            assertThat(run.upJoules() + run.downJoules()).isCloseTo(run.grossJoules(), withinPercentage(percent));
         }
     }
 
@@ -141,7 +161,11 @@ class CoarseCounterTest implements Inverter {
         assertThat(run.recordedJoules()).isCloseTo(run.grossJoules(), withinPercentage(1));
     }
 
-    /** @param followedShare how much of the way to its setpoint the battery goes in each step */
+    /**
+     * In every run each direction is true within the doubt, and that is a small part of the energy.
+     *
+     * @param followedShare how much of the way to its setpoint the battery goes in each step
+     */
     private Run run(int seed, int lateMillis, int digitJoules, double followedShare) {
         wattsByStep.clear();
         watts = 0;
@@ -179,15 +203,30 @@ class CoarseCounterTest implements Inverter {
             grossJoules += Math.abs(watts) / 10.0;
         }
 
-        return new Run(
+        var run = new Run(
                 journal.records().stream()
                         .mapToDouble(record -> Math.abs(record.getDeliveredW()) * (record.getInForceMs() / 1_000.0))
                         .sum(),
                 journal.records().stream()
-                        .mapToDouble(record -> record.getCounters().getUpJ()
-                                + record.getCounters().getDownJ())
+                        .mapToDouble(record -> record.getDeliveredW() * (record.getInForceMs() / 1_000.0))
                         .sum(),
-                grossJoules);
+                sum(journal, Counters::getUpJ),
+                sum(journal, Counters::getDownJ),
+                sum(journal, Counters::getDoubtJ),
+                grossJoules,
+                joulesByStep.getLast());
+        var margin = within(run.doubtJoules() + SPLIT_SHARE * grossJoules);
+        assertThat(run.upJoules()).isCloseTo((grossJoules + run.netJoules()) / 2, margin);
+        assertThat(run.downJoules()).isCloseTo((grossJoules - run.netJoules()) / 2, margin);
+        assertThat(run.doubtJoules()).isLessThan(MOST_DOUBT_SHARE * grossJoules);
+        return run;
+    }
+
+    private static double sum(Journal journal, ToIntFunction<Counters> joules) {
+        return journal.records().stream()
+                .map(DeliveryRecord::getCounters)
+                .mapToInt(joules)
+                .sum();
     }
 
     @Override

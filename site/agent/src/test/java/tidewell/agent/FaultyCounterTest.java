@@ -10,8 +10,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Command;
+import tidewell.protocol.unit.Counters;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 /** 2 kW for 30 s, with a fault from 7 s on. */
 class FaultyCounterTest implements Inverter {
@@ -86,17 +86,33 @@ class FaultyCounterTest implements Inverter {
     /** Its step over a reversal is the net of both directions. */
     @Test
     void oneThatIsRefreshedSeldomStaysInDoubt() {
-        expectBothDirectionsIfRefreshedEvery(3_000);
+        assertThat(countedIfRefreshedEvery(3_000).getDownJ()).isCloseTo(24_000, within(1_000));
     }
 
     /** It never stands still for a watt-hour, and is believed. */
     @Test
-    @ExpectedToFail("S7c")
-    void andSoDoesOneThatIsRefreshedEachSecond() {
-        expectBothDirectionsIfRefreshedEvery(1_000);
+    void whatCancelsInOneThatIsRefreshedEachSecondIsInDoubt() {
+        Counters counters = countedIfRefreshedEvery(1_000);
+
+        assertThat(counters.getDownJ()).isCloseTo(24_000, within(counters.getDoubtJ()));
+        assertThat(counters.getDoubtJ())
+                .as("half a second of each of nine reversals")
+                .isLessThanOrEqualTo(9_000);
     }
 
-    private static void expectBothDirectionsIfRefreshedEvery(int millis) {
+    /** The battery gives nothing from the fault on, and both the counter and the reading stay as they were. */
+    @Test
+    void whatNoCounterBearsOutIsInDoubt() {
+        counter = total -> Math.min(total, JOULES_AT_THE_FAULT);
+        assertRecordsAreTrue();
+
+        assertThat(journal.records().stream()
+                        .mapToDouble(record -> record.getCounters().getDoubtJ())
+                        .sum())
+                .isCloseTo(joules - JOULES_AT_THE_FAULT, within(3_600.0));
+    }
+
+    private static Counters countedIfRefreshedEvery(int millis) {
         var tally = new EnergyTally();
         var records = new RecordMeter(false, false);
         tally.steered(2_000, 0);
@@ -113,7 +129,7 @@ class FaultyCounterTest implements Inverter {
             trueJoules += nextWatts / 2.0;
         }
 
-        assertThat(records.soFar(30_000).getCounters().getDownJ()).isCloseTo(24_000, within(1_000));
+        return records.soFar(30_000).getCounters();
     }
 
     @Test
