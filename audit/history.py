@@ -48,6 +48,8 @@ class Pool(NamedTuple):
     name: str
     sold_kw: float
     replicas: int
+    # As `--agents` has them.
+    agents: str = "notes"
 
 
 class Node(NamedTuple):
@@ -363,6 +365,7 @@ class Revision(NamedTuple):
     scheduled_kw: float = 0
     carried_on: bool = False
     if_heard_kw: float = 0
+    unknown_kw: float = 0
 
 
 class Row(NamedTuple):

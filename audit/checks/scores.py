@@ -1,14 +1,13 @@
-"""The market scores in the statements, against the targets and true power. The docs give no error for them."""
+"""The market scores in the statements, against the targets and true power."""
 from math import inf
-from statistics import correlation, fmean, pstdev
+from statistics import correlation, fmean, median, pstdev
 
 from ..history import History, Pool
 from .cases import Cases
 from .notices import powers_kw, samples_of
-from .statements import QUARTER_S, even_steps, requests, stated_sum, true_steps, within_one_day
+from .statements import QUARTER_S, even_steps, requests, stated_bounds, stated_sum, true_steps, within_one_day
 
 ACCEPTED_SHARE = 0.02
-PJM_POINTS = 0.05
 WINDOW_S, STEP_S = 300, 10
 # A second has the target of its middle, and the audit's due times are not quite the cluster's.
 MIDDLES_S = 0.4, 0.6
@@ -59,4 +58,6 @@ def pjm_scores_are_true(history: History) -> Cases:
     for figure in history.figures:
         if figure.pool in pools and figure.column in ("pjm_accuracy", "pjm_precision"):
             true = [_pjm(history, figure.pool, figure.quarter, middle_s)[figure.column] for middle_s in MIDDLES_S]
-            yield min(true) - PJM_POINTS <= figure.value <= max(true) + PJM_POINTS, (figure, "true", true)
+            row = [each for each in history.figures if each[:3] == figure[:3]]
+            bounds = stated_bounds(row, figure.column)
+            yield bounds.hold(median([*true, bounds.best])), (figure, bounds, "true", true)

@@ -3,11 +3,12 @@ from bisect import bisect
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import replace
-from itertools import pairwise
+from itertools import pairwise, product
 from math import ceil, inf
 from statistics import fmean, median
+from typing import NamedTuple
 
-from ..history import BLIP_W, RAMP_DOWN_S, SAMPLE_S, Attempt, History, Pool, Revision, Sample
+from ..history import BLIP_W, RAMP_DOWN_S, SAMPLE_S, Attempt, Figure, History, Pool, Revision, Sample, owner_of
 from .cases import Cases, address, grouped, kept_until, stored_records, with_keeps_as_asked
 from .notices import DEADLINE_S, samples_of, targets
 from .power import corridor_bounds_kw, in_force, silent_spells, targets_by_pool
@@ -17,9 +18,17 @@ QUARTER_S, DAY_S = 900, 86_400
 WATT_MS_IN_KWH = 3.6e9
 # Figures are printed with six decimals.
 ROUNDING = 1e-6
-PAID_SHARES = 0.995, 1.005
+# Of all that a pool was paid, by which its owners may differ from it.
+SUM_SHARE = 0.005
+# How far apart the bounds of energy may be: by a share of all the energy, and by some seconds of each tripped unit's
+# nameplate. Without counters no fall is metered.
+WIDTH_SHARE = {"notes": 0.01, "counters": 0.01, "plain": 0.15}
+WIDTH_OF_A_TRIP_S = {"notes": 1.5, "counters": 5, "plain": 5}
+# Of the requested time.
+IN_BAND_WIDTH_SHARE = {"notes": 0.5, "counters": 0.7, "plain": 0.8}
 # Due times are the audit's, and the statement counts whole seconds.
-REQUESTED_SHARE, IN_BAND_SHARE = 0.01, 0.02
+REQUESTED_SHARE = 0.01
+WAYS = {"delivered_up_kwh": 1, "delivered_down_kwh": -1}
 POOL_COLUMNS = ["metered_up_kwh", "metered_down_kwh", "commands", "without_record"]
 REQUESTED_COLUMNS = ["requested_up_kwh", "requested_down_kwh"]
 OWNER_COLUMNS = [*POOL_COLUMNS, *REQUESTED_COLUMNS, "requested_s"]
@@ -71,6 +80,28 @@ def stated_sum(history: History, pool: str, column: str) -> float:
     return sum(each.value for each in history.figures if (each.pool, each.owner, each.column) == (pool, "", column))
 
 
+class Bounds(NamedTuple):
+    low: float
+    best: float
+    high: float
+
+    def hold(self, true: float) -> bool:
+        return self.low <= true <= self.high and self.low <= self.best <= self.high
+
+    @property
+    def width(self) -> float:
+        return self.high - self.low
+
+
+def stated_bounds(figures: list[Figure], column: str) -> Bounds:
+    return Bounds(*(sum(each.value for each in figures if each.column == column + end)
+                    for end in ("_low", "", "_high")))
+
+
+def _of_pool(history: History, pool: str) -> list[Figure]:
+    return [each for each in history.figures if (each.pool, each.owner) == (pool, "")]
+
+
 def within_one_day(history: History) -> list[Pool]:
     return history.pools if history.samples[0].at // DAY_S == history.samples[-1].at // DAY_S else []
 
@@ -86,19 +117,51 @@ def true_steps(history: History, pool: str) -> Iterator[tuple[bool, float]]:
                (earlier.true_kw + later.true_kw) / 2 * (later.at - earlier.at) / 3600)
 
 
-def paid_energy_is_true(history: History) -> Cases:
+def _widest_kwh(history: History, pool: Pool, all_kwh: float) -> float:
+    tripped_kw = sum(each.nameplate_kw for each in history.trips if each.pool == pool.name)
+    return WIDTH_SHARE[pool.agents] * all_kwh + WIDTH_OF_A_TRIP_S[pool.agents] * tripped_kw / 3600
+
+
+def _pools_energy(history: History, pool: Pool) -> Iterator[tuple[str, Bounds, float]]:
     """What is off the schedule while no target stands is no delivery, and is stated apart."""
+    steps, figures = list(true_steps(history, pool.name)), _of_pool(history, pool.name)
+    for column, sign in WAYS.items():
+        yield column, stated_bounds(figures, column), sum(max(0, sign * kwh) for alone, kwh in steps if not alone)
+    yield "off_schedule_kwh", stated_bounds(figures, "off_schedule_kwh"), sum(kwh for alone, kwh in steps if alone)
+
+
+def _owners_energy(history: History, pool: Pool) -> Iterator[tuple[str, Bounds, float]]:
+    """Owners who traded a unit are judged together. A schedule's part of a unit's energy has no truth."""
+    traded = {name for each in history.handovers for name in (each.owner, owner_of(each.unit))}
+    figures = grouped((each for each in history.figures if each.pool == pool.name and each.owner),
+                      lambda each: "" if each.owner in traded else each.owner)
+    units = grouped((each for each in history.unit_energies if each.pool == pool.name),
+                    lambda each: "" if owner_of(each.unit) in traded else owner_of(each.unit))
+    if not any(each.pool == pool.name for each in history.trades):
+        for owner, owned in units.items():
+            true = sum(each.up_kwh for each in owned), sum(each.down_kwh for each in owned)
+            for column, true_kwh in zip(WAYS, true):
+                yield f"{column} of {owner or traded}", stated_bounds(figures.get(owner, []), column), true_kwh
+
+
+def paid_energy_is_true(history: History) -> Cases:
     for pool in within_one_day(history):
-        steps = list(true_steps(history, pool.name))
-        for way, sign in ("up", 1), ("down", -1):
-            true_kwh = sum(max(0, sign * kwh) for alone, kwh in steps if not alone)
-            paid_kwh = stated_sum(history, pool.name, f"delivered_{way}_kwh")
-            if true_kwh > pool.sold_kw / 3600:
-                yield PAID_SHARES[0] <= paid_kwh / true_kwh <= PAID_SHARES[1], (pool, way, paid_kwh, "true", true_kwh)
-        off_kwh = sum(kwh for alone, kwh in steps if alone)
-        stated_kwh = stated_sum(history, pool.name, "off_schedule_kwh")
-        yield (abs(stated_kwh - off_kwh) <= (PAID_SHARES[1] - 1) * sum(abs(kwh) for _, kwh in steps),
-               (pool, "off the schedule", stated_kwh, "true", off_kwh))
+        for what, bounds, true_kwh in *_pools_energy(history, pool), *_owners_energy(history, pool):
+            yield bounds.hold(true_kwh), (pool, what, bounds, "true", true_kwh)
+
+
+def bounds_are_narrow(history: History) -> Cases:
+    """Bounds that hold whatever was delivered say nothing. The owners' are judged as a sum."""
+    for pool in within_one_day(history):
+        figures = _of_pool(history, pool.name)
+        owners = [each for each in history.figures if each.pool == pool.name and each.owner]
+        widest_kwh = _widest_kwh(history, pool, sum(
+            each.up_kwh + each.down_kwh for each in history.unit_energies if each.pool == pool.name))
+        for whose, column in *product([figures, owners], WAYS), (figures, "shortfall_kwh"):
+            bounds = stated_bounds(whose, column)
+            yield bounds.width <= widest_kwh, (pool, column, whose is owners and "of owners", bounds, widest_kwh)
+        in_band, whole_s = stated_bounds(figures, "in_band_s"), stated_sum(history, pool.name, "requested_s")
+        yield in_band.width <= IN_BAND_WIDTH_SHARE[pool.agents] * whole_s, (pool, in_band, "of", whole_s)
 
 
 def requests(history: History, pool: str) -> Iterator[tuple[float, float, float]]:
@@ -174,21 +237,19 @@ def _shortfall_kwh(history: History, pool: str) -> float:
                for seconds, kw, low, high in _corridor_steps(history, pool)) / 3600
 
 
-def time_in_band_is_true(history: History) -> Cases:
+def _within_bounds(history: History, column: str, own: Callable[[History, str], float]) -> Cases:
     for pool in within_one_day(history):
-        stated_s, whole_s = (stated_sum(history, pool.name, column) for column in ("in_band_s", "requested_s"))
-        true_s = _nearest(stated_s, history, _in_band_s, pool.name)
-        yield abs(stated_s - true_s) <= IN_BAND_SHARE * whole_s, (pool, stated_s, "of", whole_s, "true", true_s)
+        bounds = stated_bounds(_of_pool(history, pool.name), column)
+        true = _nearest(bounds.best, history, own, pool.name)
+        yield bounds.hold(true), (pool, bounds, "true", true)
+
+
+def time_in_band_is_true(history: History) -> Cases:
+    return _within_bounds(history, "in_band_s", _in_band_s)
 
 
 def shortfall_is_true(history: History) -> Cases:
-    """Within the share of the requested energy that the pay may be off."""
-    for pool in within_one_day(history):
-        stated_kwh = stated_sum(history, pool.name, "shortfall_kwh")
-        true_kwh = _nearest(stated_kwh, history, _shortfall_kwh, pool.name)
-        asked_kwh = sum(stated_sum(history, pool.name, column) for column in REQUESTED_COLUMNS)
-        yield (abs(stated_kwh - true_kwh) <= (PAID_SHARES[1] - 1) * asked_kwh,
-               (pool, stated_kwh, "of", asked_kwh, "true", true_kwh))
+    return _within_bounds(history, "shortfall_kwh", _shortfall_kwh)
 
 
 def awards_are_stated(history: History) -> Cases:
@@ -218,10 +279,9 @@ def statements_match(history: History) -> Cases:
 
 def owners_add_up(history: History) -> Cases:
     """Up less down, within the share of all the pool's energy that its pay may be off."""
-    signs = {"delivered_up_kwh": 1, "delivered_down_kwh": -1}
-    for pool, figures in grouped((each for each in history.figures if each.column in signs),
+    for pool, figures in grouped((each for each in history.figures if each.column in WAYS),
                                  lambda each: each.pool).items():
-        pools_kwh, owners_kwh = (sum(signs[each.column] * each.value for each in figures if bool(each.owner) == owners)
+        pools_kwh, owners_kwh = (sum(WAYS[each.column] * each.value for each in figures if bool(each.owner) == owners)
                                  for owners in (False, True))
-        allowed_kwh = (PAID_SHARES[1] - 1) * sum(each.value for each in figures if not each.owner)
+        allowed_kwh = SUM_SHARE * sum(each.value for each in figures if not each.owner)
         yield abs(owners_kwh - pools_kwh) <= allowed_kwh + ROUNDING * len(figures), (pool, owners_kwh, pools_kwh)

@@ -24,7 +24,9 @@ def history_of(targets: Iterable[tuple[float, float]], samples: Iterable[tuple[f
 
 
 def passes(check: Check, history: History, **stated: float) -> bool:
-    history.figures = [Figure("p", "", START, column, value) for column, value in stated.items()]
+    """Each figure has bounds of 0.5% either way."""
+    history.figures = [Figure("p", "", START, column + end, value * share) for column, value in stated.items()
+                       for end, share in (("_low", 0.995), ("", 1), ("_high", 1.005))]
     return all(kept for kept, _ in check(history))
 
 

@@ -98,7 +98,7 @@ class Records:
                          float(row["allocated_kw"]), float(row["held_kw"]), float(row["short_kw"]), int(row["node"]),
                          int(row["proposed_us"]) / 1e6, int(row.get("shard") or -1),
                          float(row.get("scheduled_kw") or 0), row.get("carried_on") in ("true", "1"),
-                         float(row.get("if_heard_kw") or 0))
+                         float(row.get("if_heard_kw") or 0), float(row.get("unknown_kw") or 0))
                 for row in self.nodes.get(f"/v1/pools/{pool}/revisions.csv").table()]
 
     def rows(self, pool: str, unit: str = "") -> list[Row]:

@@ -1,6 +1,7 @@
 package tidewell.cli.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -96,7 +97,40 @@ public final class ArchiveFigures {
     }
 
     /** The energy in a pool's statement. */
-    record Stated(VirtualPool.Truth delivered, VirtualPool.Truth metered, double modelledKwh, double doubtful) {}
+    record Stated(
+            VirtualPool.Truth delivered,
+            VirtualPool.Truth metered,
+            double modelledKwh,
+            double doubtful,
+            Range up,
+            Range down) {
+        void expectWithinBounds(VirtualPool.Truth truth, double noiseKwh) {
+            assertThat(truth.upKwh()).as("up").isBetween(up.low() - noiseKwh, up.high() + noiseKwh);
+            assertThat(truth.downKwh()).as("down").isBetween(down.low() - noiseKwh, down.high() + noiseKwh);
+        }
+
+        /** They hold the truth, and are at most this share of it apart. */
+        void expectBounds(VirtualPool.Truth truth, double widestShare) {
+            expectWithinBounds(truth, 0);
+            assertThat(up.width() / truth.upKwh()).as("width up").isLessThanOrEqualTo(widestShare);
+            assertThat(down.width() / truth.downKwh()).as("width down").isLessThanOrEqualTo(widestShare);
+        }
+    }
+
+    /** A figure's bounds. */
+    record Range(double low, double high) {
+        double width() {
+            return high - low;
+        }
+    }
+
+    static Range statedRange(Chain chain, String column) throws IOException {
+        return range(lines(chain, Document.STATEMENT), column);
+    }
+
+    private static Range range(List<String[]> lines, String column) {
+        return new Range(sum(lines, column + "_low"), sum(lines, column + "_high"));
+    }
 
     static Stated stated(Chain chain) throws IOException {
         return stated(lines(chain, Document.STATEMENT));
@@ -129,7 +163,9 @@ public final class ArchiveFigures {
                 new VirtualPool.Truth(sum(lines, "delivered_up_kwh"), sum(lines, "delivered_down_kwh")),
                 new VirtualPool.Truth(sum(lines, "metered_up_kwh"), sum(lines, "metered_down_kwh")),
                 sum(lines, "modelled_kwh"),
-                sum(lines, "doubtful_counters"));
+                sum(lines, "doubtful_counters"),
+                range(lines, "delivered_up_kwh"),
+                range(lines, "delivered_down_kwh"));
     }
 
     private static double sum(List<String[]> lines, String column) {

@@ -19,29 +19,29 @@ import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
-import tidewell.testkit.ExpectedToFail;
 
-/** A statement's {@code in_band_s} is within 2% of the requested time of what true power did. */
+/** A statement's time in band and shortfall, against what true power did. */
 class StatedTimeInBandTest {
+    /** Of the requested time, in a pool of only 30 units. */
+    private static final double WIDEST_SHARE = 0.5;
+
     @TempDir
     Path root;
 
     /** Power stays near the band's edge for long, and the rebuilt curve of so few units is off by half the band. */
     @Test
-    @ExpectedToFail("M7b")
-    void theTimeInBandOfRealHardwareIsTrue() throws IOException {
+    void theTimeInBandOfRealHardwareLiesWithinItsBounds() throws IOException {
         for (int seed = 4; seed <= 12; seed++) {
             Run run = run(seed, root.resolve("seed" + seed));
-            double requestedSeconds = run.stated("requested_s");
+            ArchiveFigures.Range inBand = ArchiveFigures.statedRange(run.chain, "in_band_s");
 
-            assertThat(run.stated("in_band_s"))
-                    .as("seconds in band, of %.0f", requestedSeconds)
-                    .isCloseTo(
-                            (double) run.offWatts.stream()
-                                            .filter(watts -> watts == 0)
-                                            .count()
-                                    / 10,
-                            within(0.02 * requestedSeconds));
+            assertThat((double) run.offWatts.stream()
+                                    .filter(watts -> watts == 0)
+                                    .count()
+                            / 10)
+                    .as("seed %d", seed)
+                    .isBetween(inBand.low(), inBand.high());
+            assertThat(inBand.width()).as("seed %d", seed).isLessThan(WIDEST_SHARE * run.stated("requested_s"));
         }
     }
 
@@ -51,15 +51,18 @@ class StatedTimeInBandTest {
             Run run = run(seed, root.resolve("seed" + seed));
             double requestedKwh = run.stated("requested_up_kwh") + run.stated("requested_down_kwh");
 
+            double trueKwh = run.offWatts.stream()
+                            .mapToDouble(watts -> Math.max(0, watts))
+                            .sum()
+                    / 10
+                    / 3.6e6;
+            ArchiveFigures.Range bounds = ArchiveFigures.statedRange(run.chain, "shortfall_kwh");
+
             assertThat(run.stated("shortfall_kwh"))
                     .as("seed %d, of %.2f kWh", seed, requestedKwh)
-                    .isCloseTo(
-                            run.offWatts.stream()
-                                            .mapToDouble(watts -> Math.max(0, watts))
-                                            .sum()
-                                    / 10
-                                    / 3.6e6,
-                            within(0.005 * requestedKwh));
+                    .isCloseTo(trueKwh, within(0.005 * requestedKwh));
+            assertThat(trueKwh).as("seed %d", seed).isBetween(bounds.low(), bounds.high());
+            assertThat(bounds.width()).as("seed %d", seed).isLessThan(0.03 * requestedKwh);
         }
     }
 

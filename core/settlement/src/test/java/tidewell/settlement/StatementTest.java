@@ -411,7 +411,7 @@ class StatementTest {
         assertThat(Files.readAllLines(issued.resolve("owners.csv")).get(1))
                 .isEqualTo(
                         "p01," + first + "," + before
-                                + ",\"'=HYPERLINK(\"\"x\"\")\",25,0,24.166667,0,900,600,0.583333,450,0,0,0,0,0,24.166667,0,0,0,0,24.166667,0");
+                                + ",\"'=HYPERLINK(\"\"x\"\")\",25,0,24.166667,0,900,600,0.583333,450,0,0,0,0,0,24.166667,0,0,0,0,24.166667,0,24.1425,24.190834,0,0");
     }
 
     @Test
@@ -436,7 +436,7 @@ class StatementTest {
             report(replicas, 1, 90_000);
             assertThat(desk.run(issue).text()).contains("correction-1");
 
-            assertThat(first).endsWith(",u0,0,0,0,0,0,0,0,1,1,0,0,0,0,0,0,0,0,0,0,0\n");
+            assertThat(first).endsWith(",u0,0,0,0,0,0,0,0,1,1,0,0,0,0,0,0,0,0,0,0,0,0,0.291667,0,0\n");
             assertThat(issues.resolve("statement/owners.csv")).hasContent(first);
             assertThat(issues.resolve("correction-1/owners.csv")).content().contains(",u0,0.055556,0,0.05,0,2,0,");
             String asOf =

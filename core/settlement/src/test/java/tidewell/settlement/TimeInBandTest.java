@@ -43,6 +43,22 @@ class TimeInBandTest {
         assertThat(books.sum(Document.STATEMENT, "delivered_up_kwh") * 3_600).isCloseTo(800, within(1.0));
     }
 
+    /** The target steps from 0 to 100 kW under a deadline of 300 s, which is 4 s from the 20th second. Nothing is delivered. */
+    @Test
+    void aReplacedTargetExcusesNothingPastADeadlineThatWasLowered() {
+        var books =
+                new Books(root, Books.POOL.toBuilder().setDeadlineMs(300_000).build(), "Ash");
+        for (int epoch = 1; epoch <= 30; epoch++) {
+            if (epoch == 10) {
+                books.enrol(Books.POOL);
+            }
+            books.revise(Books.epoch(epoch, epoch * 2_000L).setTargetW(epoch == 1 ? 0 : 100_000));
+        }
+
+        assertThat(books.sum(Document.STATEMENT, "in_band_s")).isEqualTo(24 - 2);
+        assertThat(books.sum(Document.STATEMENT, "shortfall_kwh") * 3_600).isCloseTo(97 * (70 - 24), within(0.01));
+    }
+
     /** Nothing is delivered of 100 kW, less its band, for 1.8 s that hold the middle of one second. */
     @Test
     void aShortfallCountsFromTheTenthInWhichItsTargetWasDue() {

@@ -59,9 +59,15 @@ final class Grounds {
         return grounds;
     }
 
+    private static List<String> withoutBounds(List<String> columns) {
+        return columns.stream()
+                .filter(name -> !name.endsWith("_low") && !name.endsWith("_high"))
+                .toList();
+    }
+
     private boolean cover(Grounds other, BiPredicate<Counts, Counts> suffices) {
         // A release with other columns may have reckoned availability otherwise.
-        boolean comparable = counts.isEmpty() || columns.equals(other.columns);
+        boolean comparable = counts.isEmpty() || withoutBounds(columns).equals(withoutBounds(other.columns));
         return other.counts.entrySet().stream().allMatch(entry -> {
             Counts ours = counts.getOrDefault(entry.getKey(), Counts.NONE);
             Counts theirs = entry.getValue();

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -32,7 +33,12 @@ final class MonthTotals {
             "time_in_doubt",
             "available_kw_h",
             "scheduled_up_kwh",
-            "scheduled_down_kwh");
+            "scheduled_down_kwh",
+            "delivered_up_kwh_low",
+            "delivered_up_kwh_high",
+            "delivered_down_kwh_low",
+            "delivered_down_kwh_high");
+    private static final int FIRST_BOUND = SUMMED.indexOf("delivered_up_kwh_low");
     private static final int AVAILABLE = SUMMED.indexOf("available_kw_h");
     private static final int DELIVERED_UP = SUMMED.indexOf("delivered_up_kwh");
     private static final int DELIVERED_DOWN = SUMMED.indexOf("delivered_down_kwh");
@@ -51,10 +57,15 @@ final class MonthTotals {
     void write(Document table, OutputStream out) throws IOException {
         boolean byOwner = table == Document.OWNERS;
         var totals = new TreeMap<String, BigDecimal[]>();
+        // A day that 0.5.0 or an earlier release issued has none.
+        var withoutBounds = new HashSet<String>();
         for (var day : days.entrySet()) {
             IssuedRow.forEachIn(day.getValue().resolve(table.path()), row -> {
                 String key = byOwner ? row.owner() : day.getKey().toString();
                 add(row, totals.computeIfAbsent(key, _ -> zeros()));
+                if (!row.header().contains(SUMMED.get(FIRST_BOUND))) {
+                    withoutBounds.add(key);
+                }
             });
         }
         BigDecimal allKwh = totals.values().stream().map(MonthTotals::energy).reduce(BigDecimal.ZERO, BigDecimal::add);
@@ -66,16 +77,17 @@ final class MonthTotals {
                 + (byOwner ? ",capacity_share" : "") + ",energy_share,"
                 + String.join(",", SUMMED.subList(AVAILABLE + 1, SUMMED.size())) + "\n");
         for (var row : totals.entrySet()) {
+            int known = withoutBounds.contains(row.getKey()) ? FIRST_BOUND : SUMMED.size();
             String figures = Stream.of(
                             Arrays.stream(row.getValue(), 0, columns),
                             Stream.of(share(row.getValue()[AVAILABLE], allAvailable))
                                     .filter(_ -> byOwner),
                             Stream.of(share(energy(row.getValue()), allKwh)),
-                            Arrays.stream(row.getValue()).skip(AVAILABLE + 1))
+                            Arrays.stream(row.getValue(), AVAILABLE + 1, known))
                     .flatMap(part -> part)
                     .map(value -> value.stripTrailingZeros().toPlainString())
                     .collect(Collectors.joining(","));
-            text.write(pool + "," + row.getKey() + "," + figures + "\n");
+            text.write(pool + "," + row.getKey() + "," + figures + ",".repeat(SUMMED.size() - known) + "\n");
         }
         text.flush();
     }

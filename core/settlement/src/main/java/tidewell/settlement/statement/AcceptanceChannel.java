@@ -25,6 +25,11 @@ record AcceptanceChannel(long[] lowerKw, long[] upperKw, long[] acceptedKw, long
         boolean[] handingOver = handingOver(setpointKw, productChange);
         long[] upperKw = upperEdge(setpointKw, handingOver);
         long[] lowerKw = turned(upperEdge(turned(setpointKw), handingOver));
+        return new AcceptanceChannel(lowerKw, upperKw, new long[0], new long[0]).settling(setpointKw, measuredKw);
+    }
+
+    /** The same channel, for other measurements. */
+    AcceptanceChannel settling(long[] setpointKw, long[] measuredKw) {
         var channel = new AcceptanceChannel(lowerKw, upperKw, new long[upperKw.length], new long[upperKw.length]);
         channel.settle(setpointKw, measuredKw);
         return channel;

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.OptionalLong;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.Counted;
-import tidewell.protocol.log.Allocation;
 import tidewell.settlement.query.Outcome;
 import tidewell.settlement.query.Slice;
 import tidewell.settlement.segment.Block;
@@ -13,7 +12,7 @@ import tidewell.settlement.segment.RecordLimits;
 /**
  * A command that its unit applied or may have applied, apart from the segment that it was read from.
  *
- * @param commonDelayMillis how late nearly all of the pool's commands were then, as far as the revision shows
+ * @param commonDelayMillis how late nearly all of the pool's commands were then, as far as the record shows
  * @param report as in {@link Block}. An impossible record counts as none
  * @param payee takes the energy of its record, and then that of the fall after it
  */
@@ -32,6 +31,11 @@ record Command(
         /** @param modelled no counter shows this energy, or its direction */
         void pay(long wattMillis, boolean modelled);
 
+        /** The truth may be this much less than what was paid, in the direction of its sign. */
+        default void mayBeLess(long wattMillis) {}
+
+        default void mayBeMore(long wattMillis) {}
+
         /** Gives the net energy. */
         default long payCounted(Counted.BothWays energy) {
             pay(energy.upWattMillis(), false);
@@ -40,20 +44,19 @@ record Command(
         }
     }
 
-    private static final int LEAST_USUAL_FENCE_MILLIS = 1_500;
-
     /** One command may be this much longer on its way than the next. */
     private static final int JITTER_MILLIS = 500;
 
     /** Few leases are shorter. Unless all are late, a shorter record mostly shows that late commands have caught up. */
     private static final int SHORT_LEASE_MILLIS = 1_000;
 
-    static Command of(Slice slice, int unit, int row, Outcome outcome, Payee payee) throws IOException {
+    static Command of(Slice slice, int unit, int row, Outcome outcome, CommonDelays delays, Payee payee)
+            throws IOException {
         Block block = slice.block();
         boolean metered = outcome == Outcome.APPLIED && slice.impossible(row).isEmpty();
         return new Command(
                 slice.revisions().proposedMicros()[block.revision()[row]] / 1_000,
-                commonDelayMillis(slice, row),
+                delays.millis(slice, row),
                 block.setpointWatts()[row],
                 block.holdMillis()[row],
                 metered ? block.report()[row] : Block.NO_RECORD,
@@ -62,18 +65,6 @@ record Command(
                 slice.spanWatts(unit, row),
                 metered ? block.counters().get(row) : Counted.NONE,
                 payee);
-    }
-
-    /** A pool widens its fence window only while nearly all commands need the whole of the usual one, or more. */
-    private static int commonDelayMillis(Slice slice, int row) throws IOException {
-        Allocation revision =
-                slice.revisions().all().get(slice.block().revision()[row]).getAllocation();
-        int windowMillis = revision.getFenceMs() - revision.getCommitAllowanceMs() - revision.getWithheldFenceMs();
-        if (windowMillis <= LEAST_USUAL_FENCE_MILLIS) {
-            return 0;
-        }
-        int usualMillis = Math.max(LEAST_USUAL_FENCE_MILLIS, slice.settings(row).getFenceMs());
-        return windowMillis > usualMillis ? usualMillis : 0;
     }
 
     /** When it would arrive at a unit that is as late as the rest. */
@@ -103,8 +94,20 @@ record Command(
         return counted.isPresent() && (counted.isBridged() || !hasSoundCounters());
     }
 
-    private long mostWattMillis(double millis) {
+    long mostWattMillis(double millis) {
         return (long) RecordLimits.mostWattMillis(spanWatts, Math.abs((long) setpointWatts), millis);
+    }
+
+    /** What its record says, with the fall before it. */
+    Energy shown() {
+        var energy = new Energy();
+        if (hasSoundCounters()) {
+            energy.add(counted.inForce().upWattMillis() + counted.fall().upWattMillis());
+            energy.add(-counted.inForce().downWattMillis() - counted.fall().downWattMillis());
+        } else {
+            energy.add((long) deliveredWatts * inForceMillis);
+        }
+        return energy;
     }
 
     /** From the end of the unit's previous record to the start of this one, if its clock tells. */

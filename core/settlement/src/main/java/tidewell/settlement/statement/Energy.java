@@ -14,6 +14,10 @@ final class Energy {
         return Math.rint(wattMillis / WATT_MILLIS_PER_KWH * DECIMALS) / DECIMALS;
     }
 
+    static Bounds kwh(Bounds wattMillis) {
+        return wattMillis.map(each -> each / WATT_MILLIS_PER_KWH).rounded(DECIMALS);
+    }
+
     void add(long wattMillis) {
         upWattMillis += Math.max(wattMillis, 0);
         downWattMillis -= Math.min(wattMillis, 0);

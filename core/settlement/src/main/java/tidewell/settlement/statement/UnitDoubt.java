@@ -1,0 +1,153 @@
+package tidewell.settlement.statement;
+
+import java.util.ArrayList;
+import java.util.List;
+import tidewell.protocol.Counted;
+
+/**
+ * What one unit's records leave open. It is told of them in order, as {@link UnitPower} draws them, and passes each
+ * doubt on twice: as power for the pool's bounds, and as energy for the owner's.
+ */
+final class UnitDoubt {
+    /** A unit that has been left to itself is taken to hold its power for this long, and then to be at its baseline. */
+    private static final int FALL_MILLIS = 3_000;
+
+    /** From an agent's last note to a trip. It is asked for one about every 500 ms. */
+    private static final int UNNOTED_MILLIS = 750;
+
+    /** A modelled fall is in doubt as a whole, and by this long of the power that it began with at least. */
+    private static final int LEAST_FALL_MILLIS = 300;
+
+    /** Counters are split by sign only every 500 ms, so at a reversal about this long of the smaller setpoint cancels. */
+    private static final int CANCELLED_MILLIS = 125;
+
+    /** The same for a unit that swings past zero, as a time of the setpoint before. */
+    private static final int RUNG_MILLIS = 5;
+
+    /** The unit may have given anything from nothing to this power, until then. */
+    private record Possible(long watts, long untilMillis) {}
+
+    private final UnitPower.Sink sink;
+    private final List<Possible> possible = new ArrayList<>();
+    /** All before this has been passed on. */
+    private long settledMillis;
+
+    private Command.Payee payee = (_, _) -> {};
+
+    /** The last record was open when the unit tripped, and the unit notes each command that it applies. */
+    private boolean trippedWithNotes;
+
+    UnitDoubt(UnitPower.Sink sink) {
+        this.sink = sink;
+    }
+
+    /**
+     * @param fromMillis where the fall before it began, or else the record
+     * @param paidInFull false if the record is paid less than it says, or by a mean that its counters deny
+     */
+    void recorded(Command command, long fromMillis, long startMillis, long endMillis, boolean paidInFull) {
+        settle(startMillis);
+        possible.clear();
+        settledMillis = endMillis;
+        payee = command.payee();
+        Counted counted = command.counted();
+        trippedWithNotes = counted.isCutShort() && !counted.isAsLastHeard();
+        Energy shown = command.shown();
+        long askedWattMillis = Math.abs((long) command.setpointWatts()) * command.inForceMillis();
+        long allWattMillis = Math.max(askedWattMillis, shown.wattMillis(1) + shown.wattMillis(-1));
+        long wattMillis = !paidInFull || (counted.isBridged() && !counted.statesDoubt())
+                ? Math.min(allWattMillis, command.mostWattMillis(command.inForceMillis() + (double) FALL_MILLIS))
+                : counted.knownDoubtJoules().orElse(0) * 1_000;
+        if (wattMillis > 0) {
+            eitherWay(wattMillis, fromMillis, endMillis);
+            for (int sign = -1; sign <= 1; sign += 2) {
+                payee.mayBeLess(sign * Math.min(wattMillis, shown.wattMillis(sign)));
+                payee.mayBeMore(sign * wattMillis);
+            }
+        }
+    }
+
+    /** The setpoint changed, and what the unit gave both ways may have cancelled within its record. */
+    void changed(Command command, int fromWatts, int toWatts, StepResponse response) {
+        if ((long) fromWatts * toWatts > 0 || fromWatts == 0) {
+            return;
+        }
+        long smallerWatts = Math.min(Math.abs((long) fromWatts), Math.abs((long) toWatts));
+        long wattMillis = command.hasSoundCounters()
+                ? smallerWatts * CANCELLED_MILLIS + Math.abs((long) fromWatts) * RUNG_MILLIS
+                : Math.round(Math.abs((double) fromWatts) * response.lagMillis());
+        command.payee().mayBeMore(wattMillis);
+        command.payee().mayBeMore(-wattMillis);
+    }
+
+    /** It may have been applied, unless the unit had tripped before, and its next record shows that it noted none. */
+    void unheard(Arrivals.Dated dated) {
+        Command command = dated.command();
+        if (trippedWithNotes && dated.isFollowedByRecord()) {
+            return;
+        }
+        settle(command.proposedMillis());
+        payee = command.payee();
+        possible.add(new Possible(
+                command.setpointWatts(),
+                command.proposedMillis() + Arrivals.LATEST_ARRIVAL_MILLIS + command.holdMillis() + FALL_MILLIS));
+    }
+
+    /** No record or fall takes up where this record ended, with the unit at about this power. */
+    void brokeOff(Command command, long endMillis, long watts) {
+        Counted counted = command.counted();
+        long millis = counted.isAsLastHeard()
+                ? Math.max(0, command.holdMillis() - command.inForceMillis()) + FALL_MILLIS
+                : counted.isCutShort() ? UNNOTED_MILLIS : FALL_MILLIS;
+        possible.add(new Possible(watts, endMillis + Math.min(millis, FALL_MILLIS)));
+        possible.add(new Possible(command.setpointWatts(), endMillis + millis));
+    }
+
+    /** A fall from this power was paid by the model. */
+    void modelledFall(long wattMillis, long watts, long fromMillis, long toMillis) {
+        long millis = Math.min(toMillis - fromMillis, FALL_MILLIS);
+        long leastWattMillis = watts * Math.min(millis, LEAST_FALL_MILLIS);
+        long doubtWattMillis = Math.abs(wattMillis) > Math.abs(leastWattMillis) ? wattMillis : leastWattMillis;
+        eitherWay(Math.abs(doubtWattMillis), fromMillis, fromMillis + millis);
+        payee.mayBeLess(wattMillis);
+        payee.mayBeMore(doubtWattMillis);
+    }
+
+    /** A fall from this power was paid as far as it had been noted before a trip. */
+    void notedFall(long watts, long fromMillis) {
+        possible.add(new Possible(watts, fromMillis + UNNOTED_MILLIS));
+    }
+
+    /** No record follows soon. */
+    void rest() {
+        settle(Long.MAX_VALUE);
+        settledMillis = 0;
+        trippedWithNotes = false;
+    }
+
+    private void eitherWay(long wattMillis, long fromMillis, long toMillis) {
+        long millis = Math.max(1, toMillis - fromMillis);
+        long milliwatts = Math.ceilDiv(wattMillis * 1_000, millis);
+        sink.doubt(fromMillis, fromMillis + millis, milliwatts, milliwatts);
+    }
+
+    /** Passes on the most that was possible in each direction, until this time. */
+    private void settle(long untilMillis) {
+        while (!possible.isEmpty() && settledMillis < untilMillis) {
+            long endMillis = untilMillis;
+            long lowWatts = 0;
+            long highWatts = 0;
+            for (Possible each : possible) {
+                endMillis = Math.min(endMillis, Math.max(settledMillis, each.untilMillis()));
+                lowWatts = Math.min(lowWatts, each.watts());
+                highWatts = Math.max(highWatts, each.watts());
+            }
+            sink.doubt(settledMillis, endMillis, -lowWatts * 1_000, highWatts * 1_000);
+            payee.mayBeMore(lowWatts * (endMillis - settledMillis));
+            payee.mayBeMore(highWatts * (endMillis - settledMillis));
+            settledMillis = endMillis;
+            possible.removeIf(each -> each.untilMillis() <= settledMillis);
+        }
+        settledMillis = Math.max(settledMillis, untilMillis);
+    }
+}

@@ -1,0 +1,150 @@
+package tidewell.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static tidewell.settlement.Document.OWNERS;
+import static tidewell.settlement.Document.STATEMENT;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidewell.protocol.Counted;
+
+/** What each kind of doubt adds to a statement's bounds. One unit gives 9 kW, in records of 2 s. */
+class BoundsTest {
+    private static final int COUNTED = 1;
+    private static final int BRIDGED = 3;
+    private static final int CUT_SHORT = 5;
+    private static final int AS_LAST_HEARD = 21;
+    private static final int RECORD_JOULES = 18_000;
+
+    /** What is allowed for the model, where the power rises from zero and falls back. */
+    private static final double CALIBRATED_JOULES = 2_500;
+
+    @TempDir
+    Path root;
+
+    /** The fifth record is as given. The last is a zero, which has all of the fall. */
+    private Books books(int fifthMarks, int fifthDoubtJoules) {
+        var books = new Books(root.resolve("nodes"), Books.POOL, "Ash");
+        for (int epoch = 1; epoch <= 10; epoch++) {
+            var counted = new Counted(epoch == 5 ? fifthMarks : COUNTED, epoch * 2_000, RECORD_JOULES, 0, 0, 0);
+            books.command(epoch, epoch * 2_000L, 10_000, 9_000);
+            books.report(
+                    0,
+                    epoch,
+                    9_000,
+                    2_000,
+                    epoch == 1,
+                    epoch == 5 && fifthDoubtJoules >= 0 ? counted.stating(fifthDoubtJoules) : counted);
+        }
+        books.command(11, 22_000, 10_000, 0);
+        books.report(0, 11, 0, 10_000, false, new Counted(COUNTED, 22_000, 0, 0, 0, 0));
+        return books;
+    }
+
+    private static void expectMargins(Books books, double lessJoules, double moreJoules) {
+        for (Document document : List.of(STATEMENT, OWNERS)) {
+            double best = books.sum(document, "delivered_up_kwh");
+            assertThat((best - books.sum(document, "delivered_up_kwh_low")) * 3.6e6)
+                    .as("less in %s", document)
+                    .isBetween(lessJoules, lessJoules + CALIBRATED_JOULES);
+            assertThat((books.sum(document, "delivered_up_kwh_high") - best) * 3.6e6)
+                    .as("more in %s", document)
+                    .isBetween(moreJoules, moreJoules + CALIBRATED_JOULES);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, -1, 0", "1, 5000, 5000", "3, 5000, 5000", "3, -1, 18000"})
+    void aRecordIsInDoubtByWhatItStatesOrAsAWholeIfItIsBridged(int marks, int statedJoules, int doubtJoules) {
+        Books books = books(marks, statedJoules);
+
+        expectMargins(books, 0.95 * doubtJoules, 0.95 * doubtJoules);
+        assertThat(books.sum(STATEMENT, "delivered_up_kwh") * 3.6e6).isCloseTo(10 * RECORD_JOULES, within(4.0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({CUT_SHORT + ", 750", AS_LAST_HEARD + ", 11000"})
+    void aTripHidesAMomentAfterANoteAndTheRestOfTheHoldAfterAReport(int marks, int hiddenMillis) {
+        var books = new Books(root, Books.POOL, "Ash");
+        books.command(1, 0, 10_000, 9_000);
+        books.report(0, 1, 9_000, 2_000, true, new Counted(marks, 0, RECORD_JOULES, 0, 0, 0));
+
+        expectMargins(books, 0, 9.0 * hiddenMillis);
+    }
+
+    /** Each may have come at the end of the widest fence, and they replace each other. */
+    @Test
+    void commandsWithoutARecordMayHaveBeenFollowed() {
+        var books = new Books(root, Books.POOL, "Ash");
+        books.command(1, 0, 4_000, 9_000);
+        books.command(2, 2_000, 4_000, 9_000);
+
+        expectMargins(books, 0, 9.0 * (2_000 + 3_500 + 4_000 + 3_000));
+        assertThat(books.sum(STATEMENT, "in_band_s")).isZero();
+        assertThat(books.sum(STATEMENT, "in_band_s_high")).isGreaterThanOrEqualTo(12);
+        assertThat(books.sum(STATEMENT, "shortfall_kwh_low")).isZero();
+        assertThat(books.sum(STATEMENT, "pjm_precision_high")).isOne();
+    }
+
+    @Test
+    void everyFigureLiesWithinItsOwnBounds() {
+        Map<String, String> row = books(BRIDGED, -1).rows(STATEMENT).get(Books.FIRST_QUARTER - 1);
+        List<String> figures = row.keySet().stream()
+                .filter(column -> row.containsKey(column + "_low"))
+                .toList();
+
+        assertThat(figures)
+                .hasSize(14)
+                .allSatisfy(figure -> assertThat(Double.parseDouble(row.getOrDefault(figure, "")))
+                        .isBetween(
+                                Double.parseDouble(row.getOrDefault(figure + "_low", "")),
+                                Double.parseDouble(row.getOrDefault(figure + "_high", ""))));
+    }
+
+    @Test
+    void aDayThatWasIssuedWithoutBoundsStandsUntilItIsCorrectedAndItsMonthHasNone() throws IOException {
+        Books books = books(COUNTED, -1);
+        books.command(12, 40_000, 2_000, 9_000);
+        Path day = root.resolve("out/p01/2027-01-15_UTC");
+        Path month = root.resolve("out/p01/2027-01_UTC");
+        try (var desk = new Desk(books.replicas)) {
+            desk.run("statement", "--day=2027-01-15", "--out", root.resolve("out"));
+            asIssuedByRelease050(day.resolve("statement"));
+            desk.run("statement", "--month=2027-01", "--out", root.resolve("out"));
+
+            assertThat(day.resolve("correction-1")).doesNotExist();
+            assertThat(Files.readAllLines(month.resolve("statement/owners.csv")).getLast())
+                    .endsWith("0,,,,");
+        }
+        books.report(0, 12, 9_000, 2_000, false, new Counted(CUT_SHORT, 40_000, RECORD_JOULES, 0, 0, 0));
+        try (var desk = new Desk(books.replicas)) {
+            desk.run("statement", "--month=2027-01", "--out", root.resolve("out"));
+        }
+
+        assertThat(day.resolve("correction-1/owners.csv")).content().contains("delivered_up_kwh_high");
+        assertThat(Files.readAllLines(month.resolve("correction-1/owners.csv")).getLast())
+                .matches(".*,0\\.05\\d+,0\\.05\\d+,0,0(\\.\\d+)?");
+    }
+
+    private static void asIssuedByRelease050(Path issue) throws IOException {
+        Files.delete(issue.resolve(Document.GROUNDS.path() + ".gz"));
+        for (Document table : List.of(STATEMENT, OWNERS)) {
+            List<String> lines = Files.readAllLines(issue.resolve(table.path()));
+            int columns = List.of(lines.getFirst().split(",", -1)).indexOf("doubtful_counters") + 1;
+            Files.write(
+                    issue.resolve(table.path()),
+                    lines.stream()
+                            .map(line -> String.join(
+                                    ",", List.of(line.split(",", -1)).subList(0, columns)))
+                            .toList());
+        }
+    }
+}
