@@ -127,7 +127,7 @@ def _list_impossible(run: Run) -> None:
 def _keep_to_award(run: Run, standing: Standing) -> None:
     def award(up_kw: float, down_kw: float) -> int:
         table = ("pool,from,until,up_kw,down_kw\n"
-                 f"{pool.name},{stamp(start)},{stamp(start + HOUR_S)},{up_kw},{down_kw}\n")
+                 f"{pool.name},{stamp(start)},{stamp(start + HOUR_S)},{up_kw:.1f},{down_kw:.1f}\n")
         status = run.nodes.insist(lambda address: run.nodes.admin.post(address, "/v1/schedule", table)).status
         if status == 200:
             run.history.awards.append(Award(pool.name, up_kw, down_kw, now()))
