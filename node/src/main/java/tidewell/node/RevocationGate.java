@@ -3,8 +3,10 @@ package tidewell.node;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tidewell.catalog.Catalog;
-import tidewell.web.HttpException;
+import tidewell.node.api.TargetRoute;
+import tidewell.web.Access;
 import tidewell.web.Request;
+import tidewell.web.Response;
 import tidewell.web.Router;
 import tidewell.web.identity.Identity;
 
@@ -32,24 +34,26 @@ final class RevocationGate {
         var gated = new Router();
         for (Router.Route route : open.routes()) {
             gated.add(route.with(request -> {
-                if (!poll.informed().isDone()) {
-                    admit(route.path(), request);
+                if (poll.informed().isDone() || admits(route.path(), request)) {
+                    return route.handler().handle(request);
                 }
-                return route.handler().handle(request);
+                return route.access() == Access.OPERATE
+                        ? TargetRoute.unavailable(refusal())
+                        : Response.error(503, refusal());
             }));
         }
         return gated;
     }
 
-    private void admit(String path, Request request) {
+    private boolean admits(String path, Request request) {
         if (request.identity().equals(Identity.node(self))) {
             if (path.equals(VOUCH) && request.pathLong("node") == self) {
                 poll.vouch();
             }
-        } else if (!OPEN.contains(path)
-                && !(path.equals(REFOUND) && catalog.directory().version() == 0)) {
-            throw HttpException.unavailable(refusal());
+            return true;
         }
+        return OPEN.contains(path)
+                || (path.equals(REFOUND) && catalog.directory().version() == 0);
     }
 
     private String refusal() {

@@ -35,6 +35,7 @@ class SharedRevocationTest {
     private TestCluster cluster;
     private Credentials viewer;
     private Credentials admin;
+    private Credentials operator;
     private Path pki;
 
     @BeforeEach
@@ -47,6 +48,7 @@ class SharedRevocationTest {
         admin = Credentials.load(authority.issue(new Identity(Role.ADMIN, "bob", Set.of()), List.of()));
         Path ann = authority.issue(new Identity(Role.VIEWER, "ann", Set.of()), List.of());
         viewer = Credentials.load(ann);
+        operator = Credentials.load(authority.issue(new Identity(Role.OPERATOR, "tso", Set.of("up")), List.of()));
         cluster = new TestCluster(folder, 3, pki);
         cluster.start(0, 1, 2);
         cluster.enrol(admin);
@@ -109,6 +111,14 @@ class SharedRevocationTest {
         assertThat(send(viewer, "GET", "/v1/health").statusCode()).isEqualTo(200);
         assertThat(send(viewer, "GET", "/v1/notices").statusCode()).isEqualTo(200);
         assertThat(send(node(2), "GET", "/v1/status").statusCode()).isEqualTo(200);
+        try (HttpClient http = NodeClient.httpClient(operator)) {
+            var target = HttpRequest.newBuilder(cluster.address(2).resolve("/v1/pools/up/targets"))
+                    .header("Content-Type", "application/json")
+                    .POST(HttpRequest.BodyPublishers.ofString("{\"seq\": 1, \"target_kw\": 1}"));
+            assertThat(http.send(target.build(), HttpResponse.BodyHandlers.ofString())
+                            .body())
+                    .contains("\"answer\":\"refused\"", "which certificates are revoked");
+        }
         try (var units =
                 (SSLSocket) viewer.sslContext().getSocketFactory().createSocket("127.0.0.1", cluster.mqttPort(2))) {
             units.setSoTimeout(1_000);

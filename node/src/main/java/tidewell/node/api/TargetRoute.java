@@ -41,6 +41,11 @@ public final class TargetRoute {
         router.post("/v1/pools/{pool}/targets", Access.OPERATE, this::post);
     }
 
+    /** For a target that is turned away before this route sees it, and so has no effect. */
+    public static Response unavailable(String reason) {
+        return Reply.response(new Answer.Refused(Answer.Cause.UNAVAILABLE, reason));
+    }
+
     private Response post(Request request) throws IOException, InterruptedException {
         Target target = request.json(Target.class);
         if (target.seq() == null || target.seq() < 0) {
@@ -56,7 +61,7 @@ public final class TargetRoute {
         }
         Placement placement = whereabouts.find(request).orElse(null);
         if (placement == null) {
-            return Reply.response(new Answer.Refused(Answer.Cause.UNAVAILABLE, Whereabouts.UNINFORMED));
+            return unavailable(Whereabouts.UNINFORMED);
         }
         long watts = OperatorSign.of(placement.settings()).toWatts(target.targetKw());
         var offer = new Offer(target.seq(), watts, Math.round(ageMillis), Offer.OWN_SEQ).readBy(placement.settings());
