@@ -64,18 +64,6 @@ public record PoolStatus(
         return alarm.filter(Condition::isShort).map(Alarm::getWatts).orElse(0L);
     }
 
-    /** The alarm in the form of a notice, or else the one that awaits meters. */
-    public Optional<Notice> trouble() {
-        return alarm.map(standing -> Notice.newBuilder()
-                        .setEpoch(epoch)
-                        .setKind(Condition.isShort(standing) ? Notice.Kind.SHORT : Notice.Kind.UNCONFIRMED)
-                        .setWatts(standing.getWatts())
-                        .setCause(standing.getDetail())
-                        .setRaisedUs(standing.getStartUs())
-                        .build())
-                .or(() -> awaiting);
-    }
-
     /** Worst first, and never empty. */
     public Set<Condition> conditions() {
         return Condition.of(this);

@@ -189,7 +189,9 @@ class LimitToAwardTest {
                 .extracting(Notice::getKind)
                 .containsSubsequence(SHORT, Notice.Kind.OPERATOR_SILENT)
                 .endsWith(Notice.Kind.OPERATOR_SILENT, Notice.Kind.RESTORED);
-        assertThat(bench.nodes).allMatch(node -> node.status().trouble().isEmpty());
+        assertThat(bench.nodes)
+                .allMatch(node -> node.status().alarm().isEmpty()
+                        && node.status().awaiting().isEmpty());
     }
 
     /** The pool is proved to be on the part that it follows, and has yet to leave that for its schedule. */

@@ -44,7 +44,9 @@ class TargetInForceTest {
         assertThat(bench.nodes).allMatch(node -> node.notices.size() == 1);
 
         bench.run(7_500);
-        assertThat(bench.node(1).status().trouble()).map(Notice::getWatts).contains(20_000L);
+        assertThat(bench.node(1).status().alarm())
+                .map(alarm -> alarm.getWatts())
+                .contains(20_000L);
         bench.nodes.forEach(node -> node.planner.lapse = null);
         bench.run(10_000);
 
@@ -58,7 +60,9 @@ class TargetInForceTest {
                 .doesNotHaveDuplicates()
                 .isSorted();
         assertThat(bench.log()).filteredOn(Entry::hasNotice).hasSize(3);
-        assertThat(bench.nodes).allMatch(node -> node.status().trouble().isEmpty());
+        assertThat(bench.nodes)
+                .allMatch(node -> node.status().alarm().isEmpty()
+                        && node.status().awaiting().isEmpty());
     }
 
     /** Or power from before the later one was due could prove it. */
@@ -128,7 +132,7 @@ class TargetInForceTest {
         assertThat(bench.node(0).notices).extracting(Notice::getKind).containsOnly(UNCONFIRMED);
         bench.run(30_000);
         assertThat(bench.node(0).notices).extracting(Notice::getKind).endsWith(SHORT);
-        assertThat(bench.nodes).allMatch(node -> node.status().trouble().isPresent());
+        assertThat(bench.nodes).allMatch(node -> node.status().alarm().isPresent());
         assertThat(bench.answer(0, 1, 50_000)).isEqualTo(new Answer.Accepted(1, true));
     }
 
@@ -207,7 +211,8 @@ class TargetInForceTest {
         bench.run(100);
 
         assertThat(restarted.notices).singleElement().matches(Notice::getReplayed);
-        assertThat(restarted.status().trouble()).isEmpty();
+        assertThat(restarted.status().alarm()).isEmpty();
+        assertThat(restarted.status().awaiting()).isEmpty();
     }
 
     @Test

@@ -8,7 +8,8 @@ import java.util.Locale;
 import java.util.stream.Stream;
 
 /** A notice, as the page shows it. */
-public record NoticeView(String pool, long epoch, String kind, long watts, String cause, long ageMs) {
+public record NoticeView(
+        String pool, long epoch, String kind, boolean awaitingMeters, long watts, String cause, long ageMs) {
     private static final int KEPT_FOR_EACH_POOL = 3;
 
     /**
@@ -20,7 +21,7 @@ public record NoticeView(String pool, long epoch, String kind, long watts, Strin
         var countByPool = new HashMap<String, Integer>();
         var kept = new ArrayList<NoticeView>();
         newestFirst.forEachOrdered(notice -> {
-            if (told.add(List.of(notice.pool, notice.epoch, notice.kind))
+            if (told.add(List.of(notice.pool, notice.epoch, notice.kind, notice.awaitingMeters))
                     && (countByPool.merge(notice.pool, 1, Integer::sum) <= KEPT_FOR_EACH_POOL || kept.size() < most)) {
                 kept.add(notice);
             }
@@ -34,6 +35,7 @@ public record NoticeView(String pool, long epoch, String kind, long watts, Strin
                 heard.pool(),
                 notice.getEpoch(),
                 notice.getKind().name().toLowerCase(Locale.ROOT),
+                notice.getAwaitingMeters(),
                 notice.getWatts(),
                 notice.getCause(),
                 heard.ageMillis());

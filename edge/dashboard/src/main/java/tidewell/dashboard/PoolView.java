@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.Condition;
 import tidewell.dispatch.Lack;
+import tidewell.dispatch.wire.Alarm;
 import tidewell.planner.Figures;
 
 /**
@@ -13,7 +14,7 @@ import tidewell.planner.Figures;
  * @param coordinator negative if there is none
  * @param condition the worst that holds
  * @param targetWatts 0 once it has run out
- * @param trouble the shortfall or doubt that stands
+ * @param alarm the one that stands
  */
 public record PoolView(
         String pool,
@@ -31,7 +32,7 @@ public record PoolView(
         long targetWatts,
         long scheduledWatts,
         Figures figures,
-        @Nullable NoticeView trouble,
+        @Nullable AlarmView alarm,
         List<Sample> history) {
 
     /** What is sold one way now, and what the pool lacks to cover it, if anything. */
@@ -39,6 +40,12 @@ public record PoolView(
 
     /** Delivery is metered, and held power is what silent units are expected still to deliver. */
     public record Sample(long ageMs, long targetWatts, long bandWatts, long deliveredWatts, long heldWatts) {}
+
+    public record AlarmView(Alarm.Severity severity, Alarm.Cause cause, String detail, long watts) {
+        static AlarmView of(Alarm alarm) {
+            return new AlarmView(alarm.getSeverity(), alarm.getCause(), alarm.getDetail(), alarm.getWatts());
+        }
+    }
 
     static PoolView of(int node, Site.Seen seen, List<Sample> history) {
         var status = seen.status();
@@ -58,10 +65,7 @@ public record PoolView(
                 status.standingWatts(),
                 status.scheduledWatts(),
                 status.figures(),
-                status.trouble()
-                        .map(notice ->
-                                NoticeView.of(new Site.Heard(status.settings().getName(), notice, 0)))
-                        .orElse(null),
+                status.alarm().map(AlarmView::of).orElse(null),
                 history);
     }
 
@@ -82,7 +86,7 @@ public record PoolView(
                 targetWatts,
                 scheduledWatts,
                 figures,
-                trouble,
+                alarm,
                 other);
     }
 }

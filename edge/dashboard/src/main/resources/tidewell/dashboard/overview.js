@@ -35,12 +35,12 @@ export function overviewPage(overview, feed) {
 
 /** @param {Pool[]} pools */
 function troubledFirst(pools) {
-  return ["alarm", "warning", "calm"].flatMap((wanted) => pools.filter((pool) => level(pool.condition) === wanted));
+  return ["alarm", "warning", "calm"].flatMap((wanted) => pools.filter((pool) => level(pool) === wanted));
 }
 
 /** @param {Overview} overview */
 function headline({ pools, nodes }) {
-  const troubled = troubledFirst(pools).filter((pool) => level(pool.condition) !== "calm");
+  const troubled = troubledFirst(pools).filter((pool) => level(pool) !== "calm");
   const down = nodes.filter((node) => !node.answering).length;
   return el("div.headline", [
     el("h1", troubled.length ? `Attention: ${troubled.length} of ${pools.length} pools` : "No pool needs attention"),
@@ -86,14 +86,14 @@ function totals(views, pools) {
  * @param {Point[]} history
  */
 function card(pool, history) {
-  const { name, condition, view } = pool;
+  const { name, view } = pool;
   const live = liveView(pool);
   /** @type {(watts: (view: PoolView) => number) => string} */
   const figure = (watts) => (live ? power(watts(live), live.sold_watts) : "–");
   return el(
-    `a.card.${level(condition)}`,
+    `a.card.${level(pool)}`,
     [
-      el("div.heading", [el("h3", name), badge(condition)]),
+      el("div.heading", [el("h3", name), badge(pool)]),
       powerChart(history, SPAN_MILLIS, rangeOf(history, view?.sold_watts ?? 0)),
       facts([
         ["Target", figure((seen) => seen.target_watts)],

@@ -26,24 +26,36 @@ const LACKS = {
   UNTESTED: { words: "Idle units may be asleep. The rest reach only", figure: "in_time_watts" },
   CHARGE: { words: "For 45 minutes it can hold only", figure: "lasting_watts" },
 };
+/** @type {Record<string, string>} */
+const ALARMS = { DARK: "Dark", REFUSING: "Targets refused", SHORT: "Short", AT_RISK: "At risk", NO_COORDINATOR: "No coordinator" };
 const MAX_MAKERS = 30;
 
-/** @param {string} condition */
-export function level(condition) {
-  return CONDITIONS[condition].level;
+/**
+ * A pool's alarm, or else its worst condition.
+ * @param {Pool} pool
+ */
+function standing(pool) {
+  const alarm = liveView(pool)?.alarm;
+  if (!alarm) return CONDITIONS[pool.condition];
+  return { words: ALARMS[alarm.cause], level: alarm.severity === "CRITICAL" ? "alarm" : "warning" };
 }
 
-/** @param {string} condition */
-export function badge(condition) {
-  return el(`span.badge.${level(condition)}`, CONDITIONS[condition].words);
+/** @param {Pool} pool */
+export function level(pool) {
+  return standing(pool).level;
+}
+
+/** @param {Pool} pool */
+export function badge(pool) {
+  return el(`span.badge.${level(pool)}`, standing(pool).words);
 }
 
 /**
  * A notice is history, and has no colour: only a pool's condition says what needs a person now.
- * @param {string} kind
+ * @param {{kind: string, awaiting_meters?: boolean}} notice
  */
-export function noticeKind(kind) {
-  return el("b", CONDITIONS[kind]?.words ?? kind);
+export function noticeKind({ kind, awaiting_meters }) {
+  return el("b", awaiting_meters ? "On track, awaiting meters" : CONDITIONS[kind]?.words ?? kind);
 }
 
 /**
@@ -55,11 +67,12 @@ export function liveView({ view, condition }) {
 }
 
 /**
- * @param {Notice} notice
+ * @param {number} watts 0 if no amount is known to be missing
+ * @param {string} cause
  * @param {number} [scale]
  */
-function amountAndCause(notice, scale) {
-  return el("small", `${power(Math.abs(notice.watts), scale)}: ${notice.cause}`);
+function amountAndCause(watts, cause, scale) {
+  return el("small", watts ? `${power(Math.abs(watts), scale)}: ${cause}` : cause);
 }
 
 /**
@@ -68,7 +81,7 @@ function amountAndCause(notice, scale) {
  */
 export function reason(pool) {
   const view = liveView(pool);
-  if (view?.trouble && ["short", "unconfirmed"].includes(pool.condition)) return amountAndCause(view.trouble, view.sold_watts);
+  if (view?.alarm) return amountAndCause(view.alarm.watts, view.alarm.detail, view.sold_watts);
   if (!view || !["uncovered", "untested"].includes(pool.condition)) return "";
   const way = view.up.lack ? "up" : "down";
   const lack = LACKS[view[way].lack ?? ""];
@@ -90,10 +103,10 @@ export function legend() {
 export function noticesPanel(notices, most) {
   const lines = notices.slice(0, most).map((notice) =>
     el("li", [
-      noticeKind(notice.kind),
+      noticeKind(notice),
       link(`${notice.pool} epoch ${notice.epoch}`, "epoch", notice.pool, notice.epoch),
       el("span.quiet", `${age(notice.age_ms)} ago`),
-      amountAndCause(notice),
+      amountAndCause(notice.watts, notice.cause),
     ]));
   return panel("Recent notices", lines.length ? el("ul.notices", lines) : el("p.quiet", "None recently."));
 }

@@ -21,7 +21,7 @@ const MAX_SUSPECTS = 5;
 export function poolPage(overview, feed, name) {
   const pool = overview.pools.find((each) => each.name === name);
   if (!pool) return [el("h1", `There is no pool ${name}`)];
-  const title = el("div.headline", [el("h1", `Pool ${name}`), el("p", [badge(pool.condition), reason(pool)])]);
+  const title = el("div.headline", [el("h1", `Pool ${name}`), el("p", [badge(pool), reason(pool)])]);
   const view = pool.view;
   if (!view) return [title, el("p", "None of its replicas answers this node. Run: tidewell status")];
   const outdated = !liveView(pool);

@@ -9,7 +9,7 @@ import { noticeKind } from "./panels.js";
 
 /** @typedef {{revision: number, token: number, node: number, proposed: string, allocated_kw: number, held_kw: number, short_kw: number}} Revision */
 /** @typedef {{unit: string, revision: number, setpoint_w: number, hold_ms: number, outcome: string, delivered_w?: number, in_force_ms?: number}} Command */
-/** @typedef {{kind: string, kw: number, cause: string, raised: string}} RecordedNotice */
+/** @typedef {{kind: string, kw: number, cause: string, awaiting_meters?: boolean, raised: string}} RecordedNotice */
 /** @typedef {{seq: number, target_kw: number, scheduled_kw?: number, due: string, revisions: Revision[], notices: RecordedNotice[], commands: Command[], outcomes: Record<string, number>}} Epoch */
 /** @typedef {{pool: string, maker: string, link: string, discharge_kw: number, charge_kw: number, capacity_kwh: number, owner: string, former_owner?: string, owner_from?: string, standing: string, moving_to?: string, superseded: boolean}} Unit */
 
@@ -67,7 +67,7 @@ function epochRecord(record, ifNoCommands) {
     ...[revision.allocated_kw, revision.held_kw, revision.short_kw].map((kw) => power(kw * 1000, 0)),
     utc(revision.proposed),
   ]);
-  const notices = record.notices.map((notice) => [noticeKind(notice.kind), power(notice.kw * 1000), el("span.prose", notice.cause), utc(notice.raised)]);
+  const notices = record.notices.map((notice) => [noticeKind(notice), power(notice.kw * 1000), el("span.prose", notice.cause), utc(notice.raised)]);
   const commands = record.commands.map((command) => [link(command.unit, "unit", command.unit), ...commandCells(command)]);
   return [
     facts([

@@ -4,7 +4,8 @@
 /** @typedef {Sample & {at: number}} Point A sample on this page's own clock. */
 /** @typedef {{unit: string, trouble: string}} Suspect */
 /** @typedef {{name: string, answering: number, silent: number, set_aside: number}} Maker */
-/** @typedef {{pool: string, epoch: number, kind: string, watts: number, cause: string, age_ms: number}} Notice */
+/** @typedef {{pool: string, epoch: number, kind: string, awaiting_meters: boolean, watts: number, cause: string, age_ms: number}} Notice */
+/** @typedef {{severity: string, cause: string, detail: string, watts: number}} Alarm */
 /** @typedef {{sold_watts: number, lack?: string}} Cover */
 /** @typedef {{name: string, condition: string, view?: PoolView}} Pool */
 /** @typedef {{served_by: number, pools: Pool[], nodes: ClusterNode[], notices: Notice[]}} Overview */
@@ -48,7 +49,7 @@
  * @property {number} target_watts
  * @property {number} [scheduled_watts]
  * @property {Figures} figures
- * @property {Notice} [trouble]
+ * @property {Alarm} [alarm]
  * @property {Sample[]} history
  */
 

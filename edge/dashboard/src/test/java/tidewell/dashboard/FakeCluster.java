@@ -35,7 +35,16 @@ final class FakeCluster implements Site {
     }
 
     static Seen troubled(String pool, Optional<Notice.Kind> trouble, boolean silent) {
-        return seen(pool, 0, 1, true, 0, 1_500_000, 1_480_000, trouble, silent);
+        return seen(
+                pool,
+                0,
+                1,
+                true,
+                0,
+                1_500_000,
+                1_480_000,
+                trouble.map(kind -> alarm(notice(pool, kind, 7, 0).notice())),
+                silent);
     }
 
     /** It takes 0.2 MW of the 0.9 MW that it should. */
@@ -51,7 +60,7 @@ final class FakeCluster implements Site {
             long ageMillis,
             long targetWatts,
             long deliveredWatts,
-            Optional<Notice.Kind> trouble,
+            Optional<Alarm> alarm,
             boolean silent) {
         var side = new Figures.Direction(
                 4_000_000,
@@ -90,13 +99,31 @@ final class FakeCluster implements Site {
                 0,
                 0,
                 figures,
-                trouble.map(kind -> alarm(notice(pool, kind, 7, 0).notice())),
+                alarm,
                 Optional.empty(),
                 silent,
                 !silent,
                 false,
                 0);
         return new Seen(status, ageMillis);
+    }
+
+    /** Its operator's targets are all refused. */
+    static Seen refusing(String pool) {
+        return seen(
+                pool,
+                0,
+                1,
+                true,
+                0,
+                0,
+                0,
+                Optional.of(Alarm.newBuilder()
+                        .setCause(Alarm.Cause.REFUSING)
+                        .setSeverity(Alarm.Severity.CRITICAL)
+                        .setDetail("3 were too large")
+                        .build()),
+                false);
     }
 
     private static Alarm alarm(Notice notice) {

@@ -154,7 +154,8 @@ class PageTest {
     /** One more command has been applied at each reading. */
     private Response epochInProgress() {
         return Response.text("application/json", """
-                {"seq": 7, "target_kw": 1500, "due": "2027-01-15T08:00:00Z", "revisions": [], "notices": [],
+                {"seq": 7, "target_kw": 1500, "due": "2027-01-15T08:00:00Z", "revisions": [],
+                 "notices": [{"kind": "unconfirmed", "awaiting_meters": true, "kw": 0, "cause": "", "raised": "2027-01-15T08:00:03Z"}],
                  "commands": [], "outcomes": {"applied": %d}}
                 """.formatted(epochReadings.incrementAndGet()));
     }
@@ -341,6 +342,22 @@ class PageTest {
     void aViewOfTheRecordTurnsGreyToo() throws Exception {
         pollsLeft.set(2);
         assertThat(page("/#/troubles/a", 10)).contains("id=\"page\" class=\"outdated\"");
+    }
+
+    @Test
+    void anAlarmIsShownByItsCauseAndSeverity() throws Exception {
+        cluster.replicas.set(0, troubled("a", Optional.of(Kind.UNCONFIRMED), false));
+        cluster.replicas.add(FakeCluster.refusing("b"));
+        assertThat(page("/", 3))
+                .containsSubsequence(
+                        "badge alarm\">Targets refused", "<small>3 were too large", "badge warning\">At risk");
+    }
+
+    @Test
+    void aNoticeThatAwaitsMetersSaysSo() throws Exception {
+        assertThat(page("/#/epoch/a/7", 3))
+                .contains("On track, awaiting meters")
+                .doesNotContain("Unconfirmed");
     }
 
     private HttpResponse<String> get(String path) throws Exception {

@@ -1,10 +1,11 @@
 package tidewell.iec104;
 
+import java.util.Optional;
 import java.util.Set;
 import tidewell.dispatch.Condition;
 import tidewell.dispatch.PoolStatus;
+import tidewell.dispatch.wire.Alarm;
 import tidewell.planner.Figures;
-import tidewell.protocol.log.Notice;
 
 /**
  * What the operator is shown of a pool. Powers are positive for upward regulation.
@@ -20,6 +21,7 @@ public record Feed(
         Set<Condition> conditions,
         long shortWatts,
         boolean awaitingMeters,
+        Optional<Alarm.Severity> alarm,
         Figures figures) {
 
     public static Feed of(PoolStatus status) {
@@ -29,7 +31,8 @@ public record Feed(
                 status.targetWatts(),
                 status.conditions(),
                 status.shortWatts(),
-                status.trouble().filter(Notice::getAwaitingMeters).isPresent(),
+                status.alarm().isEmpty() && status.awaiting().isPresent(),
+                status.alarm().map(Alarm::getSeverity),
                 status.figures());
     }
 }

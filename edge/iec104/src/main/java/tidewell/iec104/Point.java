@@ -1,6 +1,7 @@
 package tidewell.iec104;
 
 import tidewell.dispatch.Condition;
+import tidewell.dispatch.wire.Alarm;
 import tidewell.protocol.log.PoolSettings;
 
 /** The information objects of a pool. Their addresses and units here are the standard ones, which a point table may replace. */
@@ -26,7 +27,9 @@ enum Point {
     UNCONFIRMED(203, Kind.STATUS, "", "A recent setpoint cannot be shown to be met"),
     OPERATOR_SILENT(204, Kind.STATUS, "", "Setpoints have stopped and the pool is ramping to zero"),
     COVER_LOST(205, Kind.STATUS, "", "The reserve would not cover the worst failure domain"),
-    AWAITING_METERS(206, Kind.STATUS, "", "It is unconfirmed only until late readings are in");
+    AWAITING_METERS(206, Kind.STATUS, "", "It is unconfirmed only until late readings are in"),
+    ALARM(207, Kind.STATUS, "", "The pool has an alarm"),
+    CRITICAL(208, Kind.STATUS, "", "That alarm is critical");
 
     enum Kind {
         COMMAND,
@@ -72,6 +75,9 @@ enum Point {
             case SHORT -> bit(feed.conditions().contains(Condition.SHORT));
             case UNCONFIRMED -> bit(feed.conditions().contains(Condition.UNCONFIRMED) || feed.awaitingMeters());
             case AWAITING_METERS -> bit(feed.awaitingMeters());
+            case ALARM -> bit(feed.alarm().isPresent());
+            case CRITICAL ->
+                bit(feed.alarm().filter(Alarm.Severity.CRITICAL::equals).isPresent());
             case OPERATOR_SILENT -> bit(feed.conditions().contains(Condition.OPERATOR_SILENT));
             case COVER_LOST ->
                 bit(feed.conditions().contains(Condition.UNCOVERED)

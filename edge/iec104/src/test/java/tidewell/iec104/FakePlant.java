@@ -11,6 +11,7 @@ import tidewell.dispatch.Answer;
 import tidewell.dispatch.Condition;
 import tidewell.dispatch.LastTarget;
 import tidewell.dispatch.Offer;
+import tidewell.dispatch.wire.Alarm;
 import tidewell.planner.Figures;
 import tidewell.protocol.Pools;
 
@@ -32,6 +33,7 @@ final class FakePlant implements Plant {
     volatile int answering = 97;
     volatile boolean isShort;
     volatile boolean awaitingMeters;
+    volatile Optional<Alarm.Severity> alarm = Optional.empty();
     volatile Consumer<String> warned = _ -> {};
 
     /** The connections that share its virtual time. */
@@ -70,6 +72,7 @@ final class FakePlant implements Plant {
                 Set.of(isShort ? Condition.SHORT : Condition.NORMAL),
                 isShort ? 90_000 : 0,
                 awaitingMeters,
+                alarm,
                 figures);
         return reply.thenApply(_ -> Optional.of(feed).filter(_ -> reachable));
     }

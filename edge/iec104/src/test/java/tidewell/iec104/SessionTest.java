@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.dispatch.wire.Alarm;
 import tidewell.protocol.Pools;
 
 class SessionTest {
@@ -93,9 +95,20 @@ class SessionTest {
 
     @Test
     void aTargetThatAwaitsMetersIsUnconfirmedAndMarked() {
+        assertPointsThatChange(() -> plant.awaitingMeters = true, 203, 206);
+    }
+
+    @Test
+    void anAlarmAndItsSeverityHavePointsOfTheirOwn() {
+        assertPointsThatChange(() -> plant.alarm = Optional.of(Alarm.Severity.WARNING), 207);
+        assertPointsThatChange(() -> plant.alarm = Optional.of(Alarm.Severity.CRITICAL), 208);
+        assertPointsThatChange(() -> plant.alarm = Optional.empty(), 207, 208);
+    }
+
+    private void assertPointsThatChange(Runnable change, Integer... addresses) {
         bench.run(300);
         bench.frames.clear();
-        plant.awaitingMeters = true;
+        change.run();
         bench.run(300);
         int objectBytes = Asdu.ADDRESS_BYTES + 1 + TimeTag.BYTES;
         assertThat(bench.asdus())
@@ -103,7 +116,7 @@ class SessionTest {
                 .singleElement()
                 .satisfies(asdu -> assertThat(IntStream.range(0, asdu.qualifier())
                                 .map(i -> Byte.toUnsignedInt(asdu.objects().byteAt(i * objectBytes))))
-                        .containsExactly(203, 206));
+                        .containsExactly(addresses));
     }
 
     @Test
