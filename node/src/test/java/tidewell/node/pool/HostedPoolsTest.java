@@ -113,7 +113,10 @@ class HostedPoolsTest {
         var seen = new CompletableFuture<Optional<PoolStatus>>();
         pool.atNextWarning(7, () -> seen.complete(pool.sighting().flatMap(Sighting::pool)));
         var _ = pool.offer(new Offer(2, 50_000, 0));
-        assertThat(seen.get().flatMap(PoolStatus::trouble)).isPresent();
+        assertThat(seen.get()
+                        .filter(status ->
+                                status.alarm().isPresent() || status.awaiting().isPresent()))
+                .isPresent();
     }
 
     @Test
