@@ -1,5 +1,7 @@
 # Proof when no instant has a reading from every unit
 
+The predicted bounds of this page gave way to [the estimate](on-track.md).
+
 [The first proof](proof.md) counted a unit as anything from its last reading on. On the real fleet a reading is 3 s old on average
 when the last call comes, so nine targets in ten got a notice, which tells the operator nothing.
 

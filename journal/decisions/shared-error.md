@@ -1,5 +1,7 @@
 # The error that a kind shares, and a false `met` traced
 
+The predicted bounds of this page gave way to [the estimate](on-track.md).
+
 ## The problem
 
 `peak-failover` on the real fleet had one silent miss in 15 runs of 60,000 units: seed 7303, pool p02, at 124 s. It had been put down to holds that ran out

@@ -124,7 +124,7 @@ final class ScriptedPlanner implements Planner {
     @Override
     public Aggregate aggregate(long nowMillis) {
         var none = Aggregate.Side.NONE;
-        return new Aggregate(none, none, 0, List.of(), 0, 0);
+        return new Aggregate(none, none, 0, List.of(), List.of(), 0, 0);
     }
 
     @Override

@@ -7,12 +7,44 @@ import java.util.List;
  *
  * @param heldWatts what silent units are expected still to deliver
  * @param forecastWatts power now and at each step after it, if no setpoint changes
+ * @param unexplainedWatts the part of that on units whose silence nothing explains, and that may have tripped
  * @param countedOffWatts how much more than the forecast's first step the units' energy counters show, beyond their noise
  * @param wantedFenceMillis the window that the units' links need, or 0 if the pool's own will do
  */
 public record Aggregate(
-        Side up, Side down, long heldWatts, List<Long> forecastWatts, long countedOffWatts, int wantedFenceMillis) {
+        Side up,
+        Side down,
+        long heldWatts,
+        List<Long> forecastWatts,
+        List<Long> unexplainedWatts,
+        long countedOffWatts,
+        int wantedFenceMillis) {
     public static final int FORECAST_STEP_MILLIS = 100;
+
+    /** The same, with a forecast that begins so much later. */
+    public Aggregate after(long millis) {
+        return new Aggregate(
+                up,
+                down,
+                heldWatts,
+                after(forecastWatts, millis),
+                after(unexplainedWatts, millis),
+                countedOffWatts,
+                wantedFenceMillis);
+    }
+
+    private static List<Long> after(List<Long> watts, long millis) {
+        return watts.subList(Math.clamp(millis / FORECAST_STEP_MILLIS, 0, Math.max(0, watts.size() - 1)), watts.size());
+    }
+
+    /** A forecast stays where it ends, and an empty one is zero. */
+    public static long at(List<Long> watts, int step) {
+        return watts.isEmpty() ? 0 : watts.get(Math.min(step, watts.size() - 1));
+    }
+
+    Side side(int sign) {
+        return sign > 0 ? up : down;
+    }
 
     /**
      * One direction. All are positive.
@@ -36,5 +68,10 @@ public record Aggregate(
             long ratedWatts,
             long reachableWatts) {
         public static final Side NONE = new Side(0, 0, 0, 0, 0, 0, 0);
+
+        /** The most that the units' own limits allow. */
+        double statedWatts() {
+            return (double) availableWatts + (double) absentWatts + (double) doubtedWatts;
+        }
     }
 }

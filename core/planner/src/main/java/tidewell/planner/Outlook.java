@@ -5,7 +5,7 @@ public sealed interface Outlook {
     /** The meters show that the pool's power reached the band in time. */
     record Met() implements Outlook {}
 
-    /** Too early to say. Never the answer to a last call. */
+    /** Not on track yet, and too early to say more. Never the answer to a last call. */
     record Open() implements Outlook {}
 
     /** The target will not be met. */

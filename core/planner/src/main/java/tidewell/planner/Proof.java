@@ -2,7 +2,6 @@ package tidewell.planner;
 
 import java.nio.FloatBuffer;
 import java.util.Arrays;
-import java.util.OptionalDouble;
 import java.util.stream.DoubleStream;
 
 /**
@@ -23,17 +22,13 @@ public final class Proof {
 
     private static final int READING_MILLIS = 500;
     private static final int[] TICKS_AVERAGED = {1, 4, 8};
-    private static final int COLUMNS = 6;
-
-    /** The counted power is left out of {@link #toFloats}, which earlier releases read. */
-    private static final int PROVING_COLUMNS = 5;
+    private static final int COLUMNS = 5;
 
     private final long startMillis;
     private final double[] leastWatts;
     private final double[] mostWatts;
     private final double[] noise;
     private final double[] variance;
-    private final double[] unmeteredWatts;
 
     /** The best guess, by the units' energy counters. It proves nothing, and is not finite where it is unknown. */
     private final double[] countedWatts;
@@ -46,19 +41,9 @@ public final class Proof {
      *
      * @param noise the part of the variance that is drawn anew with each reading, and so averages out
      * @param variance the rest
-     * @param unmeteredWatts how much further either bound may be, for the units whose readings are still to come or to be
-     *     borne out
      */
-    public Proof(
-            long startMillis,
-            double[] leastWatts,
-            double[] mostWatts,
-            double[] noise,
-            double[] variance,
-            double[] unmeteredWatts) {
-        this(
-                startMillis,
-                new double[][] {leastWatts, mostWatts, noise, variance, unmeteredWatts, unknown(leastWatts.length)});
+    public Proof(long startMillis, double[] leastWatts, double[] mostWatts, double[] noise, double[] variance) {
+        this(startMillis, new double[][] {leastWatts, mostWatts, noise, variance, unknown(leastWatts.length)});
     }
 
     private Proof(long startMillis, double[][] columns) {
@@ -67,8 +52,7 @@ public final class Proof {
         mostWatts = columns[1];
         noise = columns[2];
         variance = columns[3];
-        unmeteredWatts = columns[4];
-        countedWatts = columns[5];
+        countedWatts = columns[4];
     }
 
     private static double[] unknown(int ticks) {
@@ -80,12 +64,8 @@ public final class Proof {
     /** With the counted power from its first tick on, unless that has too few ticks. */
     public Proof withCounted(double[] watts) {
         double[][] columns = columns();
-        columns[PROVING_COLUMNS] = watts.length < ticks() ? unknown(ticks()) : Arrays.copyOf(watts, ticks());
+        columns[COLUMNS - 1] = watts.length < ticks() ? unknown(ticks()) : Arrays.copyOf(watts, ticks());
         return new Proof(startMillis, columns);
-    }
-
-    public DoubleStream countedWatts() {
-        return Arrays.stream(countedWatts);
     }
 
     /** Of units that are known to have had no power. */
@@ -94,25 +74,23 @@ public final class Proof {
     }
 
     public static Proof fromFloats(long startMillis, float[] floats) {
-        int ticks = floats.length / PROVING_COLUMNS;
-        double[][] columns = new double[PROVING_COLUMNS][ticks];
-        for (int i = 0; i < PROVING_COLUMNS * ticks; i++) {
+        int ticks = floats.length / COLUMNS;
+        double[][] columns = new double[COLUMNS][ticks];
+        for (int i = 0; i < COLUMNS * ticks; i++) {
             columns[i / ticks][i % ticks] = floats[i];
         }
-        return new Proof(startMillis, columns[0], columns[1], columns[2], columns[3], columns[4]);
+        return new Proof(startMillis, columns);
     }
 
     /** With {@link #startMillis}, all that {@link #fromFloats} needs. */
     public float[] toFloats() {
-        var floats = FloatBuffer.allocate(PROVING_COLUMNS * ticks());
-        Arrays.stream(columns(), 0, PROVING_COLUMNS)
-                .flatMapToDouble(Arrays::stream)
-                .forEach(value -> floats.put((float) value));
+        var floats = FloatBuffer.allocate(COLUMNS * ticks());
+        Arrays.stream(columns()).flatMapToDouble(Arrays::stream).forEach(value -> floats.put((float) value));
         return floats.array();
     }
 
     private double[][] columns() {
-        return new double[][] {leastWatts, mostWatts, noise, variance, unmeteredWatts, countedWatts};
+        return new double[][] {leastWatts, mostWatts, noise, variance, countedWatts};
     }
 
     public long startMillis() {
@@ -130,15 +108,6 @@ public final class Proof {
     /** A deadline can be far longer than a proof. */
     boolean reachesBackTo(long millis) {
         return startMillis <= millis;
-    }
-
-    /** What is left if no response may stand in for a reading that is still to come. */
-    public Proof byMetersAlone() {
-        double[] least = new double[ticks()];
-        double[] most = new double[ticks()];
-        Arrays.setAll(least, tick -> leastWatts[tick] - unmeteredWatts[tick]);
-        Arrays.setAll(most, tick -> mostWatts[tick] + unmeteredWatts[tick]);
-        return new Proof(startMillis, least, most, noise, variance, new double[ticks()]);
     }
 
     /** The same on a clock that is ahead of this one's by something between these two. */
@@ -226,14 +195,13 @@ public final class Proof {
         return new Extremes(highWatts, lowWatts);
     }
 
-    /** How far the counted power stayed from this, within a span. It is empty if that is not known. */
-    OptionalDouble countedGapWatts(double watts, long fromMillis, long toMillis) {
+    /** How high and low the counted power was within a span. Low is above high if that is not known. */
+    Extremes counted(long fromMillis, long toMillis) {
         int first = Math.clamp(Math.ceilDiv(fromMillis - startMillis, TICK_MILLIS), 0, ticks());
         int end = Math.clamp(Math.floorDiv(toMillis - startMillis, TICK_MILLIS) + 1, first, ticks());
-        var counted = Arrays.stream(countedWatts, first, end).summaryStatistics();
-        return first == end || !Double.isFinite(counted.getSum())
-                ? OptionalDouble.empty()
-                : OptionalDouble.of(watts - Math.max(counted.getMin(), Math.min(watts, counted.getMax())));
+        var counted =
+                Arrays.stream(countedWatts, first, end).filter(Double::isFinite).summaryStatistics();
+        return new Extremes(counted.getMax(), counted.getMin());
     }
 
     private static double mean(double[] values, long start, int ticks) {

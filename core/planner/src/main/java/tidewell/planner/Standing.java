@@ -5,8 +5,8 @@ package tidewell.planner;
  * deadline, each widened by its band.
  *
  * @param insideMillis the latest time at which the meters prove that power was inside, or {@link #NEVER}
- * @param otherwise the shortfall or the doubt to tell of, should that be too long ago
- * @param astray the forecast or the energy counters have power outside it now, whatever older readings prove
+ * @param otherwise what to tell, should that be too long ago. Unless it is on track, it is told at once
+ * @param astray the estimate is off at this moment, whatever older readings prove
  * @param dark the units that answer could give under half of the aim in force, and what they lack is over a band
  */
 public record Standing(long insideMillis, Outlook otherwise, boolean astray, boolean dark) {

@@ -17,7 +17,7 @@ class SummedProofTest {
                 .toArray();
         double[] variances = new double[TICKS];
         Arrays.fill(variances, variance);
-        return new Proof(startMillis, watts, watts.clone(), new double[TICKS], variances, new double[TICKS]);
+        return new Proof(startMillis, watts, watts.clone(), new double[TICKS], variances);
     }
 
     @Test

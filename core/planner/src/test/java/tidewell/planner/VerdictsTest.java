@@ -3,23 +3,26 @@ package tidewell.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
+import tidewell.protocol.log.PoolSettings;
 
 class VerdictsTest {
+    private static final PoolSettings POOL = Pools.defaults("north", 100_000);
+
+    private final Verdicts verdicts = new Verdicts();
+
     /** As the sum of a pool's shards is while one of them has a new leader. */
     @ParameterizedTest
     @ValueSource(ints = {0, 8})
     void aProofThatBeginsAfterTheDeadlineRulesNothingOut(int ticks) {
-        var verdicts = new Verdicts();
-        verdicts.aim(Pools.defaults("north", 100_000), 1, new Aim(40_000, 0), 0);
-        var ample = new Aggregate.Side(100_000, 100_000, 100_000, 0, 0, 100_000, 100_000);
-        var sums = new Aggregate(ample, ample, 0, List.of(20_000L), 0, 0);
+        verdicts.aim(POOL, 1, new Aim(40_000, 0), 0);
 
-        Outlook outlook = verdicts.outlook(1, 8_000, true, Proof.atRest(6_000, ticks), sums);
+        Outlook outlook = verdicts.outlook(1, 8_000, true, Proof.atRest(6_000, ticks), sums(20_000, 0, 0), 0);
 
         assertThat(outlook).isInstanceOf(Outlook.Unconfirmed.class);
     }
@@ -27,18 +30,85 @@ class VerdictsTest {
     /** Until its deadline, the corridor reaches back to where power is. */
     @ParameterizedTest
     @CsvSource({"90000, true", "500000, false"})
-    void noMetersAreAwaitedForATargetBeyondAllUnits(long targetWatts, boolean awaited) {
-        var verdicts = new Verdicts();
-        var pool = Pools.defaults("north", 100_000);
-        verdicts.aim(pool, 1, new Aim(targetWatts, 0), 0);
-        var side = new Aggregate.Side(100_000, 100_000, 100_000, 0, 0, 100_000, 100_000);
-        var sums = new Aggregate(side, side, 0, List.of(80_000L), 0, 0);
+    void aTargetBeyondAllUnitsIsNeverOnTrack(long targetWatts, boolean onTrack) {
+        verdicts.aim(POOL, 1, new Aim(targetWatts, 0), 0);
 
-        Standing standing = verdicts.standing(pool, 3_400, Proof.atRest(-2_000, 3_000 / Proof.TICK_MILLIS + 4), sums);
+        assertThat(isOnTrack(standingThrough(0, 3_400, sums(80_000, 0, 0)))).isEqualTo(onTrack);
+    }
 
-        assertThat(standing.otherwise())
-                .isInstanceOfSatisfying(
-                        Outlook.Unconfirmed.class,
-                        doubt -> assertThat(doubt.awaitingMeters()).isEqualTo(awaited));
+    /** The band is 1,200 W. */
+    @ParameterizedTest
+    @CsvSource({
+        "39000, 0, 0, true",
+        "38850, 0, 0, false",
+        "40000, 1500, 0, false",
+        "40000, 0, -1500, false",
+        "42000, 0, -1500, true"
+    })
+    void aTargetIsOnTrackIfBothEstimatesComeNear(
+            long watts, long unexplainedWatts, long countedWatts, boolean onTrack) {
+        verdicts.aim(POOL, 1, new Aim(40_000, 0), 0);
+        Aggregate sums = sums(watts, unexplainedWatts, countedWatts);
+        standingThrough(0, 3_600, sums);
+
+        assertThat(isOnTrack(verdicts.outlook(1, 3_650, true, Proof.NONE, sums, 0)))
+                .isEqualTo(onTrack);
+        standingThrough(3_700, 3_900, sums);
+        assertThat(isOnTrack(verdicts.outlook(1, 29_000, true, Proof.NONE, sums(0, 0, 0), 0)))
+                .as("long after its deadline, with no proof and no power")
+                .isEqualTo(onTrack);
+    }
+
+    @Test
+    void powerMustBeOffForASecondAndAHalf() {
+        verdicts.aim(POOL, 1, new Aim(40_000, 0), 0);
+        standingThrough(0, 9_900, sums(40_000, 0, 0));
+
+        assertThat(isOnTrack(standingThrough(10_000, 11_400, sums(30_000, 0, 0))))
+                .isTrue();
+        assertThat(standingThrough(11_500, 11_500, sums(30_000, 0, 0)))
+                .isInstanceOfSatisfying(Outlook.Unconfirmed.class, doubt -> {
+                    assertThat(doubt.onTrack()).isFalse();
+                    assertThat(doubt.size()).isEqualTo(new Size(10_000, -60_000, 140_000, 11_500));
+                });
+        assertThat(isOnTrack(standingThrough(11_600, 11_600, sums(40_000, 0, 0))))
+                .isTrue();
+    }
+
+    @Test
+    void aStepOfTheRampDownDoesNotMakeItsTargetMet() {
+        verdicts.aim(POOL, 1, new Aim(40_000, 0), 0);
+        verdicts.aim(POOL, 1, Aim.REST, 0);
+
+        assertThat(verdicts.outlook(1, 14_000, true, Proof.atRest(-1_000, 60), sums(0, 0, 0), 0))
+                .isNotInstanceOf(Outlook.Met.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30000, true", "-2000, false", "45000, false"})
+    void aPoolThatWindsDownBelongsBetweenItsLastTargetAndZero(long watts, boolean onTrack) {
+        verdicts.aim(POOL, 1, new Aim(40_000, 0), 0);
+        standingThrough(0, 10_000, sums(40_000, 0, 0));
+        verdicts.aim(POOL, 1, Aim.REST, 0);
+
+        assertThat(isOnTrack(standingThrough(10_100, 20_000, sums(watts, 0, 0))))
+                .isEqualTo(onTrack);
+    }
+
+    private static Aggregate sums(long watts, long unexplainedWatts, long countedOffWatts) {
+        var ample = new Aggregate.Side(100_000, 100_000, 100_000, 0, 0, 100_000, 100_000);
+        return new Aggregate(ample, ample, 0, List.of(watts), List.of(unexplainedWatts), countedOffWatts, 0);
+    }
+
+    /** Asks at every tick, and returns the last answer. */
+    private Outlook standingThrough(long fromMillis, long toMillis, Aggregate sums) {
+        for (long millis = fromMillis; millis < toMillis; millis += 100) {
+            verdicts.standing(POOL, millis, Proof.NONE, sums, 0);
+        }
+        return verdicts.standing(POOL, toMillis, Proof.NONE, sums, 0).otherwise();
+    }
+
+    private static boolean isOnTrack(Outlook outlook) {
+        return outlook instanceof Outlook.Unconfirmed doubt && doubt.onTrack();
     }
 }

@@ -31,7 +31,7 @@ final class Claims {
 
     /** Asks a node what it can prove of the deadline that ends at this time of the scenario. */
     void ask(Node node, long nowMillis) {
-        Proof proof = node.planner.proof(node.nowMillis()).byMetersAlone();
+        Proof proof = node.planner.proof(node.nowMillis());
         claims.add(new Claim(
                 nowMillis - settings.getDeadlineMs(),
                 nowMillis,

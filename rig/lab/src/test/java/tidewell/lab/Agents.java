@@ -24,7 +24,7 @@ enum Agents {
         return new Hearing(pool, pool.settings(), this::planner);
     }
 
-    private Planner planner() {
+    Planner planner() {
         Planner planner = Planner.create();
         return (Planner) Proxy.newProxyInstance(
                 Planner.class.getClassLoader(), new Class<?>[] {Planner.class}, (_, method, arguments) -> {

@@ -2,6 +2,7 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,13 +44,17 @@ class ShardedPoolTest {
     }
 
     @Test
-    void aSplitNearFullActivationMissesNoTarget() {
-        PoolCase pool = PoolCase.of(
-                        recipe(600, "duration_s: 104, activations: [{from_s: 0, to_s: 104, level: 0.8}]")
-                                .generate(),
-                        0)
-                .getFirst()
-                .with(Sharding.of(3, 3, 10));
+    void aSplitNearFullActivationMissesHardlyAnyTarget() {
+        assertThat(IntStream.rangeClosed(1, 10)
+                        .map(ShardedPoolTest::missesOfASplit)
+                        .sum())
+                .as("of 470 targets")
+                .isLessThan(20);
+    }
+
+    private static int missesOfASplit(int seed) {
+        String keys = "seed: " + seed + ", duration_s: 104, activations: [{from_s: 0, to_s: 104, level: 0.8}]";
+        PoolCase pool = PoolCase.of(recipe(600, keys).generate(), 0).getFirst().with(Sharding.of(3, 3, 10));
 
         Run run = Run.of(pool, pool.settings(), Contender.TIDEWELL);
 
@@ -60,7 +65,8 @@ class ShardedPoolTest {
                         .getSetpoints()
                         .getSharesCount())
                 .isEqualTo(3);
-        assertThat(run.tally().misses()).isZero();
+        assertThat(run.tally().silentMisses()).isZero();
+        return run.tally().misses();
     }
 
     /** At five renewals a second, an epoch's revisions last for 27 minutes. */

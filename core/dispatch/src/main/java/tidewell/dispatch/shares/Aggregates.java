@@ -9,7 +9,8 @@ import tidewell.planner.Proof;
 
 /** A planner's sums on their way to the pool, and back. */
 public final class Aggregates {
-    static final Aggregate NOTHING = new Aggregate(Aggregate.Side.NONE, Aggregate.Side.NONE, 0, List.of(0L), 0, 0);
+    static final Aggregate NOTHING =
+            new Aggregate(Aggregate.Side.NONE, Aggregate.Side.NONE, 0, List.of(0L), List.of(), 0, 0);
 
     /** Beyond any target, and still safe to add up. */
     private static final long UNKNOWN_RATED_WATTS = 1L << 48;
@@ -22,13 +23,13 @@ public final class Aggregates {
                 .setDown(of(aggregate.down()))
                 .setHeldW(aggregate.heldWatts())
                 .addAllForecastW(aggregate.forecastWatts())
+                .addAllUnexplainedW(aggregate.unexplainedWatts())
                 .setCountedOffW(aggregate.countedOffWatts())
                 .setWantedFenceMs(aggregate.wantedFenceMillis());
         sums.setProofFromMs(proof.startMillis());
         for (float value : proof.toFloats()) {
             sums.addProof(value);
         }
-        proof.countedWatts().forEach(watts -> sums.addCountedW((float) watts));
         return sums;
     }
 
@@ -51,15 +52,15 @@ public final class Aggregates {
 
     /** The forecast begins so much later than it did when it was made. */
     static Aggregate read(Sums sums, long ageMillis) {
-        int pastSteps =
-                Math.clamp(ageMillis / Aggregate.FORECAST_STEP_MILLIS, 0, Math.max(0, sums.getForecastWCount() - 1));
         return new Aggregate(
-                read(sums.getUp()),
-                read(sums.getDown()),
-                sums.getHeldW(),
-                sums.getForecastWList().subList(pastSteps, sums.getForecastWCount()),
-                sums.getCountedOffW(),
-                sums.getWantedFenceMs());
+                        read(sums.getUp()),
+                        read(sums.getDown()),
+                        sums.getHeldW(),
+                        sums.getForecastWList(),
+                        sums.getUnexplainedWList(),
+                        sums.getCountedOffW(),
+                        sums.getWantedFenceMs())
+                .after(ageMillis);
     }
 
     private static Aggregate.Side read(Sums.Side side) {
@@ -84,21 +85,16 @@ public final class Aggregates {
         for (int i = 0; i < values.length; i++) {
             values[i] = sums.getProof(i);
         }
-        return Proof.fromFloats(sums.getProofFromMs(), values)
-                .withCounted(sums.getCountedWList().stream()
-                        .mapToDouble(Float::doubleValue)
-                        .toArray());
+        return Proof.fromFloats(sums.getProofFromMs(), values);
     }
 
     static Aggregate sum(Aggregate one, Aggregate other) {
-        int steps = Math.max(one.forecastWatts().size(), other.forecastWatts().size());
         return new Aggregate(
                 sum(one.up(), other.up()),
                 sum(one.down(), other.down()),
                 one.heldWatts() + other.heldWatts(),
-                IntStream.range(0, steps)
-                        .mapToObj(step -> at(one.forecastWatts(), step) + at(other.forecastWatts(), step))
-                        .toList(),
+                sum(one.forecastWatts(), other.forecastWatts()),
+                sum(one.unexplainedWatts(), other.unexplainedWatts()),
                 one.countedOffWatts() + other.countedOffWatts(),
                 Math.max(one.wantedFenceMillis(), other.wantedFenceMillis()));
     }
@@ -114,7 +110,9 @@ public final class Aggregates {
                 one.reachableWatts() + other.reachableWatts());
     }
 
-    private static long at(List<Long> forecast, int step) {
-        return forecast.isEmpty() ? 0 : forecast.get(Math.min(step, forecast.size() - 1));
+    private static List<Long> sum(List<Long> one, List<Long> other) {
+        return IntStream.range(0, Math.max(one.size(), other.size()))
+                .mapToObj(step -> Aggregate.at(one, step) + Aggregate.at(other, step))
+                .toList();
     }
 }

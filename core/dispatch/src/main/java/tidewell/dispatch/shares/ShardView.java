@@ -328,6 +328,7 @@ final class ShardView {
                         0, 0, Math.max(0, -heldWatts), utmostWatts(-1), 0, Aggregates.ratedWatts(side(-1)), -heldWatts),
                 heldWatts,
                 forecast,
+                List.of(),
                 0,
                 0);
     }

@@ -9,14 +9,11 @@ import tidewell.protocol.log.PoolSettings;
 
 /** The recent targets, and the corridor that they make. */
 public final class Targets {
-    /** So many are always kept. Older ones are while their verdict may be open, up to twice what the settings allow. */
+    /** So many are always kept. Older ones are while a proof reaches back to them, up to twice what the settings allow. */
     private static final int REMEMBERED = 128;
 
     private static final int MAX_REMEMBERED = 4_096;
-    private static final double LATEST_VERDICT_SECONDS = 16;
-
-    /** Power that goes unobserved for longer may have been to a target and back. */
-    private static final double LONGEST_UNSEEN_SECONDS = 1.5;
+    private static final double PROVABLE_SECONDS = 16;
 
     private static final long AT_REST = -1;
 
@@ -24,20 +21,15 @@ public final class Targets {
     private static final int STEPS_RECALLED = 30;
 
     public static final class Target {
-        final long epoch;
+        public final long epoch;
         public final double watts;
         public final double bandWatts;
         public final double dueSeconds;
         public final double deadlineSeconds;
 
-        // The pool's power since this was due, by the best guess. It steers and sizes, but proves nothing.
+        // The pool's power since this was due, by the best guess. It steers, and proves nothing.
         private double highWatts = Double.NEGATIVE_INFINITY;
         private double lowWatts = Double.POSITIVE_INFINITY;
-        private double seenSeconds;
-        private boolean missed;
-
-        /** As it was up to its deadline. */
-        private Target judged = this;
 
         public Target(long epoch, double watts, double bandWatts, double dueSeconds, double deadlineSeconds) {
             this.epoch = epoch;
@@ -45,22 +37,11 @@ public final class Targets {
             this.bandWatts = bandWatts;
             this.dueSeconds = dueSeconds;
             this.deadlineSeconds = deadlineSeconds;
-            seenSeconds = dueSeconds;
         }
 
         /** Any load is against a target of zero. */
         boolean isOpposedBy(double loadWatts) {
             return loadWatts != 0 && loadWatts * watts <= 0;
-        }
-
-        /** Whether power has been observed without a break since it was due. */
-        public boolean wasSeenThroughout() {
-            return !missed && highWatts >= lowWatts;
-        }
-
-        /** How far power has stayed from it, if it has to go in the direction of the sign. It is 0 if none was seen. */
-        public double nearestWatts(int sign) {
-            return highWatts < lowWatts ? 0 : sign > 0 ? watts - highWatts : lowWatts - watts;
         }
 
         /** 1 if power must still rise to come this near, -1 if it must fall, and 0 if it has been there. */
@@ -87,7 +68,7 @@ public final class Targets {
         return Math.max(1, aim.bandWatts(settings));
     }
 
-    /** A target that stands past its deadline is kept to the band that the pool has now. Its verdict is by the band that it had. */
+    /** A target that stands past its deadline is kept to the band that the pool has now. */
     public void followBand(PoolSettings settings, double nowSeconds) {
         if (newestAim == null || nowSeconds <= newest().deadlineSeconds) {
             return;
@@ -95,10 +76,10 @@ public final class Targets {
         Target standing = newest();
         double bandWatts = bandWatts(newestAim, settings);
         if (bandWatts != standing.bandWatts) {
-            var restated = new Target(
-                    standing.epoch, standing.watts, bandWatts, standing.dueSeconds, standing.deadlineSeconds);
-            restated.judged = standing.judged;
-            targets.set(targets.size() - 1, restated);
+            targets.set(
+                    targets.size() - 1,
+                    new Target(
+                            standing.epoch, standing.watts, bandWatts, standing.dueSeconds, standing.deadlineSeconds));
         }
     }
 
@@ -113,7 +94,7 @@ public final class Targets {
         }
         while (targets.size() >= MAX_REMEMBERED
                 || (targets.size() >= REMEMBERED
-                        && targets.get(1).deadlineSeconds + LATEST_VERDICT_SECONDS < target.dueSeconds)) {
+                        && targets.get(1).deadlineSeconds + PROVABLE_SECONDS < target.dueSeconds)) {
             targets.removeFirst();
         }
         targets.add(target);
@@ -129,12 +110,12 @@ public final class Targets {
     }
 
     /** Whether the newest aim replaced an earlier one of the same epoch. */
-    boolean isNewestAmended() {
+    public boolean isNewestAmended() {
         return newestAmended;
     }
 
     /** The newest aim before it was lowered. A share can have been raised first. */
-    double firstWatts() {
+    public double firstWatts() {
         return firstWatts;
     }
 
@@ -154,7 +135,6 @@ public final class Targets {
     public Optional<Target> find(long epoch) {
         return targets.reversed().stream()
                 .filter(target -> target.epoch == epoch)
-                .map(target -> target.judged)
                 .findFirst();
     }
 
@@ -232,8 +212,6 @@ public final class Targets {
             if (target.deadlineSeconds > nowSeconds) {
                 target.highWatts = Math.max(target.highWatts, watts);
                 target.lowWatts = Math.min(target.lowWatts, watts);
-                target.missed |= nowSeconds > target.seenSeconds + LONGEST_UNSEEN_SECONDS;
-                target.seenSeconds = Math.max(target.seenSeconds, nowSeconds);
             }
         }
     }

@@ -6,8 +6,7 @@ import tidewell.protocol.unit.Report;
 
 /**
  * Follows one unit's energy counter through its records, closed and open. That may show a fault seconds before a late meter
- * does. But no agent promises that its counter is prompt or fine, so it can hold good news back and size a lack, and proves
- * nothing by itself.
+ * does. But no agent promises that its counter is prompt or fine, so it corrects the estimate, and proves nothing.
  */
 final class Counter {
     /** A mean over less time than this counts only in part. */

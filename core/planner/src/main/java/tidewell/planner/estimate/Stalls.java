@@ -184,59 +184,9 @@ final class Stalls {
         }
     }
 
-    /** Frees a trajectory of every stall, and says whether one bore on it from a time of its schedule on. */
-    boolean shapeFree(Trajectory trajectory, double baselineWatts, double sinceSeconds) {
-        trajectory.minimum(baselineWatts, 0);
-        trajectory.pause(Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY);
-        return untilSeconds() > sinceSeconds || asksBetween(trajectory, baselineWatts, sinceSeconds, 0, minWatts);
-    }
-
-    /** Shapes it with a stall that is not expected, and returns the share of such units that may be caught in one. */
-    double shapeStalled(Trajectory trajectory, double baselineWatts, double sinceSeconds) {
-        shape(trajectory, baselineWatts);
-        double mostWatts = Math.min(minimum.most(), MOST_MIN_WATTS);
-        boolean tooLow = asksBetween(trajectory, baselineWatts, sinceSeconds, minWatts, mostWatts);
-        double share = isOpen() ? starts().failedShare() : 0;
-        trajectory.minimum(baselineWatts, mostWatts);
-        if (share > (tooLow ? 0.5 : 0)) {
-            trajectory.pause(fromSeconds, Double.POSITIVE_INFINITY);
-        }
-        return tooLow ? 1 : share;
-    }
-
-    private static boolean asksBetween(
-            Trajectory trajectory, double baselineWatts, double sinceSeconds, double leastWatts, double mostWatts) {
-        for (int step = trajectory.schedule.stepAt(sinceSeconds); step < trajectory.schedule.steps(); step++) {
-            double setpointWatts = trajectory.schedule.watts(step);
-            double totalWatts = Math.abs(setpointWatts + baselineWatts);
-            if (setpointWatts != 0 && totalWatts >= leastWatts && totalWatts < mostWatts) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /** Whether no reading has yet shown the unit to be past its newest occasion for a pause. */
     private boolean isOpen() {
         return pause != Pause.NONE && overSeconds == Double.POSITIVE_INFINITY;
-    }
-
-    private Starts starts() {
-        return pause == Pause.WAKING ? kind.wakings : kind.reversals;
-    }
-
-    /** Counts a reading by which the unit should have got going. */
-    private void countStart(Trajectory trajectory, Response response, double baselineWatts, double watts) {
-        double expectedWatts = side * (response.follow(trajectory) + baselineWatts);
-        double askedWatts = side * (trajectory.schedule.lastWatts() + baselineWatts);
-        if (expectedWatts > Math.max(6 * response.noiseWatts(), askedWatts / 2)) {
-            boolean started = side * (watts + baselineWatts) > expectedWatts / 3;
-            // A unit that starts at once may only have been taken for asleep, by a planner that is younger than a
-            // sleep.
-            if (!started || pause == Pause.REVERSING || wakeSeconds > 0 || originSeconds > SLEEP_SECONDS) {
-                starts().count(started);
-            }
-        }
     }
 
     /**
@@ -251,9 +201,6 @@ final class Stalls {
         double nearWatts = 3 * response.noiseWatts();
         hasMoved |= setpointWatts != 0 && Math.min(Math.abs(watts), Math.abs(watts + baselineWatts)) > 2 * nearWatts;
         boolean stalled = false;
-        if (isOpen()) {
-            countStart(trajectory, response, baselineWatts, watts);
-        }
         watchSide(watts + baselineWatts, baselineWatts + setpointWatts, nearWatts, onScheduleSeconds);
         boolean mayRest = pause == Pause.REVERSING && onScheduleSeconds < originSeconds + UNSEEN_REST_SECONDS;
         boolean unresolved = pause != Pause.NONE && onScheduleSeconds < overSeconds;

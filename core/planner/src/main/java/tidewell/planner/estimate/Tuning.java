@@ -148,9 +148,6 @@ final class Tuning {
     /** Noise repeats a value about one time in 50, and so three times running hardly ever. */
     static final double FROZEN_BEATS = 2.6;
 
-    /** A register is refreshed on time to within this many of its periods. */
-    static final double LATE_BEATS = 1.3;
-
     // Stalls.
 
     /** A shorter stall is put down to a slow unit. */

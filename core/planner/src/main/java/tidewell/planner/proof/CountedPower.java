@@ -5,7 +5,7 @@ import static tidewell.planner.proof.Ticks.index;
 import java.util.List;
 import tidewell.planner.estimate.TrackedUnit;
 
-/** The pool's power at each recent tick by its units' energy counters. It has no bounds, and only sizes a notice. */
+/** The pool's power at each recent tick by its units' energy counters. It has no bounds, and is the estimate in hindsight. */
 final class CountedPower {
     private final Ticks ticks;
 

@@ -1,0 +1,90 @@
+package tidewell.planner;
+
+import java.util.stream.LongStream;
+import tidewell.planner.control.Targets;
+
+/** Judges the pool's power against the corridor, however old its target is. */
+final class Lapses {
+    /** The estimate must be off for this long. A correction takes nearly as long to show. */
+    private static final int OFF_MILLIS = 1_500;
+
+    /** Readings that rule the corridor out must do so for this long. */
+    private static final int RULED_OUT_MILLIS = 1_000;
+
+    /** Older readings say too little of the present. */
+    private static final int LATEST_READING_MILLIS = 8_000;
+
+    private static final long ON_TRACK = Long.MAX_VALUE;
+
+    private final Corridor corridor;
+    private long offSinceMillis = ON_TRACK;
+
+    Lapses(Corridor corridor) {
+        this.corridor = corridor;
+    }
+
+    /** Power is off if either estimate is outside the corridor, or the units that answer cannot give the target. */
+    void see(long nowMillis, Estimate estimate, Supply supply) {
+        boolean off = corridor.wayBack(estimate.watts()[0], nowMillis) != 0
+                || corridor.wayBack(estimate.withoutSilentWatts()[0], nowMillis) != 0
+                || isUnanswered(supply);
+        offSinceMillis = off ? Math.min(offSinceMillis, nowMillis) : ON_TRACK;
+    }
+
+    private boolean isUnanswered(Supply supply) {
+        return supply.unansweredWatts() > supply.target().bandWatts && !corridor.isWindingDown();
+    }
+
+    Standing standing(long nowMillis, Proof proof, Estimate estimate, Supply supply) {
+        long insideMillis = corridor.insideMillis(proof);
+        return new Standing(
+                insideMillis,
+                outlook(nowMillis, proof, estimate, supply, insideMillis),
+                offSinceMillis != ON_TRACK,
+                isUnanswered(supply) && supply.unansweredWatts() > Math.abs(supply.target().watts) / 2);
+    }
+
+    private Outlook outlook(long nowMillis, Proof proof, Estimate estimate, Supply supply, long insideMillis) {
+        Targets.Target target = supply.target();
+        double watts = estimate.watts()[0];
+        double missingWatts = target.watts - watts;
+        if (offSinceMillis > nowMillis - OFF_MILLIS) {
+            return new Outlook.Unconfirmed(Sizes.now(missingWatts, nowMillis, proof, supply), Verdicts.ON_TRACK, true);
+        }
+        int wayBack = corridor.wayBack(watts, nowMillis - RULED_OUT_MILLIS);
+        if (supply.isBeyondRated()
+                || (wayBack == supply.sign() && supply.isBeyondAll())
+                || (wayBack != 0 && wasLastReadOutside(proof, wayBack, insideMillis))) {
+            return new Outlook.Shortfall(
+                    Sizes.now(missingWatts, nowMillis, proof, supply),
+                    supply.causeOr("the units are not keeping to the target"));
+        }
+        boolean outside = corridor.wayBack(watts, nowMillis) != 0;
+        double doubtWatts = Sizes.larger(missingWatts, target.watts - estimate.withoutSilentWatts()[0]);
+        return isUnanswered(supply)
+                ? new Outlook.Unconfirmed(
+                        Sizes.now(
+                                Sizes.larger(doubtWatts, supply.sign() * supply.unansweredWatts()),
+                                nowMillis,
+                                proof,
+                                supply),
+                        supply.cause(),
+                        false)
+                : new Outlook.Unconfirmed(
+                        Sizes.now(doubtWatts, nowMillis, proof, supply),
+                        outside ? "by the estimate, the pool is not keeping to its target" : supply.doubt(),
+                        false);
+    }
+
+    /** Late meters never rule out the newest second. It is enough that they have done so since their last proof. */
+    private boolean wasLastReadOutside(Proof proof, int wayBack, long insideMillis) {
+        long sinceMillis = Math.max(insideMillis, proof.endMillis() - LATEST_READING_MILLIS) + RULED_OUT_MILLIS;
+        return LongStream.iterate(
+                        proof.endMillis(), millis -> millis >= sinceMillis, millis -> millis - Proof.TICK_MILLIS)
+                .anyMatch(millis -> {
+                    Proof.Extremes possible = proof.possible(millis - RULED_OUT_MILLIS, millis);
+                    double edgeWatts = corridor.edgeWatts(-wayBack, millis - RULED_OUT_MILLIS);
+                    return wayBack > 0 ? possible.highWatts() < edgeWatts : possible.lowWatts() > edgeWatts;
+                });
+    }
+}
