@@ -31,8 +31,22 @@ Three watches raised notices, and each replica then had to reconcile its own wit
 
 - The first build foretold each target by an extra look at the planner. That is a survey and a proof of every unit, three more times a target, and a survey also moves the steering. The ordinary look now answers it.
 - A timer on its own thread was not enough. On a starved machine it was prompt, and notices still came 4.1 to 4.8 s after their targets were due, since both wait unseen in sockets. It now also allows for how late its pool is.
+- Keeping a target open for 30 s gave a false `met` in the seeded simulation (`ShardsKeepThePromisesTest`), 15 s after the target was due. A new shard claims that its units were at rest for the last 16 s,
+  which had been true for the 12 s that a target used to stay open. Older targets now end as `unproved` when units change their log.
+- A successor that had restarted raised an alarm for each marked target that it knew only from the log's list. Each revision now says which of those have had a notice.
 - Lab tests that pin one seed flipped, though steering had not changed. The lab draws a time for each entry's sync, so one more logged notice changes every later draw.
   Over 24 seeds a tripped maker left power outside for 3.77 s before and 3.78 s after, and 10 seeds were over that test's 3.75 s before. Over 48, a split overshot by more than 3% in 4 before and 2 after.
+
+## Overload
+
+`thousand-pools`, scaled down so that six nodes, the simulators and the operator shared four cores of a busy machine. One run each, with other load that differed between them, so the figures show little.
+
+| pools, units | silent misses, 0.5.0 | now | |
+| --- | --- | --- | --- |
+| 150, 30,000 | 143 | 93 | before the timer allowed for its pool's lateness |
+| 100, 16,000 | 32 | 26 | |
+
+The aim of none is not shown. The notices came up to 0.8 s late, as did the answers to those targets, and the operator's own process was starved too.
 
 ## Warnings of a replica that stops
 
@@ -42,5 +56,6 @@ So a replica that stops writes what its log lacks to `notices/`, and the node of
 ## Cost
 
 - No follower gives a `met` or a `short` while there is no coordinator, not even for a target that is cut to its award.
+- A node that is cut off cannot tell that the pool is sound, so each partition still brings alarms from that node.
 - A target's last word can take 30 s, and each revision lists up to 15 open epochs in place of 6.
 - `core/dispatch` did not get shorter by this: the watches' 1,830 lines became about as many, which now include the alarm, refusals and the handover.

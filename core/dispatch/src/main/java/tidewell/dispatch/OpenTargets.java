@@ -15,8 +15,11 @@ import tidewell.dispatch.notices.Watchdog;
 import tidewell.dispatch.wire.Assurance;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
+import tidewell.protocol.TargetState;
+import tidewell.protocol.Timeline;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.Shard;
 
 /**
  * The targets that await their last word. Every replica lists each from the moment it reaches its log: for its node's
@@ -45,7 +48,7 @@ final class OpenTargets {
         Allocation cut;
 
         Allocation newest;
-        /** The pool has left it, as in a ramp down, and the planner's aim in this epoch is no part of the target any more. */
+        /** No later proof would be of it: the pool has left it, as in a ramp down, or units have changed their log. */
         boolean left;
 
         Open(Allocation first, long arrivedMillis, Due due) {
@@ -76,11 +79,11 @@ final class OpenTargets {
             return Math.max(due.latestMillis() + OPEN_MILLIS, latestDeadlineMillis() + METERS_AWAITED_MILLIS);
         }
 
-        void revised(Allocation revision, boolean ramps, long nowMillis) {
+        void revised(Allocation revision, long nowMillis) {
             newest = revision.toBuilder().clearSetpoints().build();
             // A cut after the deadline says nothing of whether it was reached.
             boolean late = nowMillis >= latestDeadlineMillis();
-            left |= ramps || (late && !wasCut() && revision.getBeyondAwardW() != 0);
+            left |= TargetState.of(revision).hasRunOut() || (late && !wasCut() && revision.getBeyondAwardW() != 0);
             cut = wasCut() || left ? cut : newest;
         }
     }
@@ -96,6 +99,7 @@ final class OpenTargets {
     /** Epochs that the log leaves open, and of which this process knows no more. */
     private final NavigableSet<Long> orphans = new TreeSet<>();
 
+    private long owningShards;
     private Assurance lastHeard = Assurance.getDefaultInstance();
 
     OpenTargets(PoolState state, TargetInForce inForce, Dating dating, Outlet outlet, Watchdog watchdog) {
@@ -106,14 +110,15 @@ final class OpenTargets {
         this.watchdog = watchdog;
     }
 
-    void appended(Allocation allocation, long nowMillis) {
+    void appended(Allocation entry, long nowMillis) {
+        Allocation allocation = Timeline.complete(entry, state.settings(), state.last());
         long epoch = allocation.getEpoch();
         // A replica that catches up gets targets near their deadline or past it. Later entries say which are settled.
         if (allocation.getOpenEpochsCount() < MAX_LOGGED) {
             byEpoch.headMap(epoch, allocation.getRevision() > 0).keySet().retainAll(allocation.getOpenEpochsList());
         }
         if (allocation.getRevision() > 0) {
-            revised(allocation, state.hasRunOutBy(allocation), nowMillis);
+            revised(allocation, nowMillis);
         } else {
             seen.add(epoch);
             // An entry that was overwritten may have had this epoch, and later ones.
@@ -134,10 +139,10 @@ final class OpenTargets {
     }
 
     /** A coordinator calls this before it aims its planner, since its revision may never reach the log. */
-    void revised(Allocation revision, boolean ramps, long nowMillis) {
+    void revised(Allocation revision, long nowMillis) {
         Open open = byEpoch.get(revision.getEpoch());
         if (open != null) {
-            open.revised(revision, ramps, nowMillis);
+            open.revised(revision, nowMillis);
         }
     }
 
@@ -153,6 +158,7 @@ final class OpenTargets {
     /** Tells the timer what is owed, by all that is known now of the log and of the peers' clocks. */
     void brief(long nowMillis) {
         Allocation last = state.last();
+        leaveThoseBeforeAHandover(nowMillis);
         var owed = new ArrayList<Watchdog.Owed>(byEpoch.size());
         for (Open open : byEpoch.values()) {
             if (nowMillis <= open.latestDeadlineMillis()) {
@@ -166,6 +172,21 @@ final class OpenTargets {
                     open.closesMillis()));
         }
         watchdog.expect(subject(last, state.seqOf(last.getEpoch())), owed, deadlineMillis());
+    }
+
+    /**
+     * A shard that has just taken units over counts them as having been at rest. That holds since their parent let them go,
+     * which is longer ago than this, but not for all the time that a target stays open.
+     */
+    private void leaveThoseBeforeAHandover(long nowMillis) {
+        long owning = state.settings().getShardsList().stream()
+                .filter(shard -> shard.getStage() == Shard.Stage.OWNING)
+                .count();
+        if (owning != owningShards) {
+            byEpoch.values()
+                    .forEach(open -> open.left |= nowMillis - open.due.earliestMillis() > METERS_AWAITED_MILLIS);
+        }
+        owningShards = owning;
     }
 
     /** The usual one, for a replica that has not learned its pool's settings yet. */
@@ -218,12 +239,19 @@ final class OpenTargets {
                 .toList();
     }
 
-    /** For the log, so that they outlive every process that has seen them. */
-    List<Long> newestEpochs() {
-        return epochs().stream()
-                .sorted(Comparator.reverseOrder())
-                .limit(MAX_LOGGED)
-                .toList();
+    /** Lists them in a revision, so that they outlive every process that has seen them. */
+    void listIn(Allocation.Builder revision) {
+        List<Long> open = epochs();
+        long firstUntold = Stream.concat(
+                        open.stream().filter(epoch -> !outlet.hasSpokenOf(epoch)),
+                        outlet.unlogged().stream().map(Notice::getEpoch))
+                .reduce(state.last().getEpoch() + 1, Math::min);
+        revision.clearOpenEpochs()
+                .addAllOpenEpochs(open.stream()
+                        .sorted(Comparator.reverseOrder())
+                        .limit(MAX_LOGGED)
+                        .toList())
+                .setToldBelowEpoch(firstUntold);
     }
 
     void heard(Assurance word) {

@@ -14,8 +14,8 @@ import tidewell.dispatch.wire.FormerMaker;
 import tidewell.dispatch.wire.PoolSnapshot;
 import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.Stamp;
+import tidewell.protocol.Timeline;
 import tidewell.protocol.log.Allocation;
-import tidewell.protocol.log.AllocationOrBuilder;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
@@ -102,12 +102,9 @@ final class PoolState {
             // Up to 0.5.0 an operator could start counting again, so the former count's seqs will mean other targets.
             recentBySeq.clear();
         }
-        var next = allocation.toBuilder().clearSetpoints().clearEchoes().clearStoredEpochs();
-        if (!newTarget && last.hasRunOut()) {
-            next.setRunOut(last.getRunOut());
-        }
         boolean stood = newTarget || !last.hasRunOut();
-        last = markedIfRunOut(next);
+        var next = allocation.toBuilder().clearSetpoints().clearEchoes().clearStoredEpochs();
+        last = Timeline.complete(next.build(), settings(), last);
         if (stood) {
             untoldEndEpoch = last.hasRunOut() && !last.getOutdated() ? last.getEpoch() : 0;
         }
@@ -128,24 +125,6 @@ final class PoolState {
         }
     }
 
-    /** Whether this revision was made after its target's time. */
-    boolean hasRunOutBy(AllocationOrBuilder revision) {
-        return revision.hasRunOut()
-                || (long) revision.getAgeMs() + revision.getKeptMs()
-                        > settings().getKeepTargetMs();
-    }
-
-    /** The first revision past the target's time ends it for good, whichever release wrote that revision. */
-    private Allocation markedIfRunOut(Allocation.Builder revision) {
-        if (!revision.hasRunOut() && hasRunOutBy(revision)) {
-            revision.getRunOutBuilder()
-                    .setKeepTargetMs(settings().getKeepTargetMs())
-                    .setRampDownMs(settings().getRampDownMs());
-        }
-        return revision.build();
-    }
-
-    /** A target of unknown age runs out with no revision, and nothing is left of it to ramp down. */
     private void apply(Notice notice) {
         boolean tellsTheEnd = last.getRunOut().getGivenUp() || notice.getKind() == Notice.Kind.OPERATOR_SILENT;
         if (tellsTheEnd && notice.getEpoch() >= untoldEndEpoch) {
@@ -154,9 +133,7 @@ final class PoolState {
         if (notice.getKind() == Notice.Kind.OPERATOR_SILENT
                 && notice.getEpoch() == last.getEpoch()
                 && !last.hasRunOut()) {
-            var ended = last.toBuilder();
-            ended.getRunOutBuilder().setKeepTargetMs(0);
-            last = ended.build();
+            last = Timeline.endedByNotice(last, notice.getRaisedUs());
         }
     }
 
@@ -394,7 +371,7 @@ final class PoolState {
         }
         int end = 1 + head.getEnrolmentChunks();
         chunks.subList(1, end).forEach(chunk -> enrol.accept(Messages.trusted(Enrolment.parser(), chunk)));
-        last = markedIfRunOut(head.getLast().toBuilder());
+        last = Timeline.complete(head.getLast(), settings(), Allocation.getDefaultInstance());
         untoldEndEpoch = 0;
         formerMakers.restore(head.getFormerMakersList(), head.getNamedMarksList());
         reenrolments.restore(head.getReenrolmentsList());

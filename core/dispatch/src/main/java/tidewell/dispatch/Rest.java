@@ -1,6 +1,7 @@
 package tidewell.dispatch;
 
 import tidewell.protocol.Pools;
+import tidewell.protocol.Timeline;
 import tidewell.protocol.log.AllocationOrBuilder;
 import tidewell.protocol.log.PoolSettings;
 
@@ -16,7 +17,7 @@ final class Rest {
 
     /** @param epochAgeMillis since the revision's epoch was due, which is later than its target if it was carried on */
     static boolean hasBegun(Parts parts, AllocationOrBuilder revision, long epochAgeMillis, long nowMillis) {
-        PoolSettings pool = TargetInForce.settingsFor(parts.state().settings(), revision);
+        PoolSettings pool = Timeline.settingsFor(parts.state().settings(), revision);
         long ageMillis = epochAgeMillis + revision.getKeptMs();
         boolean woundDown = ageMillis > Pools.releasedAfterMillis(pool) + RELEASING_MILLIS
                 || (ageMillis > Pools.woundDownAfterMillis(pool) + WATCHED_MILLIS
@@ -25,7 +26,7 @@ final class Rest {
             return woundDown && revision.getScheduledW() == 0;
         }
         // An epoch that began after the ramp, as at the end of a schedule, is wound down like a new target of zero.
-        boolean released = TargetInForce.carriedMillis(pool, revision) > 0
+        boolean released = Timeline.carriedMillis(pool, revision) > 0
                 || epochAgeMillis > Pools.releasedAfterMillis(parts.state().settings()) + RELEASING_MILLIS
                 || !parts.planner().isLoaded(nowMillis);
         return released && epochAgeMillis > pool.getDeadlineMs() + RELEASING_MILLIS;

@@ -9,6 +9,7 @@ import tidewell.dispatch.wire.Grant;
 import tidewell.planner.Plan;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Stamp;
+import tidewell.protocol.Timeline;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.PoolSettings;
 
@@ -73,7 +74,7 @@ final class ShardLeader implements Leader {
     /** An echo of another process is on another clock. One pool's stamps rise across its coordinators. */
     void granted(Grant grant) {
         long ageMillis = (long) grant.getRevision().getAgeMs()
-                + TargetInForce.carriedMillis(parts.state().settings(), grant.getRevision());
+                + Timeline.carriedMillis(parts.state().settings(), grant.getRevision());
         long dueMillis = world.nowMillis() - ageMillis;
         var next = new Held(grant, grant.getEcho().getClockMs() + grant.getGrantMs(), dueMillis, ageMillis);
         if (grant.getEcho().getProcessId() != world.processId()
@@ -190,13 +191,13 @@ final class ShardLeader implements Leader {
             return;
         }
         PoolSettings shard = parts.state().settings();
-        Aim aim = TargetInForce.followed(shard, share.grant().getRevision())
+        Aim aim = Timeline.aim(share.grant().getRevision())
                 .share(share.grant().getShareW(), shard.getShard().getModulus());
         boolean newAim = parts.target().aim(share.epoch(), aim, share.dueMillis());
         parts.planner().aimedAtShare(aim, Aim.of(share.grant().getRevision()).watts());
         // A share of zero stays as it is when the pool winds down, but the planner must still learn of that.
         int keepMillis =
-                TargetInForce.settingsFor(shard, share.grant().getRevision()).getKeepTargetMs();
+                Timeline.settingsFor(shard, share.grant().getRevision()).getKeepTargetMs();
         if (!newAim && share.ageMillis() > keepMillis && last.getAgeMs() <= keepMillis) {
             parts.planner().aim(share.epoch(), aim, share.dueMillis());
             newAim = true;

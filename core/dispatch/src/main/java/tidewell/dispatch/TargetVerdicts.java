@@ -10,10 +10,9 @@ import tidewell.dispatch.notices.Outlet;
 import tidewell.dispatch.notices.Repeats;
 import tidewell.planner.Outlook;
 import tidewell.protocol.Aim;
-import tidewell.protocol.Pools;
+import tidewell.protocol.TargetState;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
-import tidewell.protocol.log.PoolSettings;
 
 /** Whether each target was reached in time: a notice by its last call, and a last word once the meters have had their time. */
 final class TargetVerdicts {
@@ -76,7 +75,7 @@ final class TargetVerdicts {
     private boolean isFinal(Open target, Progress progress, boolean looks, Sitting sitting) {
         Allocation first = target.first;
         long nowMillis = sitting.nowMillis();
-        if (first.getOutdated()) {
+        if (TargetState.of(first) instanceof TargetState.Overtaken) {
             long watts = first.getTargetW() - parts.target().aimedWatts();
             warn(target, new Outlook.Unconfirmed(watts, "a newer target came before this one's turn"));
             return true;
@@ -136,7 +135,7 @@ final class TargetVerdicts {
         long gapWatts = Aim.of(first).watts() - first.getAllocatedW();
         if (!alarm
                 && !outlet.hasSpokenOf(epoch)
-                && Math.abs(gapWatts) >= Pools.bandWatts(parts.state().settings(), first.getTargetW())) {
+                && Math.abs(gapWatts) >= first.getPhase().getBandW()) {
             tellOfGap(target, gapWatts, power.own(sitting));
         }
         if (outlook instanceof Outlook.Met) {
@@ -165,12 +164,11 @@ final class TargetVerdicts {
 
     /** A target that is cut to its award has had its alarm, with the size of the cut. This tells the whole lack. */
     private void tellOfFollowedPart(Open target, Outlook own, long nowMillis) {
-        PoolSettings pool = parts.state().settings();
-        Optional<Unfollowed> cut = Unfollowed.of(pool, target.newest);
+        Optional<Unfollowed> cut = Unfollowed.of(target.newest);
         Optional<Outlook> whole = own instanceof Outlook.Shortfall
                 ? Optional.of(cut.map(part -> part.with(own)).orElse(own))
                 : cut.orElse(new Unfollowed(0, "the target was cut at first", false))
-                        .withDoubt(own, Pools.bandWatts(pool, target.first.getTargetW()))
+                        .withDoubt(own, target.first.getPhase().getBandW())
                         .filter(_ -> mayDoubt(target, nowMillis));
         whole.ifPresent(
                 lack -> notices.raise(notices.warning(target.first, lack).setRepeat(Repeats.FINAL)));
@@ -192,7 +190,7 @@ final class TargetVerdicts {
 
     /** The last word on a target of which no more will be known. */
     private void ownUp(long epoch) {
-        if (!outlet.hasSpokenOf(epoch)) {
+        if (!outlet.hasSpokenOf(epoch) && epoch >= parts.state().last().getToldBelowEpoch()) {
             notices.raise(
                     notices.draft(epoch, Notice.Kind.UNCONFIRMED, 0, "no node was able to judge this target in time")
                             .setRepeat(Repeats.FINAL));

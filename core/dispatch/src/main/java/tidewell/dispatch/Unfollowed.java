@@ -4,7 +4,7 @@ import java.util.Optional;
 import tidewell.planner.Outlook;
 import tidewell.planner.Size;
 import tidewell.protocol.Award;
-import tidewell.protocol.Pools;
+import tidewell.protocol.TargetState;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.PoolSettings;
 
@@ -20,17 +20,19 @@ record Unfollowed(long watts, String cause, boolean sure) {
     /** Power may be a band off the part that is followed, and so within a band of a target that is cut by less. */
     private static final int SURE_BANDS = 2;
 
-    static Unfollowed of(PoolSettings pool, Allocation revision, long watts, String cause) {
+    static Unfollowed of(Allocation revision, long watts, String cause) {
         return new Unfollowed(
-                watts, cause, Math.abs(watts) > SURE_BANDS * Pools.bandWatts(pool, revision.getTargetW()));
+                watts, cause, Math.abs(watts) > SURE_BANDS * revision.getPhase().getBandW());
     }
 
-    static Optional<Unfollowed> of(PoolSettings pool, Allocation revision) {
-        if (TargetInForce.isDropped(revision)) {
-            return Optional.of(of(pool, revision, revision.getTargetW(), AGE_UNKNOWN));
-        }
-        return Optional.of(of(pool, revision, revision.getBeyondAwardW(), "the pool is limited to its award"))
-                .filter(cut -> cut.watts != 0);
+    /** Of a target that still stands. */
+    static Optional<Unfollowed> of(Allocation revision) {
+        return switch (TargetState.of(revision)) {
+            case TargetState.Following(long beyondWatts)
+            when beyondWatts != 0 -> Optional.of(of(revision, beyondWatts, "the pool is limited to its award"));
+            case TargetState.Dropped _ -> Optional.of(of(revision, revision.getTargetW(), AGE_UNKNOWN));
+            default -> Optional.empty();
+        };
     }
 
     /** The same, as far as it can be relied on. An award that has grown since, or does by the deadline, may let it be reached. */
@@ -38,8 +40,8 @@ record Unfollowed(long watts, String cause, boolean sure) {
         long byMicros = Math.max(wallMicros, revision.getDueUs() + revision.getDeadlineMs() * 1_000L);
         boolean grows = revision.getBeyondAwardW() != 0
                 && awardedWatts(pool, revision, byMicros)
-                        > Math.abs(revision.getTargetW() - revision.getBeyondAwardW());
-        return of(pool, revision).map(cut -> new Unfollowed(cut.watts, cut.cause, cut.sure && !grows));
+                        > Math.abs(revision.getPhase().getFollowedW());
+        return of(revision).map(cut -> new Unfollowed(cut.watts, cut.cause, cut.sure && !grows));
     }
 
     private static long awardedWatts(PoolSettings pool, Allocation revision, long wallMicros) {

@@ -96,6 +96,14 @@ final class Bench {
         return node;
     }
 
+    /** The same, for one whose log begins with a snapshot of all that it had. */
+    void restartFromSnapshot(int id) {
+        List<ByteString> snapshot = node(id).replica.snapshot();
+        Node node = restart(id);
+        node.applied = node.appended;
+        node.replica.restore(snapshot);
+    }
+
     /** The same, for one whose disk lacks the entries that it has missed. */
     Node restartBehind(int id) {
         int stored = node(id).appended;

@@ -108,6 +108,25 @@ class LateVerdictTest {
         assertThat(bench.heard.getLast()).matches(NoticeKinds::isAlarm).returns(0, Notice::getNode);
     }
 
+    /** It has read the log from a snapshot on, so it knows the target only from the list of open ones. */
+    @Test
+    void aSuccessorThatNeverSawAMarkedTargetCallsItUnprovedAndRaisesNoAlarm() {
+        awaitMeters();
+        bench.node(0).planner.revisionsDue = 1;
+        bench.run(500);
+        bench.restartFromSnapshot(1);
+        bench.run(500);
+        bench.node(0).planner.revisionsDue = 1;
+        bench.run(500);
+
+        bench.elect(1);
+        bench.run(3_000);
+
+        assertThat(bench.heard)
+                .noneMatch(NoticeKinds::isAlarm)
+                .anyMatch(told -> told.getKind() == Notice.Kind.UNPROVED);
+    }
+
     @Test
     void aLateMetDoesNotEndALapseFromAfterItsDeadline() {
         awaitMeters();

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import tidewell.protocol.Award;
+import tidewell.protocol.Timeline;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.KeepChange;
 import tidewell.protocol.log.Notice;
@@ -41,16 +42,22 @@ final class Requests {
 
     private final Map<Long, Latest> byEpoch = new HashMap<>();
     private long epoch;
+    private long untilMicros;
     private long lastNoticeMicros;
     /** The place of the last target's first request. New settings and the pool's own epochs made those after it. */
     private int targetsFirst;
 
     /** Takes the revisions of the pool's own log, in order. The first of a standing target need not be among them. */
-    void add(Allocation revision, PoolSettings settings) {
+    void add(Allocation logged, PoolSettings settings) {
+        // Each is read by itself, since the one before it may not be among them.
+        Allocation revision = Timeline.complete(logged, settings, Allocation.getDefaultInstance());
         boolean changed = settingsSeen.isEmpty() || !settings.equals(settingsSeen.getLast());
         if (changed) {
             settingsSeen.add(settings);
         }
+        // A revision may have been planned just before the settings that it follows in the log.
+        changed |= revision.getPhase().getUntilUs() != untilMicros;
+        untilMicros = revision.getPhase().getUntilUs();
         if (revision.getEpoch() > epoch) {
             epoch = revision.getEpoch();
             boolean isNewTarget = revision.getKeptMs() == 0;
@@ -61,9 +68,9 @@ final class Requests {
             add(revision, endFrom(all.size() - 1, revision.getProposedUs(), settings), revision.getDueUs());
         }
         OptionalLong since =
-                hasRunOut(revision) || revision.getProposedUs() >= all.getLast().toMicros()
+                hasRunOut(logged) || revision.getProposedUs() >= all.getLast().toMicros()
                         ? OptionalLong.empty()
-                        : OptionalLong.of(revision.getDueUs() - keptMicros(revision));
+                        : OptionalLong.of(revision.getDueUs() - Timeline.keptMicros(revision));
         byEpoch.put(epoch, new Latest(revision.getProposedUs(), all.size() - 1, since));
     }
 
@@ -144,20 +151,13 @@ final class Requests {
 
     private void add(Allocation target, long fromMicros, long dueMicros) {
         PoolSettings settings = settingsSeen.getLast();
-        int keepMillis = hasRunOut(target) ? target.getRunOut().getKeepTargetMs() : settings.getKeepTargetMs();
-        long leftMicros = Math.max(0, keepMillis * 1_000L - keptMicros(target));
+        long leftMicros = target.getPhase().getUntilUs() - target.getDueUs();
         all.add(new Request(
                 fromMicros,
                 Math.max(fromMicros, dueMicros + leftMicros),
                 target.getTargetW(),
                 target.getScheduledW(),
                 settings));
-    }
-
-    /** The target's age as its epoch began. Only the record's times know how long an outage of all nodes took. */
-    private static long keptMicros(Allocation revision) {
-        long byRecordMicros = revision.getDroppedDueUs() == 0 ? 0 : revision.getDueUs() - revision.getDroppedDueUs();
-        return Math.max(revision.getKeptMs() * 1_000L, byRecordMicros);
     }
 
     /** A target that the pool gave up was still asked for. */

@@ -1,0 +1,135 @@
+package tidewell.protocol;
+
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.AllocationOrBuilder;
+import tidewell.protocol.log.Phase;
+import tidewell.protocol.log.PoolSettings;
+
+/**
+ * The one place that works out a target's {@link Phase}. The coordinator logs it with each revision, and all others read
+ * it from there. The same rule gives it to those that have none: a shard's, and those of 0.5.0 and before.
+ */
+public final class Timeline {
+    private static final int RAMP_STEP_MILLIS = 1_000;
+
+    private Timeline() {}
+
+    /**
+     * Gives a revision its phase. The first that is made after its target's time ends the target for good.
+     *
+     * @param ageMillis of the operator's target
+     * @param before the last revision, whose phase goes on unless something has changed
+     */
+    public static void advance(
+            Allocation.Builder revision, PoolSettings pool, long ageMillis, Allocation before, long wallMicros) {
+        if (!revision.hasRunOut() && !revision.getOutdated() && ageMillis > pool.getKeepTargetMs()) {
+            revision.getRunOutBuilder().setKeepTargetMs(pool.getKeepTargetMs()).setRampDownMs(pool.getRampDownMs());
+        }
+        long followedWatts = revision.getOutdated() ? 0 : followedWatts(pool, revision, ageMillis);
+        var phase = Phase.newBuilder()
+                .setState(state(revision, followedWatts))
+                .setSinceUs(before.getPhase().getSinceUs())
+                .setUntilUs(untilMicros(pool, revision))
+                .setFollowedW(followedWatts)
+                .setBandW(Pools.bandWatts(pool, revision.getTargetW()))
+                .setDeadlineMs(pool.getDeadlineMs());
+        if (revision.getEpoch() != before.getEpoch()) {
+            phase.setSinceUs(revision.getRevision() == 0 ? revision.getDueUs() : wallMicros);
+        } else if (!phase.build().equals(before.getPhase())) {
+            phase.setSinceUs(wallMicros);
+        }
+        revision.setPhase(phase);
+    }
+
+    /** A revision as it was logged, with the phase that it would have now if it has none. */
+    public static Allocation complete(Allocation revision, PoolSettings pool, Allocation before) {
+        if (revision.hasPhase() || revision.getEpoch() == 0) {
+            return revision;
+        }
+        var completed = revision.toBuilder();
+        // The revision that ended the target does not say so itself, and the next may have been made without knowing.
+        if (before.hasRunOut() && (revision.getRevision() > 0 || revision.getKeptMs() > 0)) {
+            completed.setRunOut(before.getRunOut());
+        }
+        advance(completed, pool, (long) revision.getAgeMs() + revision.getKeptMs(), before, revision.getProposedUs());
+        return completed.build();
+    }
+
+    /** A target that cannot be followed has no revision to end it, but a notice. Nothing is left of it to ramp down. */
+    public static Allocation endedByNotice(Allocation last, long raisedMicros) {
+        var ended = last.toBuilder();
+        ended.getRunOutBuilder().setKeepTargetMs(0);
+        ended.getPhaseBuilder()
+                .setState(Phase.State.ENDED)
+                .setSinceUs(raisedMicros)
+                .clearFollowedW();
+        return ended.build();
+    }
+
+    private static Phase.State state(AllocationOrBuilder revision, long followedWatts) {
+        if (revision.hasRunOut()) {
+            return followedWatts == 0 ? Phase.State.ENDED : Phase.State.RAMPING;
+        }
+        if (revision.getOutdated()) {
+            return Phase.State.OVERTAKEN;
+        }
+        return revision.getDroppedDueUs() == 0 ? Phase.State.FOLLOWING : Phase.State.DROPPED;
+    }
+
+    /** A target that the pool gave up is still asked for. */
+    private static long untilMicros(PoolSettings pool, AllocationOrBuilder revision) {
+        PoolSettings asked = revision.getRunOut().getGivenUp() ? pool : settingsFor(pool, revision);
+        return revision.getDueUs() + Math.max(0, asked.getKeepTargetMs() * 1_000L - keptMicros(revision));
+    }
+
+    /** The target's age as its epoch began. Only the record's times know how long an outage of all nodes took. */
+    public static long keptMicros(AllocationOrBuilder revision) {
+        long byRecordMicros = revision.getDroppedDueUs() == 0 ? 0 : revision.getDueUs() - revision.getDroppedDueUs();
+        return Math.max(revision.getKeptMs() * 1_000L, byRecordMicros);
+    }
+
+    /** The settings that hold for a revision's target. */
+    public static PoolSettings settingsFor(PoolSettings pool, AllocationOrBuilder revision) {
+        return revision.hasRunOut()
+                ? pool.toBuilder()
+                        .setKeepTargetMs(revision.getRunOut().getKeepTargetMs())
+                        .setRampDownMs(revision.getRunOut().getRampDownMs())
+                        .build()
+                : pool;
+    }
+
+    /** What a revision steers to: so much of its target, and its schedule. */
+    public static Aim aim(AllocationOrBuilder revision) {
+        boolean outlived = revision.hasRunOut()
+                && revision.getKeptMs() > revision.getRunOut().getKeepTargetMs();
+        return new Aim(
+                revision.getPhase().getFollowedW(),
+                revision.getScheduledW(),
+                revision.getScheduledW() != 0 && (outlived || revision.getDroppedDueUs() != 0),
+                revision.getBeyondAwardW() != 0);
+    }
+
+    /**
+     * How much older than its epoch a planner must take a target to be, so that it winds down in time after the revisions of an
+     * epoch have run out. Under a schedule, and after one, each epoch is a new aim with a deadline of its own.
+     */
+    public static int carriedMillis(PoolSettings pool, AllocationOrBuilder revision) {
+        return revision.getScheduledW() == 0 && share(pool, revision, revision.getKeptMs()) > 0
+                ? revision.getKeptMs()
+                : 0;
+    }
+
+    private static long followedWatts(PoolSettings pool, AllocationOrBuilder revision, long ageMillis) {
+        // A shard's target is a share of what its pool follows.
+        double share = pool.hasShard() ? 1 : share(pool, revision, ageMillis);
+        return Math.round((revision.getTargetW() - revision.getBeyondAwardW()) * share);
+    }
+
+    /** All of a target while the operator may only be late, and then less by steps, down to nothing. */
+    private static double share(PoolSettings pool, AllocationOrBuilder revision, long ageMillis) {
+        PoolSettings held = settingsFor(pool, revision);
+        long silentMillis = Math.max(0, ageMillis - held.getKeepTargetMs());
+        double rampedMillis = (double) Math.ceilDiv(silentMillis, RAMP_STEP_MILLIS) * RAMP_STEP_MILLIS;
+        return revision.getDroppedDueUs() != 0 ? 0 : Math.max(0, 1 - rampedMillis / Math.max(1, held.getRampDownMs()));
+    }
+}
