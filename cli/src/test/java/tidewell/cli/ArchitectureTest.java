@@ -1,5 +1,14 @@
 package tidewell.cli;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.simpleName;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static java.util.Map.entry;
@@ -9,11 +18,19 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
+import tidewell.node.runtime.ProcessClock;
+import tidewell.node.runtime.RealMachine;
+import tidewell.node.runtime.SerialLoop;
+import tidewell.replication.FileDisk;
 
 /** Keeps the layers apart, whatever the module graph would allow. */
 class ArchitectureTest {
@@ -140,6 +157,46 @@ class ArchitectureTest {
                 .callMethod(System.class, "currentTimeMillis")
                 .orShould()
                 .callMethod(Instant.class, "now")
+                .check(PRODUCT);
+    }
+
+    /** Routes and commands are left out, since they block on their callers' threads. So are the ledger's secrets. */
+    @Test
+    void theNodesCoreHasNoClockThreadSocketOrChanceButItsMachines() {
+        var core = resideInAnyPackage(
+                        "tidewell.catalog",
+                        "tidewell.dispatch.shares",
+                        "tidewell.settlement.ledger",
+                        "tidewell.node.api",
+                        "tidewell.node.clock",
+                        "tidewell.node.pool")
+                .or(nameMatching(
+                        ".*\\.(NodeCore|CatalogRunner|Archive|DiskWatch|peer\\.Peers|Calls|Strangers)(\\$.*)?"))
+                .and(not(nameMatching(".*(Route|Whereabouts|PipelinedPlanner)(\\$.*)?")));
+        noClasses()
+                .that(core)
+                .should()
+                .dependOnClassesThat(resideInAPackage("io.netty..")
+                        .or(belongToAnyOf(
+                                Thread.class,
+                                Executors.class,
+                                ThreadLocalRandom.class,
+                                SerialLoop.class,
+                                FileDisk.class,
+                                ProcessClock.class,
+                                RealMachine.class)))
+                .orShould()
+                .callMethodWhere(target(owner(assignableTo(System.class)
+                                .or(assignableTo(Instant.class))
+                                .or(assignableTo(CompletableFuture.class))))
+                        .and(target(nameMatching(
+                                "nanoTime|currentTimeMillis|now|orTimeout|completeOnTimeout|delayedExecutor"))))
+                .check(PRODUCT);
+        noClasses()
+                .that(core.and(not(simpleName("PoolLedger"))))
+                .should()
+                .dependOnClassesThat()
+                .areAssignableTo(SecureRandom.class)
                 .check(PRODUCT);
     }
 
