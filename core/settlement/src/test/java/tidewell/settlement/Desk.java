@@ -56,6 +56,9 @@ final class Desk implements Logs, AutoCloseable {
     /** The catalog has lost all slots after so many. */
     volatile int slotsInCatalog = Integer.MAX_VALUE;
 
+    /** The catalog has them in further slots, and no log has yet. */
+    volatile List<Unit> unlogged = List.of();
+
     /** Added to each unit's row. */
     volatile UnknownFieldSet onlyInCatalog = UnknownFieldSet.getDefaultInstance();
 
@@ -125,6 +128,7 @@ final class Desk implements Logs, AutoCloseable {
                     int slot = Shards.poolSlot(Shards.slotsOf(log.settings()), unit.getSlot());
                     units.put(slot, unit.toBuilder().setSlot(slot).build());
                 }));
+        unlogged.forEach(unit -> units.put(unit.getSlot(), unit));
         units.values().stream()
                 .limit(slotsInCatalog)
                 .forEach(unit -> pool.addSlots(SavedSlot.newBuilder()

@@ -209,6 +209,19 @@ class WholeBackupTest {
     }
 
     @Test
+    void aPoolThatFailsAfterItsSegmentsWereCopiedLeavesTheBackupSound() throws IOException {
+        desk.unlogged = List.of(
+                Unit.newBuilder().setSlot(20).setName("new").setMaker("acme").build());
+        expect(0, desk.run("backup", backup), "pool p01");
+        desk.catalogIsUp = false;
+        pool.run(5);
+
+        expect(1, desk.run("backup", backup), "lacks some of the 21 units");
+
+        expect(0, verify(), "ok pool p01");
+    }
+
+    @Test
     void withoutTheCatalogWhatOnlyItKnewOfAUnitIsKept() throws IOException {
         Unit retired = Unit.newBuilder()
                 .setName("u0")
