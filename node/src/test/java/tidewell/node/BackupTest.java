@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,6 +54,19 @@ class BackupTest extends BackupFixture {
         assertThat(UnitRow.parseFrom(fleet().getPools(0).getSlots(4)).getUnit().getFormerMakersList())
                 .containsExactly("acme");
         assertThatThrownBy(() -> apply("units", UNITS + units("a", 1, 2))).hasMessageContaining("is retired");
+    }
+
+    @Test
+    void noTargetIsReadByTheBackupsSignWhileTodaysTableWaits() throws Exception {
+        succeed(new BackupCommand(), backup());
+        loseEverything();
+        Path today = Files.writeString(folder.resolve("today.csv"), "pool,offtake_positive\na,true\n");
+        var restore = CompletableFuture.runAsync(() -> succeed(new RestoreCommand(), backup(), "--pools", today));
+
+        long epoch = cluster.accepted(0, "a", 9, 5);
+
+        restore.join();
+        assertThat(read("/v1/pools/a/revisions.csv")).contains("a," + epoch + ",0,9,-5,");
     }
 
     @Test

@@ -96,19 +96,24 @@ public final class RestoreCommand extends ClusterCommand {
             fail("nodes " + trusting + " may still trust certificates that were revoked: give them the newest crl.pem");
         }
         load(client, restores);
+        // Before any pool takes a target, which it would read by the backup's sign and address.
+        Optional<Upload> unapplied = pools.filter(_ -> !attempts.problems().isEmpty());
+        if (unapplied.isEmpty()) {
+            pools.ifPresent(table -> table.send(client, this::say));
+        }
+        sendRecords(restores);
         for (Backup backup : backups) {
             if (!attempts.problems().containsKey(backup.pool())) {
                 warnOfLacks(backup);
             }
         }
         if (!attempts.problems().isEmpty()) {
-            if (pools.isPresent() || units.isPresent()) {
+            if (unapplied.isPresent() || units.isPresent()) {
                 fail(
-                        "today's tables were not applied, since not every pool was restored: use `tidewell pools apply` and `tidewell units apply --move`");
+                        "today's tables were not all applied, since not every pool was restored: use `tidewell pools apply` and `tidewell units apply --move`");
             }
             return;
         }
-        pools.ifPresent(table -> table.send(client, this::say));
         Thread.sleep(SLOT_RECALL);
         units.ifPresent(table -> table.send(client, this::say));
         say("Restored. The operator may send targets. Keep the backup until every node is ready.");
@@ -144,6 +149,9 @@ public final class RestoreCommand extends ClusterCommand {
                 "POST", "/v1/fleet", "application/octet-stream", wanted.build().toByteArray(), JsonNode.class);
         outcome.path("warnings").forEach(warning -> say("warning: " + warning.asString()));
         outcome.path("refused").forEachEntry((pool, why) -> attempts.fail(pool, why.asString()));
+    }
+
+    private void sendRecords(List<PoolRestore> restores) {
         for (PoolRestore restore : restores) {
             if (!attempts.problems().containsKey(restore.pool())) {
                 attempts.of(restore.pool(), () -> restore.upload(this::progress))
@@ -179,6 +187,7 @@ public final class RestoreCommand extends ClusterCommand {
             throw new InputException("pool " + pool.name() + " has lost no record, so there is nothing to give up");
         }
         load(pool.client(), List.of(restore));
+        sendRecords(List.of(restore));
         if (attempts.problems().isEmpty()) {
             say("Pool " + pool.name() + " goes on without the record that it lost. The operator may send targets.");
         }
