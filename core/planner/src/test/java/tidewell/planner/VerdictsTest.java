@@ -27,6 +27,17 @@ class VerdictsTest {
         assertThat(outlook).isInstanceOf(Outlook.Unconfirmed.class);
     }
 
+    /** As when `keep_target_ms` is lowered under a target that has stood for long, and its ramp begins. */
+    @Test
+    void anEpochThatIsAimedAnewLongAfterItsDeadlineIsStillKnown() {
+        verdicts.aim(POOL, 1, new Aim(40_000, 0), 0);
+
+        verdicts.aim(POOL, 1, new Aim(30_000, 0), 100_000);
+
+        assertThat(verdicts.outlook(1, 100_000, true, Proof.atRest(98_000, 0), sums(20_000, 0, 0), 0))
+                .isInstanceOf(Outlook.Unconfirmed.class);
+    }
+
     /** Until its deadline, the corridor reaches back to where power is. */
     @ParameterizedTest
     @CsvSource({"90000, true", "500000, false"})
