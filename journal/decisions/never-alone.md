@@ -28,6 +28,7 @@ Earlier pages called this impossible to close. They assumed that the data folder
 | Do that for an empty folder as well. | A restore needs empty nodes. So an empty node waits for any peer's copy, and only then goes by the witness. |
 | A witness of the nodes alone, without the catalog's members. | A node that went by it would still take itself for the catalog's only member. |
 | Refuse to start where the witness cannot be written. | It would stop the upgrade of clusters that never need one. `nodes add` is held up instead, and `status` says why. |
+| Let an admin begin a restore on an empty node that knows no revocations. | Built first. A revoked admin could found a second cluster on a node that had only lost its disk. Such a restore now begins with a `vouch` on the machine. |
 | Keep revocations in the witness too. | A dead disk usually takes both folders. |
 | Serve once most nodes have told their revocations. | An admin could then still vouch after a restart of all. But one old disk and a node that had missed the revocation would be such a majority. |
 
@@ -49,7 +50,7 @@ A note on the disk of the version that placed each log would cost a sync for eac
 - On two nodes both must run. A pool can no longer have one or two replicas on a larger cluster, and pools that had take up to three times the disk.
 - An only replica among several nodes needs the catalog's majority, or a person, to restart. That state now lasts only until the pool has grown: 10 s for a pool with no units, in one upgrade from 0.5.0 on real processes.
 - After a restart of most members, listings wait as changes do.
-- After a restart of all with a node missing, `status` and `vouch` must be run on each node's machine. A node that starts cut off warns over HTTP only, and not over IEC 104.
+- After a restart of all with a node missing, `status` and `vouch` must be run on each node's machine. A node that starts cut off gives bare warnings over HTTP only, and none over IEC 104.
 - A second folder, which must be emptied too to end a trial of a cluster that has changed its nodes.
 
 ## What is left

@@ -108,7 +108,7 @@ public final class Node implements AutoCloseable {
         CompletableFuture<Boolean> informed =
                 poll.map(RevocationPoll::informed).orElse(CompletableFuture.completedFuture(true));
         Uplink units = core.serveUnits();
-        Targets targets = core.serveOperators(router);
+        Targets targets = core.serveOperators(router, informed::isDone);
         var plant = new ClusterPlant(catalog, core.pools(), targets, calls, clock);
         Background.watch("opening the ports of units and masters", informed.thenRun(() -> {
             mqtt.serve(units);

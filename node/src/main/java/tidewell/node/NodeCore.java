@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.NodeAddress;
@@ -113,8 +114,12 @@ public final class NodeCore implements AutoCloseable {
         return new Switchboard(pools, catalog()::directory, calls, shell.machine(), shell.tally());
     }
 
-    /** Call it once, when operators may be served. The result takes targets that come by another way than these routes. */
-    public Targets serveOperators(Router router) {
+    /**
+     * Call it once, when operators may be served. The result takes targets that come by another way than these routes.
+     *
+     * @param informed whether the node knows yet which identities are revoked
+     */
+    public Targets serveOperators(Router router, BooleanSupplier informed) {
         Catalog catalog = catalog();
         AgreedClock clock = shell.clock();
         new ClockPoll(clock, calls, this::nodes).keepAsking(loop("asking for the time"));
@@ -132,7 +137,7 @@ public final class NodeCore implements AutoCloseable {
         var targets = new Targets(pools, calls, shell.machine(), clock, watchForStalls(), metrics::answered);
         new TargetRoute(whereabouts, targets).mount(router);
         var streams = new EventStreams();
-        new NoticeRoute(premises.notices(), pool -> catalog.directory().pool(pool), streams).mount(router);
+        new NoticeRoute(premises.notices(), pool -> catalog.directory().pool(pool), streams, informed).mount(router);
         Lookout.of(premises, catalog, pools, calls).keepLooking(loop("looking for unwatched pools"));
         new Timers(() -> watchdogs().values(), clock, parts.own(shell.machine().worker("timers"))).keepTicking();
         new WarningCourier(KeptWarnings.of(premises), pools, calls, this::replicasOf)

@@ -3,6 +3,7 @@ package tidewell.node;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tidewell.catalog.Catalog;
+import tidewell.node.api.NoticeRoute;
 import tidewell.node.api.TargetRoute;
 import tidewell.web.Access;
 import tidewell.web.Request;
@@ -12,13 +13,10 @@ import tidewell.web.identity.Identity;
 
 /** Until a starting node knows what is revoked, any client may be, and gets only what cannot wait. */
 final class RevocationGate {
-    /** A node that is cut off must still warn its operator. It has no replica that runs, and so knows little to tell. */
+    /** A node that is cut off must still warn its operator. {@link NoticeRoute} keeps those warnings bare. */
     private static final Set<String> OPEN = Set.of("/v1/health", "/v1/notices");
 
     private static final String VOUCH = "/v1/nodes/{node}/vouch";
-
-    /** The first step of a restore, after which there may never be a peer that knows more. */
-    private static final String REFOUND = "/v1/nodes/refound";
 
     private final int self;
     private final RevocationPoll poll;
@@ -52,8 +50,7 @@ final class RevocationGate {
             }
             return true;
         }
-        return OPEN.contains(path)
-                || (path.equals(REFOUND) && catalog.directory().version() == 0);
+        return OPEN.contains(path);
     }
 
     private String refusal() {

@@ -108,6 +108,9 @@ class SharedRevocationTest {
         assertThat(send(viewer, "GET", "/v1/status").statusCode()).isEqualTo(503);
         assertThat(send(viewer, "GET", "/v1/pools?stale=true").statusCode()).isEqualTo(503);
         assertThat(send(admin, "POST", "/v1/nodes/2/vouch").statusCode()).isEqualTo(503);
+        assertThat(send(admin, "POST", "/v1/nodes/refound").statusCode()).isEqualTo(503);
+        assertThat(send(viewer, "GET", "/v1/alarms").statusCode()).isEqualTo(503);
+        assertThat(send(viewer, "GET", "/v1/verdicts").statusCode()).isEqualTo(503);
         assertThat(send(viewer, "GET", "/v1/health").statusCode()).isEqualTo(200);
         assertThat(send(viewer, "GET", "/v1/notices").statusCode()).isEqualTo(200);
         assertThat(send(node(2), "GET", "/v1/status").statusCode()).isEqualTo(200);
@@ -123,6 +126,40 @@ class SharedRevocationTest {
                 (SSLSocket) viewer.sslContext().getSocketFactory().createSocket("127.0.0.1", cluster.mqttPort(2))) {
             units.setSoTimeout(1_000);
             assertThatThrownBy(units::startHandshake).isInstanceOf(SocketTimeoutException.class);
+        }
+    }
+
+    /** Node 1 has its disk, and with it the pool. */
+    @Test
+    void itsWarningsAreBare() throws Exception {
+        cluster.stop(0, 1);
+        cluster.start(1);
+
+        try (var listener = new NoticeListener(new NodeClient(cluster.address(1), operator), null)) {
+            JsonNode warning = listener.next();
+
+            assertThat(warning.path("cause").asString()).contains("has not heard its peers");
+            assertThat(warning.path("kind").asString()).isEqualTo("unconfirmed");
+            assertThat(warning.path("epoch").asLong()).isZero();
+            assertThat(warning.path("kw").asDouble()).isZero();
+        }
+    }
+
+    /** All disks are lost, and node 0 for good. An admin whom only the lost nodes knew to be revoked could found a cluster. */
+    @Test
+    void aRestoreWithoutAFounderBeginsOnlyAfterAWordOnTheNodesMachine() throws Exception {
+        cluster.stop(0, 1);
+        Folders.delete(NodeConfig.read(cluster.config(1)).data());
+        cluster.start(1, 2);
+        try (var client = new NodeClient(cluster.address(2), admin)) {
+            assertThatThrownBy(() -> client.post("/v1/nodes/refound", Map.of(), JsonNode.class))
+                    .hasMessageContaining("tidewell vouch 2");
+
+            assertThat(send(node(2), "POST", "/v1/nodes/2/vouch").statusCode()).isEqualTo(200);
+
+            client.post("/v1/nodes/refound", Map.of(), JsonNode.class);
+            assertThat(client.get("/v1/nodes", JsonNode.class).toString())
+                    .contains(String.valueOf(cluster.address(1).getPort()));
         }
     }
 

@@ -10,10 +10,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Placement;
+import tidewell.dispatch.notices.Repeats;
 import tidewell.input.Words;
 import tidewell.node.pool.Bulletin;
 import tidewell.node.pool.NoticeBoard;
@@ -52,8 +54,15 @@ public final class NoticeRoute {
     private final NoticeBoard board;
     private final Function<String, Optional<Placement>> directory;
     private final EventStreams streams;
+    private final BooleanSupplier informed;
 
-    public NoticeRoute(NoticeBoard board, Function<String, Optional<Placement>> directory, EventStreams streams) {
+    /** @param informed whether the node knows yet which identities are revoked */
+    public NoticeRoute(
+            NoticeBoard board,
+            Function<String, Optional<Placement>> directory,
+            EventStreams streams,
+            BooleanSupplier informed) {
+        this.informed = informed;
         this.streams = streams;
         this.board = board;
         this.directory = directory;
@@ -113,8 +122,22 @@ public final class NoticeRoute {
         return news.getLast().number();
     }
 
+    /**
+     * For a listener that may be revoked: the node's own alarm, with nothing of targets or power. It is not numbered as the
+     * notice was, or a client would drop the whole one from another node as its copy.
+     */
+    private static Notice bare(Notice notice) {
+        return Notice.newBuilder()
+                .setKind(Notice.Kind.UNCONFIRMED)
+                .setRepeat(Repeats.ofLookout(notice.getRaisedUs()))
+                .setCause("the node has just started, has not heard its peers, and cannot vouch for the pool")
+                .setNode(notice.getNode())
+                .setRaisedUs(notice.getRaisedUs())
+                .build();
+    }
+
     private Event event(Posted posted) {
-        Notice notice = posted.notice();
+        Notice notice = informed.getAsBoolean() ? posted.notice() : bare(posted.notice());
         OperatorSign sign = directory
                 .apply(posted.pool())
                 .map(placement -> OperatorSign.of(placement.settings()))

@@ -26,14 +26,27 @@ public final class Repeats {
 
     /** For a node's own alarm under epoch 0. No replica marks a notice of that epoch, so the numbers of marked ones are free. */
     public static int ofLookout(Clock clock) {
-        return at(clock, OptionalLong.empty(), true);
+        return ofLookout(clock.wallMicros());
+    }
+
+    /** The same, for one that was raised at this time. */
+    public static int ofLookout(long wallMicros) {
+        return numbered(stepAt(wallMicros), true);
     }
 
     /** @param dueMillis the epoch's. Empty if it is not known, or if the epoch may yet go to another target */
     public static int at(Clock clock, OptionalLong dueMillis, boolean awaitingMeters) {
         long step = dueMillis.isPresent()
                 ? Math.floorMod((clock.nowMillis() - dueMillis.getAsLong()) / STEP_MILLIS, STEPS)
-                : STEPS + Math.floorMod(clock.wallMicros() / 1_000 / STEP_MILLIS, STEPS);
+                : stepAt(clock.wallMicros());
+        return numbered(step, awaitingMeters);
+    }
+
+    private static long stepAt(long wallMicros) {
+        return STEPS + Math.floorMod(wallMicros / 1_000 / STEP_MILLIS, STEPS);
+    }
+
+    private static int numbered(long step, boolean awaitingMeters) {
         return Math.toIntExact(FINAL + 1 + 2 * step + (awaitingMeters ? 1 : 0));
     }
 

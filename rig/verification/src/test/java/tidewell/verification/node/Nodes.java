@@ -119,7 +119,7 @@ final class Nodes {
                     new NodeCore.Shell(program, clock, peers, tally, new TaskFailures(), Optional.empty(), () -> 0));
             Uplink units = core.serveUnits();
             var router = new Router();
-            core.serveOperators(router);
+            core.serveOperators(router, () -> true);
             WithoutTls.mountRevocations(core, router);
             var inboxes = new FairShare(INBOX_BYTES);
             network.listen(
