@@ -1,5 +1,7 @@
 package tidewell.protocol;
 
+import java.time.Duration;
+
 /** Time, as one process sees it. */
 public interface Clock {
     /** Never goes back. Its origin is arbitrary, and differs for every process. */
@@ -10,6 +12,11 @@ public interface Clock {
 
     default long wallSeconds() {
         return Math.floorDiv(wallMicros(), 1_000_000);
+    }
+
+    /** How far most machines' clocks are ahead of {@link #wallMicros}, since they stepped. Zero if they have not. */
+    default Duration leap() {
+        return Duration.ZERO;
     }
 
     default Trust wallTrust() {

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,8 @@ final class Bench implements Clock {
 
     /** The master answers each frame this much later. */
     long lagMillis;
+
+    Duration leap = Duration.ZERO;
 
     private record Lagging(long atMillis, Frame reply) {}
 
@@ -194,5 +197,10 @@ final class Bench implements Clock {
     @Override
     public long wallMicros() {
         return 1_800_000_000_000_000L + nowMillis() * 1000;
+    }
+
+    @Override
+    public Duration leap() {
+        return leap;
     }
 }

@@ -3,6 +3,8 @@ package tidewell.iec104;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +119,21 @@ class SessionTest {
                 .satisfies(asdu -> assertThat(IntStream.range(0, asdu.qualifier())
                                 .map(i -> Byte.toUnsignedInt(asdu.objects().byteAt(i * objectBytes))))
                         .containsExactly(addresses));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, 30, true", "-30, -30, true", "30, 0, true", "30, 15, false", "30, -30, false", "0, 30, false"})
+    void afterAStepOfMostClocksATimeTagMayShowTheirTimeOrTheRecords(int stepSeconds, int tagSeconds, boolean taken) {
+        bench.run(300);
+        bench.leap = Duration.ofSeconds(stepSeconds);
+        ByteString tag = TimeTag.encode(Instant.ofEpochSecond(bench.wallSeconds() + tagSeconds));
+        int type = Coding.of(Asdu.SETPOINT).orElseThrow().timedType;
+
+        bench.send(new Asdu(
+                type, 1, Asdu.ACTIVATION, 0, 1, Bench.setpoint(1, 5).objects().concat(tag)));
+        bench.run(300);
+
+        assertThat(bench.causes(type)).startsWith(Asdu.CONFIRMATION | (taken ? 0 : NEGATIVE));
     }
 
     @Test

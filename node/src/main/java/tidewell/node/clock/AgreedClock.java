@@ -88,7 +88,7 @@ public final class AgreedClock implements Clock {
         return Math.abs(errorMicros) <= TOLERANCE_MICROS ? Duration.ZERO : Duration.ofMillis(errorMicros / 1_000);
     }
 
-    /** How far most machines' clocks are ahead of the agreed time, since they stepped. Zero if they have not. */
+    @Override
     public Duration leap() {
         return leap;
     }
