@@ -18,8 +18,8 @@ final class Intake {
     private static final int MAX_WAITING = 256;
 
     /**
-     * An IEC 104 setpoint that follows no other leaps over this many seqs. Requests that are still on their way over HTTP
-     * may bear them, and must not replace it.
+     * An IEC 104 setpoint leaps over this many seqs if requests that are still on their way over HTTP may bear them, since
+     * those must not replace it.
      */
     static final long LEAP = 1_000_000_000_000L;
 
@@ -29,6 +29,9 @@ final class Intake {
     private final Parts parts;
     private final PoolState state;
     private final List<Attempt> waiting = new ArrayList<>();
+
+    /** The last seq that this coordinator may have told a client over HTTP to go on above. */
+    private long toldSeq = -LEAP;
 
     Intake(Parts parts) {
         this.parts = parts;
@@ -64,17 +67,20 @@ final class Intake {
         while (!waiting.isEmpty()) {
             Attempt attempt = waiting.removeFirst();
             if (attempt.seq() > state.newestSeq().orElse(-1)) {
-                return Optional.of(attempt.isSetpoint() && !lastWasASetpoint() ? attempt.leaping(LEAP) : attempt);
+                return Optional.of(attempt.isSetpoint() && mustLeap(attempt) ? attempt.leaping(LEAP) : attempt);
             }
             answerOld(asLogged(attempt));
         }
         return Optional.empty();
     }
 
-    private boolean lastWasASetpoint() {
-        return state.accepted(state.last().getSeq())
-                .filter(last -> last.getSetpointId() > Offer.UNKNOWN_ORIGIN)
-                .isPresent();
+    /** The repeat of a held setpoint is no newer than any request. */
+    private boolean mustLeap(Attempt setpoint) {
+        long lastId = state.accepted(state.last().getSeq())
+                .map(AcceptedTarget::getSetpointId)
+                .orElse(Offer.UNKNOWN_ORIGIN);
+        boolean told = setpoint.seq() - LEAP < toldSeq && setpoint.seq() < MAX_SEQ_AT_A_JUMP;
+        return lastId <= Offer.UNKNOWN_ORIGIN || (told && setpoint.setpointId() != lastId);
     }
 
     /** A station tries again with the seq that it chose, and not the one that its setpoint leapt to. */
@@ -99,6 +105,7 @@ final class Intake {
     }
 
     private void answerOld(Attempt attempt) {
+        toldSeq = attempt.isSetpoint() ? toldSeq : state.last().getSeq();
         Optional<AcceptedTarget> earlier = repeated(attempt);
         if (earlier.isEmpty()) {
             String fault = state.accepted(attempt.seq()).isEmpty() ? "is outdated" : "was accepted with another value";

@@ -76,6 +76,22 @@ class OrderOfTargetsTest {
     }
 
     @Test
+    void norThoseOfAClientThatWasToldToGoOnAboveAnEarlierSetpoint() {
+        setpoint(0, -3_000, 71);
+        long told = ((Answer.Refused) bench.answer(0, 1, 5_000)).lastSeq().orElseThrow();
+        setpoint(told + 1, -3_000, 71);
+        assertThat(bench.lastTarget(1).seq()).as("a repeat of a held one").isEqualTo(told + 1);
+
+        assertThat(setpoint(told + 2, -4_000, 72)).isEqualTo(new Answer.Accepted(3));
+
+        assertThat(acceptedOf(told + 3, told + 1_000_000)).isEmpty();
+        long last = bench.lastTarget(1).seq();
+        setpoint(last + 1, -4_000, 73);
+        setpoint(bench.lastTarget(1).seq() + 1, -4_000, 74);
+        assertThat(bench.lastTarget(1).seq()).as("one leap for each telling").isEqualTo(last + Intake.LEAP + 2);
+    }
+
+    @Test
     void norTheFirstThatAPoolEverGets() {
         assertThat(setpoint(bench.lastTarget(1).seq() + 1, -3_000, 71)).isEqualTo(new Answer.Accepted(1));
 
