@@ -33,4 +33,7 @@ The documented way back to HTTP, to go on above the `seq` that a refusal names, 
 It rests on requests in flight being less than 10^12 above the last accepted one. For timestamps in microseconds that is eleven days, and in nanoseconds 16 minutes.
 A pool that never had a target counts from 0, so a timestamp that is stuck before its very first setpoint is not kept out. After a restore a pool takes any `seq`.
 
+That missed one order: a setpoint, a fallback to HTTP whose requests all stick, and a setpoint again. So a setpoint also leaps once the coordinator has named its `seq` to a client.
+A successor does not know of that, which is left. A leap in every new term would close it, and was not tried.
+
 A station also took a pool's `seq` 0 for no target at all, and so asked no proof against a first target with that number. "None" is now -1.
