@@ -1,6 +1,7 @@
 package tidewell.dispatch;
 
 import java.util.Optional;
+import java.util.OptionalLong;
 import tidewell.dispatch.Judge.Sitting;
 import tidewell.dispatch.OpenTargets.Open;
 import tidewell.dispatch.notices.Restoration;
@@ -12,7 +13,7 @@ import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
 
 /**
- * Whether power keeps to the corridor. No deadline passes without a proof of that or a
+ * Whether power keeps to the corridor, until the pool is at rest. No deadline passes without a proof of that or a
  * warning. While the estimate is off track there is an alarm: at once, and again in each deadline.
  */
 final class PowerVerdict {
@@ -130,10 +131,14 @@ final class PowerVerdict {
                 .orElse(state.last());
     }
 
-    /** Neither a target nor the schedule asks anything of the pool. */
+    /** Neither a target nor the schedule asks anything of the pool, and it has had its time to wind down. */
     private boolean isAtRest(long nowMillis) {
         Allocation last = state.last();
-        boolean woundDown = last.getEpoch() == 0 || target.hasRunOut(nowMillis);
+        OptionalLong dueMillis = target.dueMillis();
+        boolean woundDown = last.getEpoch() == 0
+                || (target.hasRunOut(nowMillis)
+                        && (dueMillis.isEmpty()
+                                || Rest.hasBegun(parts, last, nowMillis - dueMillis.getAsLong(), nowMillis)));
         return woundDown && last.getScheduledW() == 0 && schedule.isTakenUp();
     }
 
@@ -164,7 +169,12 @@ final class PowerVerdict {
         if (standing.insideMillis() != Standing.NEVER && !target.wasCorridorTooWide(standing.insideMillis())) {
             provedMillis = standing.insideMillis();
         }
-        return sitting.temper(standing.otherwise());
+        // Once nothing is asked, power can be astray, but no target can be short.
+        boolean asked = !target.hasRunOut(sitting.nowMillis()) || last.getScheduledW() != 0;
+        dark &= asked;
+        return !asked && standing.otherwise() instanceof Outlook.Shortfall lack
+                ? new Outlook.Unconfirmed(lack.size(), lack.cause(), false)
+                : sitting.temper(standing.otherwise());
     }
 
     /** Until a target's deadline, the corridor reaches back to the one before it. So it does after a ramp down. */

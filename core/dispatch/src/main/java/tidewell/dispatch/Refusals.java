@@ -8,6 +8,9 @@ final class Refusals {
     /** Two may be one mistake and its retry. */
     private static final int IN_A_ROW = 3;
 
+    /** An operator that has sent nothing for the keep has stopped, and so has one that is silent for this long. */
+    private static final int STOPPED_MILLIS = 60_000;
+
     private int count;
     private long firstMillis;
     private long lastMillis;
@@ -26,7 +29,8 @@ final class Refusals {
 
     /** Present once that has gone on for over a period, until one is accepted or the operator stops. */
     Optional<String> reason(PoolSettings pool, long nowMillis) {
-        if (nowMillis - lastMillis > 2L * pool.getPeriodMs()) {
+        if (nowMillis - lastMillis
+                > Math.max(2L * pool.getPeriodMs(), Math.min(pool.getKeepTargetMs(), STOPPED_MILLIS))) {
             count = 0;
         }
         return count == IN_A_ROW && lastMillis - firstMillis > pool.getPeriodMs() * 3L / 2

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.planner.Outlook;
 import tidewell.protocol.NoticeKinds;
@@ -57,6 +59,34 @@ class OneAlarmForEachEpisodeTest {
     }
 
     @Test
+    void aNodeThatIsCutOffDoesNotSoftenTheAlarmThatItKnew() {
+        bench.nodes.forEach(node -> node.planner.dark = true);
+        lapse(OFF_TRACK, 1_000);
+        Alarm dark = alarm(2).orElseThrow();
+
+        bench.node(2).cutOff = true;
+        bench.run(9_000);
+
+        assertThat(alarm(2)).contains(dark);
+    }
+
+    @Test
+    void powerThatStraysAfterTheRampIsToldUntilThePoolIsAtRest() {
+        bench.run(304_000);
+        bench.heard.clear();
+
+        lapse(new Outlook.Shortfall(4_000, "power is past zero"), 600);
+
+        assertThat(bench.heard).singleElement().matches(NoticeKinds::isAlarm);
+        assertThat(alarm(1).orElseThrow().getCause()).isEqualTo(Alarm.Cause.AT_RISK);
+        bench.run(40_000);
+        bench.heard.clear();
+        bench.run(10_000);
+        assertThat(bench.heard).isEmpty();
+        assertThat(alarm(1)).isEmpty();
+    }
+
+    @Test
     void aSuccessorGoesOnWithTheSameAlarm() {
         lapse(OFF_TRACK, 1_000);
         long id = alarm(0).orElseThrow().getId();
@@ -69,12 +99,13 @@ class OneAlarmForEachEpisodeTest {
         assertThat(alarm(2).orElseThrow().getId()).isEqualTo(id);
     }
 
-    @Test
-    void aPoolWhoseTargetsAreAllRefusedIsCriticalUntilOneIsAccepted() {
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 9_000})
+    void aPoolWhoseTargetsAreAllRefusedIsCriticalUntilOneIsAccepted(int gapMillis) {
         for (int seq = 2; seq <= 4; seq++) {
             assertThat(alarm(0)).isEmpty();
             assertThat(bench.answer(1, seq, 50_000_000)).isInstanceOf(Answer.Refused.class);
-            bench.run(2_000);
+            bench.run(gapMillis);
         }
         assertThat(alarm(1).orElseThrow())
                 .returns(Alarm.Cause.REFUSING, Alarm::getCause)

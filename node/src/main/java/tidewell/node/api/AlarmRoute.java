@@ -58,12 +58,15 @@ public final class AlarmRoute {
         }
     }
 
-    /** An alarm that another has replaced, or whose replica has left this node, ends here now. */
+    /** An alarm that another has replaced ends here now. So does this node's own, when its replica leaves: the pool's goes on. */
     static List<AlarmView> news(Map<String, Alarm> told, Map<String, Alarm> now, long wallMicros) {
         var news = new ArrayList<AlarmView>();
         told.forEach((pool, before) -> {
             Alarm after = now.get(pool);
-            if (!before.hasEndUs() && (after == null || after.getId() != before.getId())) {
+            if (!before.hasEndUs()
+                    && (after == null
+                            ? before.getCause() == Alarm.Cause.NO_COORDINATOR
+                            : after.getId() != before.getId())) {
                 news.add(AlarmView.of(
                         pool, before.toBuilder().setEndUs(wallMicros).build()));
             }

@@ -27,12 +27,14 @@ class AlarmRouteTest {
     }
 
     @Test
-    void everyAlarmThatWasToldGetsItsEnd() {
+    void anAlarmGetsItsEndButNotBecauseAReplicaLeaves() {
         Instant now = Instant.ofEpochSecond(5);
         assertThat(AlarmRoute.news(TOLD, north(AT_RISK.toBuilder().setEndUs(NOW_MICROS)), 0))
                 .extracting(AlarmView::end)
                 .containsExactly(now);
-        assertThat(AlarmRoute.news(TOLD, Map.of(), NOW_MICROS))
+        assertThat(AlarmRoute.news(TOLD, Map.of(), NOW_MICROS)).isEmpty();
+        assertThat(AlarmRoute.news(
+                        north(AT_RISK.toBuilder().setCause(Alarm.Cause.NO_COORDINATOR)), Map.of(), NOW_MICROS))
                 .extracting(AlarmView::end)
                 .containsExactly(now);
         assertThat(AlarmRoute.news(TOLD, north(AT_RISK.toBuilder().setId(8)), NOW_MICROS))

@@ -31,6 +31,10 @@ public final class Episode {
             // Ids rise, however the clocks that they come from differ.
             reason.setId(Math.max(reason.getId(), newest == null ? 0 : newest.getId() + 1))
                     .setStartUs(clock.wallMicros());
+        } else if (reason.getCause() == Alarm.Cause.NO_COORDINATOR
+                && before.get().getCause() != reason.getCause()) {
+            // The coordinator may still have this alarm, and knows more of it.
+            return;
         } else if (reason.getCauseValue() >= before.get().getCauseValue()
                 || raisedMillis - causedMillis >= CALM_MILLIS) {
             reason.setId(before.get().getId()).setStartUs(before.get().getStartUs());
