@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import tidewell.verification.world.Check;
 import tidewell.verification.world.Run;
@@ -19,10 +21,9 @@ public record Seeds(List<Run> failures, Map<String, Long> counts) {
     public static Seeds run(String world, LongFunction<Run> runner, int quickSeeds) {
         long first = Long.getLong("seed", 0);
         long count = Long.getLong("seeds", quickSeeds);
-        int threads = Integer.getInteger(
-                "threads", Math.min(MAX_DEFAULT_THREADS, Runtime.getRuntime().availableProcessors()));
+
         var counts = new ConcurrentSkipListMap<String, Long>();
-        try (var pool = new ForkJoinPool(threads)) {
+        try (var pool = new ForkJoinPool(threads())) {
             List<Run> failures = pool.submit(() -> LongStream.range(first, first + count)
                             .parallel()
                             .mapToObj(seed -> tally(runner.apply(seed), counts))
@@ -32,6 +33,27 @@ public record Seeds(List<Run> failures, Map<String, Long> counts) {
             System.out.printf("%s: %d seeds from %d, %d failed; %s%n", world, count, first, failures.size(), counts);
             return new Seeds(failures, new TreeMap<>(counts));
         }
+    }
+
+    /** The lowest seed whose run is wanted. */
+    static Optional<Run> first(int mostSeeds, LongFunction<Run> runner, Predicate<Run> wanted) {
+        int batch = 2 * threads();
+        try (var pool = new ForkJoinPool(threads())) {
+            return LongStream.iterate(0, from -> from < mostSeeds, from -> from + batch)
+                    .mapToObj(from -> pool.submit(() -> LongStream.range(from, from + batch)
+                                    .parallel()
+                                    .mapToObj(runner)
+                                    .filter(wanted)
+                                    .findFirst())
+                            .join())
+                    .flatMap(Optional::stream)
+                    .findFirst();
+        }
+    }
+
+    private static int threads() {
+        return Integer.getInteger(
+                "threads", Math.min(MAX_DEFAULT_THREADS, Runtime.getRuntime().availableProcessors()));
     }
 
     /** Fails with the story of the first seed that broke the check. */

@@ -1,6 +1,5 @@
 package tidewell.verification;
 
-import java.util.Optional;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -18,7 +17,7 @@ class WholeNodeTest {
 
     @BeforeAll
     void run() {
-        seeds = Seeds.run("whole nodes", new NodeSeeds(Optional.empty()), QUICK_SEEDS);
+        seeds = Seeds.run("whole nodes", NodeSeeds.SHIPPED, QUICK_SEEDS);
     }
 
     @ParameterizedTest

@@ -12,6 +12,8 @@ import tidewell.verification.world.Run;
 
 /** Runs seeds of the {@link NodeWorld}, on a copy of the product's classes whose calls of the JDK are in virtual time. */
 public final class NodeSeeds implements LongFunction<Run> {
+    public static final NodeSeeds SHIPPED = new NodeSeeds(Optional.empty());
+
     private final Method world;
 
     /** A class that is in {@code changedClasses} takes the place of the product's. */
