@@ -27,11 +27,7 @@ class UndoneFixesTest {
 
     static Stream<Undone> fixes() {
         return Stream.of(
-                undo(
-                        "L5-death-during-a-move",
-                        "catalog.Health",
-                        "node -> ready(node) || isLost(node)",
-                        "node -> ready(node)"),
+                undo("L5-death-during-a-move", "catalog.Health", "return census.dead(node) ||", "return false &&"),
                 undo("L6-empty-disk", "catalog.Catalog", "knowsMore && poll.hasJoiner()", "false"),
                 undo("L9-never-founded", "catalog.Founders", "exchange(draft, group, missing, census);", ""),
                 undo(

@@ -37,7 +37,7 @@ class WholeNodeTest {
     @Test
     void theSeedsMetEveryFault() {
         assertSaw(
-                "kills, blackouts, pauses, stalled loops, slow CPUs, cuts, storms, slow disks, full disks, stepped clocks, trips, bad lines",
+                "kills, blackouts, pauses, stalled loops, slow CPUs, cuts, storms, slow disks, full disks, stepped clocks, trips, bad lines, faults of a cloud",
                 "nodes that got an empty disk, nodes that got an old disk, nodes that got a flipped byte, nodes that stayed dead, nodes lost for good",
                 "backups that failed, misses that were owed a notice in time, fenced-out commands at units that had not heard the successor");
     }

@@ -21,6 +21,9 @@ final class Books {
     static final int MOST_BAND_PCT = 5;
     static final long NEVER = Long.MAX_VALUE;
 
+    /** Clocks that agree may be half a second apart, and are compared over links that take a second. */
+    static final long CLOCKS_APART_MICROS = 1_500_000;
+
     /** A target, positive for upward regulation. */
     static final class Asked {
         final long seq;
@@ -46,7 +49,15 @@ final class Books {
 
     /** A notice, as it came on a node's stream. */
     record Told(
-            long atMicros, int node, long epoch, @Nullable Long seq, String kind, int repeat, double kw, String cause) {
+            long atMicros,
+            long raisedMicros,
+            int node,
+            long epoch,
+            @Nullable Long seq,
+            String kind,
+            int repeat,
+            double kw,
+            String cause) {
         boolean isOf(Asked target) {
             return seq != null && seq == target.seq;
         }
@@ -93,8 +104,8 @@ final class Books {
     long scheduledMicros = NEVER;
     /** From when it first asked for an award. */
     long limitedMicros = NEVER;
-    /** From when it first took a unit away. */
-    long thinnedMicros = NEVER;
+    /** From when it first gave it a unit, or took one away. */
+    long unitsChangedMicros = NEVER;
 
     boolean offtakePositive;
     /** The operator sends nothing while the desk changes its sign. */
@@ -125,8 +136,8 @@ final class Books {
         return losses.isEmpty() ? 0 : losses.getLast().untilMicros();
     }
 
-    boolean hasUnitsEnough(long trueMicros) {
-        return trueMicros < thinnedMicros;
+    boolean hasItsFirstUnits(long trueMicros) {
+        return trueMicros < unitsChangedMicros;
     }
 
     void powerChanged(long byWatts, long nowMicros) {

@@ -1,9 +1,12 @@
 package tidewell.verification.node;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import tidewell.verification.machine.Network;
 import tidewell.verification.machine.Program;
 import tidewell.verification.machine.WebCall;
 import tidewell.web.Json;
@@ -98,6 +101,10 @@ final class Ears {
         private void note(JsonNode event) {
             var told = new Books.Told(
                     town.timeline.nowMicros(),
+                    ChronoUnit.MICROS.between(
+                                    Instant.EPOCH,
+                                    Instant.parse(event.path("raised").asString()))
+                            - Network.START_MICROS,
                     node,
                     event.path("epoch").asLong(),
                     event.hasNonNull("seq") ? event.path("seq").asLong() : null,

@@ -15,7 +15,7 @@ final class FleetDesk {
     private static final int MOST_POOLS = 3;
     private static final int LONG_KEEP_MILLIS = 300_000;
     private static final int MOST_HOMES = 26;
-    private static final String NAMEPLATE = "link=direct discharge_kw=10 charge_kw=10 capacity_kwh=20";
+    private static final String NAMEPLATE = "discharge_kw=10 charge_kw=10 capacity_kwh=20";
 
     private final Town town;
     private final Timeline timeline;
@@ -77,9 +77,14 @@ final class FleetDesk {
     /** Today's fleet, with every unit in service in the pool that its agent serves. */
     String unitsTable() {
         return town.homes.stream()
-                .map(home -> home.name + "," + home.pool() + ",m" + home.number % 3 + ",direct,10,10,20,active\n")
+                .map(home ->
+                        home.name + "," + home.pool() + "," + home.maker() + "," + linkOf(home) + ",10,10,20,active\n")
                 .collect(Collectors.joining(
                         "", "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,standing\n", ""));
+    }
+
+    private static String linkOf(Home home) {
+        return home.isDirect() ? "direct" : "cloud";
     }
 
     String poolsTable() {
@@ -125,7 +130,7 @@ final class FleetDesk {
     private void addPool(Person person) {
         if (town.pools.size() < MOST_POOLS) {
             town.count("pools created under load");
-            create(person).thinnedMicros = 0;
+            create(person).unitsChangedMicros = 0;
         }
     }
 
@@ -136,12 +141,14 @@ final class FleetDesk {
     }
 
     private void putInService(Person person, Home home, String kind) {
+        changesUnitsOf(home.pool());
         home.idleSinceMicros = Books.NEVER;
         change(
                 person,
                 kind,
                 home.name,
-                "units enrol " + home.name + " pool=" + home.pool() + " maker=m" + home.number % 3 + " " + NAMEPLATE,
+                "units enrol " + home.name + " pool=" + home.pool() + " maker=" + home.maker() + " link=" + linkOf(home)
+                        + " " + NAMEPLATE,
                 "pool=" + home.pool());
         confirmed(home.name).keySet().retainAll(List.of("pool"));
     }
@@ -150,6 +157,7 @@ final class FleetDesk {
     private void move(Person person) {
         Home home = takeAway(person);
         String pool = town.anyPool();
+        changesUnitsOf(pool);
         if (!pool.equals(home.pool())
                 && change(
                         person,
@@ -179,10 +187,14 @@ final class FleetDesk {
         }
     }
 
+    private void changesUnitsOf(String pool) {
+        Books books = town.books(pool);
+        books.unitsChangedMicros = Math.min(books.unitsChangedMicros, timeline.nowMicros());
+    }
+
     private Home takeAway(Person person) {
         Home home = timeline.anyOf(town.homes);
-        Books books = town.books(home.pool());
-        books.thinnedMicros = Math.min(books.thinnedMicros, timeline.nowMicros());
+        changesUnitsOf(home.pool());
         homeFaults.keepFromItsPool(home);
         person.sleep(timeline.spread(1, 5_000));
         return home;
@@ -205,17 +217,11 @@ final class FleetDesk {
     }
 
     private void changeRow(Person person) {
-        changeUnit(
-                person,
-                "changes of a row",
-                timeline.chance(0.5)
-                        ? "maker=m" + timeline.random().nextInt(3)
-                        : "discharge_kw=" + timeline.random().nextInt(8, 11));
-    }
-
-    private void changeUnit(Person person, String kind, String value) {
-        String unit = timeline.anyOf(town.homes).name;
-        change(person, kind, unit, "units change " + unit + " " + value, value);
+        Home home = timeline.anyOf(town.homes);
+        String value = home.isDirect() && timeline.chance(0.5)
+                ? "maker=m" + timeline.random().nextInt(Home.MAKERS)
+                : "discharge_kw=" + timeline.random().nextInt(8, 11);
+        change(person, "changes of a row", home.name, "units change " + home.name + " " + value, value);
     }
 
     private void split(Person person) {

@@ -11,11 +11,11 @@ import tidewell.verification.pool.Battery;
 import tidewell.verification.pool.Meter;
 import tidewell.verification.world.Crystal;
 import tidewell.verification.world.Timeline;
-import tidewell.verification.world.Weather;
 
 /** A battery, the computer beside it, and its line. It serves one pool, and hands in the records that it owes to others. */
 final class Home {
-    static final Weather USUAL_LINE = new Weather(20_000, 90_000, 0, 0, 0);
+
+    static final int MAKERS = 3;
 
     /** A clock that counts from boot starts about here every time, so an old deadline looks good to a new boot. */
     private static final long MAX_BOOT_CLOCK_MILLIS = 5_000;
@@ -26,9 +26,7 @@ final class Home {
     final Battery battery;
     final Map<String, Diary> diaries = new TreeMap<>();
     final Setting<String> owner;
-    Weather line = USUAL_LINE;
-    boolean heard = true;
-    boolean hears = true;
+    final Line line = new Line();
     /** From when the desk was told that it is out of service, until the desk next asks for anything else. */
     long idleSinceMicros = Books.NEVER;
 
@@ -57,6 +55,14 @@ final class Home {
             timeline.every(Agent.LOOK_PERIOD_MILLIS, () -> services.forEach(Service::tick));
             timeline.every(Agent.REPORT_PERIOD_MILLIS, () -> services.forEach(Service::report));
         });
+    }
+
+    String maker() {
+        return "m" + number % MAKERS;
+    }
+
+    boolean isDirect() {
+        return number % MAKERS >= town.makersWithClouds;
     }
 
     String pool() {
@@ -106,7 +112,7 @@ final class Home {
     }
 
     private void shutDown() {
-        hangUp();
+        services.forEach(Service::end);
         services.clear();
     }
 

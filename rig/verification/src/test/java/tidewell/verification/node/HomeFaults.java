@@ -16,7 +16,7 @@ final class HomeFaults {
     HomeFaults(Town town) {
         this.town = town;
         timeline = town.timeline;
-        List<Consumer<Home>> all = List.of(this::silence, this::delay, this::hangUp, this::trip);
+        List<Consumer<Home>> all = List.of(this::silence, this::delay, this::troubleACloud, this::hangUp, this::trip);
         all.stream().filter(_ -> timeline.chance(0.5)).forEach(menu::add);
         menu.add(timeline.anyOf(all));
     }
@@ -38,7 +38,8 @@ final class HomeFaults {
 
     void end() {
         over = true;
-        town.homes.forEach(HomeFaults::mendLine);
+        town.homes.forEach(home -> home.line.mend());
+        town.clouds.values().forEach(cloud -> cloud.line.mend());
         town.homes.forEach(Home::boot);
     }
 
@@ -50,22 +51,41 @@ final class HomeFaults {
     }
 
     private void silence(Home home) {
-        int ways = timeline.random().nextInt(3);
-        home.heard = ways == 0;
-        home.hears = ways == 1;
-        mendLater(home, List.of(" is deaf", " is unheard", " is cut off").get(ways));
+        silence(home.name, home.line);
     }
 
     private void delay(Home home) {
-        long micros = timeline.spread(300_000, 6_000_000);
-        home.line = new Weather(micros, micros + 50_000, 0, 0, 0);
-        mendLater(home, " is " + micros / 1_000 + " ms away");
+        delay(home.name, home.line);
     }
 
-    private void mendLater(Home home, String fault) {
+    private void troubleACloud(Home home) {
+        if (!home.isDirect()) {
+            town.count("faults of a cloud");
+            Cloud cloud = town.cloud(home.maker(), town.books(home.pool()));
+            String name = "the cloud of " + home.maker();
+            timeline.anyOf(List.<Runnable>of(
+                            () -> silence(name, cloud.line), () -> delay(name, cloud.line), cloud.links::hangUp))
+                    .run();
+        }
+    }
+
+    private void silence(String name, Line line) {
+        int ways = timeline.random().nextInt(3);
+        line.heard = ways == 0;
+        line.hears = ways == 1;
+        mendLater(line, name + List.of(" is deaf", " is unheard", " is cut off").get(ways));
+    }
+
+    private void delay(String name, Line line) {
+        long micros = timeline.spread(300_000, 6_000_000);
+        line.weather = new Weather(micros, micros + 50_000, 0, 0, 0);
+        mendLater(line, name + " is " + micros / 1_000 + " ms away");
+    }
+
+    private void mendLater(Line line, String fault) {
         long millis = timeline.spread(300, 40_000);
-        town.did("bad lines", home.name + fault + " for " + millis + " ms");
-        timeline.after(millis, () -> mendLine(home));
+        town.did("bad lines", fault + " for " + millis + " ms");
+        timeline.after(millis, line::mend);
     }
 
     private void hangUp(Home home) {
@@ -77,11 +97,5 @@ final class HomeFaults {
         town.did("trips", home.name + " trips");
         home.trip();
         timeline.after(timeline.spread(1, 30_000), home::boot);
-    }
-
-    private static void mendLine(Home home) {
-        home.line = Home.USUAL_LINE;
-        home.heard = true;
-        home.hears = true;
     }
 }

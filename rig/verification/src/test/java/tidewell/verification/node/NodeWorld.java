@@ -167,7 +167,7 @@ public final class NodeWorld {
         archivist.beginAnew();
         faults.forgetImages();
         boss.sleep(timeline.spread(7_000, 20_000));
-        town.homes.forEach(Home::hangUp);
+
         lost.forEach(books -> books.losses.add(new Spell(savedMicros, timeline.nowMicros())));
         town.nodes.ids().forEach(town.nodes::start);
         var over = new CompletableFuture<Boolean>();

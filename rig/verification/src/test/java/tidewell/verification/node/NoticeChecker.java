@@ -1,6 +1,7 @@
 package tidewell.verification.node;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -14,6 +15,8 @@ import tidewell.verification.world.Timeline;
 record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
     /** From the operator to a node, and from the node back. */
     static final long WAY_MICROS = 20_000;
+
+    private static final long HELD_MICROS = 500_000;
 
     void check(List<Row> logged) {
         Set<Long> loggedEpochs = logged.stream()
@@ -41,12 +44,50 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
         }
     }
 
+    /** A node with no replica cannot name the target. */
+    private boolean isInTime(Told told, Asked target) {
+        return told.atMicros() >= target.dueMicros
+                && told.atMicros() <= books.deadlineMicros(target) + WAY_MICROS
+                && (told.seq() == null || told.isOf(target));
+    }
+
+    /** Power that only passes through the band, or leaves it again, has not made a short false. Nor has a unit that the desk added since. One beyond an award is true by itself. */
+    private void checkShort(Told told, Asked target, long scheduledWatts) {
+        town.count("targets said to be short");
+        long deadlineMicros = books.deadlineMicros(target);
+        LongSummaryStatistics power = books.power(deadlineMicros - HELD_MICROS, deadlineMicros);
+        long watts = target.watts + scheduledWatts;
+        boolean held = Math.max(power.getMax() - watts, watts - power.getMin())
+                <= Books.bandWatts(target.watts, Books.LEAST_BAND_PCT);
+        town.timeline.require(
+                !held
+                        || !books.hasItsFirstUnits(deadlineMicros)
+                        || told.atMicros() > books.limitedMicros
+                        || told.cause().contains("is not followed"),
+                Check.TRUE_NOTICES,
+                "%s: %s was held at its deadline, and said to be short: %s",
+                books.name,
+                target,
+                told);
+    }
+
     private void judge(Asked target, long scheduledWatts, boolean warningIsLogged) {
         Timeline timeline = town.timeline;
         long deadlineMicros = books.deadlineMicros(target);
         List<Told> said = books.notices.stream()
                 .filter(told -> told.epoch() == target.epoch && told.isOf(target))
                 .toList();
+        timeline.require(
+                !target.watched || books.notices.stream().anyMatch(told -> isInTime(told, target)),
+                Check.NEVER_SILENT,
+                "%s: %s had no verdict in time: %s",
+                books.name,
+                target,
+                said);
+        said.stream()
+                .filter(told -> told.kind().equals("short") && told.repeat() == 0)
+                .findFirst()
+                .ifPresent(told -> checkShort(told, target, scheduledWatts));
         if (books.touches(target, scheduledWatts, target.dueMicros, deadlineMicros + WAY_MICROS)) {
             town.count("targets reached");
             return;
@@ -61,11 +102,7 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
                 said);
         if (target.watched) {
             town.count("misses that were owed a notice in time");
-            boolean warned = books.notices.stream()
-                    .anyMatch(told -> told.warns()
-                            && told.atMicros() >= target.dueMicros
-                            && told.atMicros() <= deadlineMicros + WAY_MICROS
-                            && (told.seq() == null || told.isOf(target)));
+            boolean warned = books.notices.stream().anyMatch(told -> told.warns() && isInTime(told, target));
             timeline.require(warned, Check.NEVER_SILENT, "%s, with no warning in time: %s", miss, said);
         } else if (!books.mayBeLost(deadlineMicros)) {
             town.count("misses with no watcher");

@@ -26,7 +26,11 @@ record OnCall(Town town, Faults faults) {
                 && !lost.isEmpty()
                 && !finding.path("problem").asString().contains("damage")
                 && (advice.group(2) == null || lost.contains(Integer.valueOf(advice.group(2))))) {
-            town.count(person.askNode(node, advice.group(1)).done() ? "vouches" : "vouches that failed");
+            town.count(
+                    person.askNode(node, advice.group(1) + (advice.group(2) == null ? "" : " --yes"))
+                                    .done()
+                            ? "vouches"
+                            : "vouches that failed");
         }
     }
 }

@@ -16,9 +16,6 @@ import tidewell.verification.world.Timeline;
 
 /** Promises 1 and 4. Whenever a node gives a pool's record, it holds all that was confirmed before it was asked, and nothing false. */
 final class RecordChecker {
-    /** Clocks that agree may be half a second apart, and are compared over links that take a second. */
-    private static final long CLOCKS_APART_MICROS = 1_500_000;
-
     private static final long LONGEST_WAIT_MICROS = 60_000_000;
 
     private final Town town;
@@ -134,15 +131,15 @@ final class RecordChecker {
     private void checkTimeAndOwner(Row row, Sent sent) {
         long proposedMicros = row.whole("proposed_us") - Network.START_MICROS;
         require(
-                proposedMicros < sent.sentMicros + CLOCKS_APART_MICROS
+                proposedMicros < sent.sentMicros + Books.CLOCKS_APART_MICROS
                         && proposedMicros > sent.sentMicros - LONGEST_WAIT_MICROS,
                 Check.RECORDED,
                 "it was sent at " + sent.sentMicros / 1_000 + " ms, and is dated " + proposedMicros / 1_000 + " ms: "
                         + row);
-        Home home = town.homes.get(Integer.parseInt(row.text("unit").substring(1)));
+        Home home = town.home(row.text("unit"));
         require(
                 home.owner
-                        .between(proposedMicros - CLOCKS_APART_MICROS, proposedMicros + CLOCKS_APART_MICROS)
+                        .between(proposedMicros - Books.CLOCKS_APART_MICROS, proposedMicros + Books.CLOCKS_APART_MICROS)
                         .anyMatch(row.text("owner")::equals),
                 Check.FLEET,
                 "at " + proposedMicros / 1_000 + " ms it had another owner: " + row);

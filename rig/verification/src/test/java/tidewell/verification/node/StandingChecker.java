@@ -9,6 +9,7 @@ import tidewell.verification.world.Check;
 record StandingChecker(Town town, Books books) {
     private static final long SECOND = 1_000_000;
     private static final long LONGEST_RAMP_MICROS = 8 * SECOND;
+    private static final long OLDEST_PROOF_MICROS = 9 * SECOND;
     private static final long HOLD_MICROS = 13 * SECOND;
     /** Longer than a shard's units rest in a split. */
     private static final long LONGEST_REST_MICROS = 30 * SECOND;
@@ -30,6 +31,12 @@ record StandingChecker(Town town, Books books) {
                         .summaryStatistics();
                 long standsUntilMicros = Math.min(endMicros, target.dueMicros + keeps.getMin());
                 checkLapses(target, standsUntilMicros);
+                if (town.timesAreSure) {
+                    books.notices.stream()
+                            .filter(told -> told.isOf(target)
+                                    && told.raisedMicros() < standsUntilMicros - Books.CLOCKS_APART_MICROS)
+                            .forEach(told -> checkNotice(told, target));
+                }
                 if (Math.abs(target.watts) > PLAIN_WATTS) {
                     checkFollowed(target, standsUntilMicros);
                     checkStaysOut(target, target.dueMicros + keeps.getMax(), endMicros);
@@ -54,6 +61,30 @@ record StandingChecker(Town town, Books books) {
         }
     }
 
+    /** It was raised while the target stood. */
+    private void checkNotice(Books.Told told, Asked target) {
+        long fromMicros = told.raisedMicros() - books.deadlineMillis * 1_000L - OLDEST_PROOF_MICROS;
+        if (told.kind().equals("restored")
+                && fromMicros > books.deadlineMicros(target)
+                && told.raisedMicros() < books.limitedMicros) {
+            town.count("lapses said to have ended");
+            require(
+                    books.touches(target, 0, fromMicros, told.atMicros()),
+                    Check.TRUE_NOTICES,
+                    target,
+                    "was said to be restored",
+                    fromMicros,
+                    told.raisedMicros());
+        }
+        require(
+                !told.kind().equals("operator_silent"),
+                Check.TRUE_NOTICES,
+                target,
+                "was said to have run out, and stood",
+                target.dueMicros,
+                told.raisedMicros());
+    }
+
     /** Whatever else is done to the pool, only a fault brings it to rest for long. */
     private void checkFollowed(Asked target, long untilMicros) {
         for (long fromMicros = target.dueMicros;
@@ -61,7 +92,7 @@ record StandingChecker(Town town, Books books) {
                 fromMicros += SECOND) {
             long toMicros = fromMicros + LONGEST_REST_MICROS;
             if (books.limitedMicros > toMicros
-                    && books.hasUnitsEnough(toMicros)
+                    && books.hasItsFirstUnits(toMicros)
                     && town.wasCalm(target.dueMicros, toMicros)) {
                 town.count("seconds of a standing target in a calm");
                 require(

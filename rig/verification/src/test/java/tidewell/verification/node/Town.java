@@ -25,6 +25,8 @@ final class Town {
     /** When nodes had faults, or may have had. */
     final List<Spell> troubles = new ArrayList<>();
 
+    final Map<String, Cloud> clouds = new TreeMap<>();
+    final int makersWithClouds;
     final Map<String, Long> counts = new TreeMap<>();
     /** False once a node has started beside a wrong clock, after which no majority of clocks need say what is right. */
     boolean timesAreSure = true;
@@ -35,6 +37,7 @@ final class Town {
         this.folder = folder;
         timeline = new Timeline(seed);
         network = new Network(timeline);
+        makersWithClouds = timeline.random().nextInt(Home.MAKERS + 1);
         nodes = new Nodes(network, folder, timeline.anyOf(List.of(3, 3, 4, 5)));
     }
 
@@ -45,6 +48,14 @@ final class Town {
 
     Books books(String pool) {
         return Objects.requireNonNull(pools.get(pool));
+    }
+
+    Home home(String name) {
+        return homes.get(Integer.parseInt(name.substring(1)));
+    }
+
+    Cloud cloud(String maker, Books books) {
+        return clouds.computeIfAbsent(maker + " for " + books.name, _ -> new Cloud(this, maker, books));
     }
 
     String anyPool() {

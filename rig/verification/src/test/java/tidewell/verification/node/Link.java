@@ -1,12 +1,10 @@
 package tidewell.verification.node;
 
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidewell.mqtt.Inlet;
 import tidewell.mqtt.Outlet;
-import tidewell.protocol.unit.Commands;
 import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Reports;
@@ -16,22 +14,18 @@ import tidewell.verification.machine.Program;
 import tidewell.verification.world.Check;
 import tidewell.verification.world.Timeline;
 import tidewell.web.identity.Identity;
-import tidewell.web.identity.Role;
 
-/** One unit's MQTT connection to one node. */
-final class UnitLine implements Outlet {
+/** One client's MQTT connection to one node. */
+final class Link implements Outlet {
     /** MQTT's keep-alive, after which each end gives up on the other. */
     private static final long SILENT_MICROS = 15_000_000;
 
     private record End(Program program, Inlet inlet) {}
 
-    private final Home home;
-    private final String pool;
+    private final Links links;
     private final int node;
     private final Network network;
     private final Timeline timeline;
-    private final Consumer<Commands> onSent;
-    private final Consumer<Downlink> receiver;
     private final Pipe up;
     private final Pipe down;
     private @Nullable End end;
@@ -39,16 +33,14 @@ final class UnitLine implements Outlet {
     private boolean answered;
     private boolean closed;
 
-    UnitLine(Home home, String pool, int node, Consumer<Commands> onSent, Consumer<Downlink> receiver) {
-        this.home = home;
-        this.pool = pool;
+    Link(Links links, int node) {
+        this.links = links;
         this.node = node;
-        this.onSent = onSent;
-        this.receiver = receiver;
-        network = home.town.network;
+        Line line = links.line;
+        network = links.town.network;
         timeline = network.timeline;
-        up = new Pipe(timeline, () -> home.line, () -> home.heard && network.hasPower(node));
-        down = new Pipe(timeline, () -> home.line, () -> home.hears);
+        up = new Pipe(timeline, () -> line.weather, () -> line.heard && network.hasPower(node));
+        down = new Pipe(timeline, () -> line.weather, () -> line.hears);
         passedMicros = timeline.nowMicros();
     }
 
@@ -99,11 +91,11 @@ final class UnitLine implements Outlet {
     @Override
     public boolean send(Downlink message) {
         if (message.hasCommands()) {
-            onSent.accept(message.getCommands());
+            links.client.sent(message.getCommands());
         }
         down.send(Program.current().life.step(), () -> {
             answered = true;
-            receiver.accept(message);
+            links.receive(node, message);
         });
         return true;
     }
@@ -123,22 +115,22 @@ final class UnitLine implements Outlet {
     public void reject(String reason) {
         down.send(timeline.nowMicros(), this::close);
         timeline.require(
-                home.town.books(pool).lastLossMicros() > 0,
+                links.books.lastLossMicros() > 0,
                 Check.RECOVERS,
                 "%s is honest, and was rejected by node %d: %s",
-                home.name,
+                client(),
                 node,
                 reason);
     }
 
     @Override
     public String pool() {
-        return pool;
+        return links.books.name;
     }
 
     @Override
     public Identity client() {
-        return new Identity(Role.UNIT, home.name, Set.of());
+        return links.client.identity();
     }
 
     @Override
