@@ -27,6 +27,23 @@ class UndoneFixesTest {
 
     static Stream<Undone> fixes() {
         return Stream.of(
+                undo("L4-old-node-after-restore", "catalog.Origin", ": id == other.id", ": true"),
+                undo(
+                        "M3d-told-its-former-slot",
+                        "dispatch.PoolState",
+                        "return retirements.endedBefore(slot, stamp)",
+                        "return false"),
+                undo(
+                        "N3-blind-replicas",
+                        "dispatch.notices.Watchdog",
+                        "if (lastCallMillis >= untilMillis",
+                        "if (wordMillis > NEVER && lastCallMillis >= untilMillis"),
+                undo("N15-owed-notices", "dispatch.TargetVerdicts", "open.orphans().forEach(this::ownUp);", ""),
+                undo(
+                        "R6c-tokens-after-a-leap",
+                        "settlement.ledger.LedgerBook",
+                        "entries.replaceAll(unsealed -> unsealed.keepingTokenBase(base));",
+                        ""),
                 undo("L5-death-during-a-move", "catalog.Health", "return census.dead(node) ||", "return false &&"),
                 undo("L6-empty-disk", "catalog.Catalog", "knowsMore && poll.hasJoiner()", "false"),
                 undo("L9-never-founded", "catalog.Founders", "exchange(draft, group, missing, census);", ""),

@@ -77,6 +77,7 @@ final class Books {
     /** A command that has left a node, and what became of it. */
     static final class Sent {
         final int watts;
+        final long token;
         final long sentMicros;
         boolean applied;
 
@@ -85,7 +86,8 @@ final class Books {
 
         long receiptMicros = NEVER;
 
-        Sent(int watts, long sentMicros) {
+        Sent(int watts, long token, long sentMicros) {
+            this.token = token;
             this.watts = watts;
             this.sentMicros = sentMicros;
         }

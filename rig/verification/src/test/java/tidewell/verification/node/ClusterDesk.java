@@ -79,7 +79,7 @@ final class ClusterDesk {
 
     private void remove(Person person) {
         int node = nodes.any();
-        if (nodes.ids().size() > 3 && job(person, "removed nodes", "nodes remove " + node)) {
+        if (nodes.ids().size() > Nodes.LEAST && job(person, "removed nodes", "nodes remove " + node)) {
             nodes.scrap(node);
         }
     }

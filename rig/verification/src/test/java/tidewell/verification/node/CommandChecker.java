@@ -53,7 +53,8 @@ public final class CommandChecker {
         for (Command command : commands.getCommandsList()) {
             if (!Commanding.isKeepAlive(command)) {
                 Books.Sent first = books.commands.computeIfAbsent(
-                        keyOf(commands), _ -> new Books.Sent(command.getSetpointW(), timeline.nowMicros()));
+                        keyOf(commands),
+                        _ -> new Books.Sent(command.getSetpointW(), commands.getToken(), timeline.nowMicros()));
                 timeline.require(
                         first.watts == command.getSetpointW(),
                         Check.RECORDED,

@@ -35,9 +35,13 @@ final class Faults {
     private final List<IntConsumer> menu = new ArrayList<>();
     private final List<Runnable> undone = new ArrayList<>();
     private final Map<Integer, List<Map<Path, ByteString>>> images = new HashMap<>();
+    /** Disks of the cluster from before it was restored. */
+    private final Map<Integer, Map<Path, ByteString>> relics = new HashMap<>();
+
     private int forgetful = NOBODY;
     private long unwholeMicros;
     private int away = NOBODY;
+    private int stranger = NOBODY;
     private int lost = NOBODY;
     private long lostMicros;
     private boolean clockIsWrong;
@@ -115,7 +119,11 @@ final class Faults {
         timeline.tell("the faults end");
     }
 
-    /** After a restore, a disk from before it is another cluster's. */
+    void keepImagesAsRelics() {
+        nodes.ids().forEach(node -> relics.put(node, nodes.computer(node).drive.image()));
+    }
+
+    /** After a restore, a disk from before it has another history. */
     void forgetImages() {
         images.clear();
         forgetful = NOBODY;
@@ -204,7 +212,8 @@ final class Faults {
     }
 
     private void partition(int node) {
-        var side = new TreeSet<>(List.of(node, timeline.chance(0.3) ? nodes.any() : node));
+        var side =
+                new TreeSet<>(List.of(node, timeline.chance(nodes.ids().size() >= 5 ? 0.8 : 0.2) ? nodes.any() : node));
         var rest = new TreeSet<>(nodes.ids());
         rest.removeAll(side);
         cut(side, rest);
@@ -248,9 +257,30 @@ final class Faults {
     }
 
     private void oldDisk(int node) {
-        if (images.containsKey(node)) {
+        if (relics.containsKey(node) && timeline.chance(0.5)) {
+            relic(node, relics.remove(node));
+        } else if (images.containsKey(node)) {
             forget(node, "an old disk", drive -> drive.replaceWith(timeline.anyOf(images.get(node))));
         }
+    }
+
+    /** A node of the lost cluster comes back, until someone empties it as its status says. */
+    private void relic(int node, Map<Path, ByteString> image) {
+        forget(node, "a disk from before a restore", drive -> {
+            nodes.replaceComputer(node);
+            drive.replaceWith(image);
+            images.remove(node);
+            stranger = node;
+            forAWhile(2 * LONGEST_MILLIS, () -> {
+                stranger = NOBODY;
+                if (nodes.ids().contains(node)) {
+                    nodes.cutPower(node);
+                    nodes.replaceComputer(node);
+                    images.remove(node);
+                    nodes.start(node);
+                }
+            });
+        });
     }
 
     private void flipByte(int node) {
@@ -274,7 +304,7 @@ final class Faults {
     }
 
     private void forget(int node, String what, Consumer<Drive> harm) {
-        if (mayForget && lost == NOBODY && (forgetful == NOBODY || forgetful == node)) {
+        if (mayForget && lost == NOBODY && stranger == NOBODY && (forgetful == NOBODY || forgetful == node)) {
             forgetful = node;
             unwholeMicros = timeline.nowMicros();
             if (timeline.chance(0.5)) {
@@ -288,7 +318,7 @@ final class Faults {
     }
 
     private void watchTheForgetful() {
-        if (nodes.ids().contains(forgetful) && !nodes.isWhole(forgetful)) {
+        if (stranger != NOBODY || (nodes.ids().contains(forgetful) && !nodes.isWhole(forgetful))) {
             unwholeMicros = timeline.nowMicros();
         } else if (timeline.nowMicros() - unwholeMicros > WHOLE_FOR_MICROS) {
             forgetful = NOBODY;

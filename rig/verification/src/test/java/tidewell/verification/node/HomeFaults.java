@@ -83,9 +83,14 @@ final class HomeFaults {
     }
 
     private void mendLater(Line line, String fault) {
-        long millis = timeline.spread(300, 40_000);
+        long millis = duration();
         town.did("bad lines", fault + " for " + millis + " ms");
         timeline.after(millis, line::mend);
+    }
+
+    /** Some outlast a split, or a backup and a restore. */
+    private long duration() {
+        return timeline.chance(0.15) ? timeline.spread(30_000, 200_000) : timeline.spread(100, 30_000);
     }
 
     private void hangUp(Home home) {
@@ -96,6 +101,6 @@ final class HomeFaults {
     private void trip(Home home) {
         town.did("trips", home.name + " trips");
         home.trip();
-        timeline.after(timeline.spread(1, 30_000), home::boot);
+        timeline.after(duration(), home::boot);
     }
 }

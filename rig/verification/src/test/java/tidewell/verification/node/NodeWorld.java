@@ -91,9 +91,9 @@ public final class NodeWorld {
         var onCall = new Person(town, "the one on call");
         var _ = onCall.keepDoing(10_000, () -> true, () -> new OnCall(town, faults).doAChore(onCall));
         boss.sleep(5_000);
-        homeFaults.begin(timeline.spread(1_000, 20_000));
+        homeFaults.begin(timeline.spread(2_000, 30_000));
         work(timeline.chance(0.05) ? faults.killForLong() + 20_000 : timeline.spread(50_000, 150_000));
-        if (timeline.chance(0.4) && archivist.wholeSinceMicros().isPresent()) {
+        if (timeline.chance(0.6) && archivist.wholeSinceMicros().isPresent()) {
             if (!(timeline.chance(0.6) || !faults.lostForGood().isEmpty()
                     ? loseAllAndRestore()
                     : loseAPoolAndRestore())) {
@@ -112,7 +112,7 @@ public final class NodeWorld {
         busy = true;
         hire("the fleet desk", 0.9, fleet::doAChore);
         hire("the cluster desk", 0.6, cluster::doAChore);
-        hire("the archivist", 0.6, archivist::backUp);
+        hire("the archivist", 0.7, archivist::backUp);
         hire(
                 "the reader",
                 0.7,
@@ -129,7 +129,7 @@ public final class NodeWorld {
         if (timeline.chance(chance)) {
             var person = new Person(town, name);
             staff.add(person);
-            shifts.add(person.keepDoing(timeline.spread(3_000, 25_000), () -> busy, () -> chore.accept(person)));
+            shifts.add(person.keepDoing(timeline.spread(2_000, 20_000), () -> busy, () -> chore.accept(person)));
         }
     }
 
@@ -138,6 +138,7 @@ public final class NodeWorld {
         town.did("restores", "the cluster is lost");
         staff.forEach(person -> person.program.die());
         fleet.forgetSince(archivist.wholeSinceMicros().orElseThrow());
+        faults.keepImagesAsRelics();
         town.nodes.loseAll();
         String tables = " --pools " + boss.save("pools.csv", fleet.poolsTable()) + " --units "
                 + boss.save("units.csv", fleet.unitsTable());
@@ -155,9 +156,15 @@ public final class NodeWorld {
             return false;
         }
         Books books = town.books("p0");
-        town.did("restores of one pool", "every log of " + books.name + " is lost");
-        town.nodes.loseLogsOf(books.name);
-        return restore(List.of(books), "", result -> result.text().matches(".*pool p0: \\d+ segments.*"));
+        boolean oneShard = town.nodes.knows(town.nodes.any(), "p0~1") && timeline.chance(0.5);
+        String logs = oneShard ? "p0~" + timeline.random().nextInt(2) : "p0(~.*)?";
+        town.did(oneShard ? "restores of one shard" : "restores of one pool", "every replica of " + logs + " is lost");
+        town.nodes.loseLogs(logs);
+        return restore(
+                List.of(books),
+                "",
+                result -> result.text().matches(".*pool p0: \\d+ segments.*")
+                        || (oneShard && result.text().contains("pool p0: it has a record of its own")));
     }
 
     private boolean restore(Collection<Books> lost, String tables, Predicate<Person.Result> worked) {
@@ -287,7 +294,7 @@ public final class NodeWorld {
                     + reading.commands().hashCode());
             String logged = boss.insist(() -> boss.get(town.nodes.any(), "/v1/pools/" + books.name + "/notices.csv"));
             new NoticeChecker(town, books, reading.firstByEpoch()).check(Rows.of(logged));
-            new StandingChecker(town, books).check();
+            new StandingChecker(town, books, reading.firstByEpoch()).check();
             Person.Result statement = boss.ask(
                     "statement --pool " + books.name + " --day 2027-03-01 --out " + town.folder.resolve("statements"));
             timeline.require(statement.done(), Check.RECORDED, "no statement is issued: %s", statement.text());

@@ -33,6 +33,8 @@ import tidewell.web.VirtualServer;
 
 /** The cluster's computers, and the node's core that runs on each. */
 final class Nodes {
+    static final int LEAST = 3;
+
     private static final long INBOX_BYTES = 1L << 30;
 
     record Running(Program program, NodeCore core) {}
@@ -72,6 +74,9 @@ final class Nodes {
     void loseAll() {
         ids().forEach(this::cutPower);
         ids().forEach(this::replaceComputer);
+        while (ids().size() < LEAST) {
+            buy();
+        }
         founders = ids();
     }
 
@@ -159,19 +164,19 @@ final class Nodes {
                 .isPresent();
     }
 
-    boolean knows(int node, String pool) {
+    boolean knows(int node, String log) {
         return find(node)
-                .flatMap(running -> running.core().catalog().directory().pool(pool))
+                .flatMap(running -> running.core().catalog().directory().poolRow(log))
                 .isPresent();
     }
 
-    /** Stops every node, and takes away what it has of this pool and its shards. */
-    void loseLogsOf(String pool) {
+    /** Stops every node, and takes away what it has of the logs whose names match. */
+    void loseLogs(String pattern) {
         for (int node : ids()) {
             cutPower(node);
             for (String kind : List.of("pools", "archive")) {
                 Folders.list(home(node).resolve("data").resolve(kind), "").stream()
-                        .filter(log -> log.getFileName().toString().matches(pool + "(~.*)?"))
+                        .filter(log -> log.getFileName().toString().matches(pattern))
                         .forEach(Nodes::delete);
             }
         }

@@ -110,11 +110,12 @@ final class RecordChecker {
         }
         books.commands.forEach((key, sent) -> {
             Row row = rows.get(key);
-            if (sent.sentMicros < askedMicros && !books.mayBeLost(sent.sentMicros)) {
+            if (row != null || (sent.sentMicros < askedMicros && !books.mayBeLost(sent.sentMicros))) {
                 require(
-                        row != null && row.whole("setpoint_w") == sent.watts,
+                        row != null && row.whole("setpoint_w") == sent.watts && row.whole("token") == sent.token,
                         Check.RECORDED,
-                        key + " was sent with " + sent.watts + " W, and its row is " + row);
+                        key + " was sent with " + sent.watts + " W and token " + sent.token + ", and its row is "
+                                + row);
             }
             if (sent.record != null && sent.receiptMicros < askedMicros && !books.mayBeLost(sent.receiptMicros)) {
                 Row stored = row == null ? strays.get(key) : row;

@@ -1,12 +1,15 @@
 package tidewell.verification.node;
 
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import tidewell.verification.node.Books.Asked;
+import tidewell.verification.node.Rows.Row;
 import tidewell.verification.world.Check;
 
-/** Checks what becomes of a target that no newer one replaces, in a pool with no energy schedule. */
-record StandingChecker(Town town, Books books) {
+/** Checks what becomes of a target until the next that the record has, in a pool with no energy schedule. */
+record StandingChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
     private static final long SECOND = 1_000_000;
     private static final long LONGEST_RAMP_MICROS = 8 * SECOND;
     private static final long OLDEST_PROOF_MICROS = 9 * SECOND;
@@ -17,11 +20,13 @@ record StandingChecker(Town town, Books books) {
     private static final long PLAIN_WATTS = 5_000;
 
     void check() {
+        var recorded = new TreeSet<Long>();
+        firstByEpoch.values().forEach(first -> recorded.add(first.whole("seq")));
         for (Asked target : books.targets) {
-            int next = (int) target.seq + 1;
+            Long next = recorded.higher(target.seq);
             long endMicros = Math.min(
                     books.scheduledMicros,
-                    next < books.targets.size() ? books.targets.get(next).dueMicros : town.timeline.nowMicros());
+                    next == null ? town.timeline.nowMicros() : books.targets.get(next.intValue()).dueMicros);
             if (target.epoch > 0
                     && endMicros > target.dueMicros
                     && books.losses.stream().noneMatch(loss -> loss.meets(target.dueMicros, endMicros))) {
