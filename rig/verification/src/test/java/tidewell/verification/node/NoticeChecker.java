@@ -84,6 +84,12 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
                 books.name,
                 target,
                 said);
+        timeline.require(
+                warningIsLogged || !said.isEmpty() || books.mayBeLost(deadlineMicros),
+                Check.NEVER_SILENT,
+                "%s: %s never got a verdict",
+                books.name,
+                target);
         said.stream()
                 .filter(told -> told.kind().equals("short") && told.repeat() == 0)
                 .findFirst()
