@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -18,7 +19,20 @@ class UndoneFixesTest {
     private static final int MOST_SEEDS = 2_000;
 
     /** @param page in {@code journal/bugs} */
-    record Undone(String page, Mutant mutant) {
+    record Undone(String page, List<Mutant> mutants) {
+        Undone and(String type, String from, String to) {
+            return new Undone(
+                    page,
+                    Stream.concat(mutants.stream(), Stream.of(new Mutant(type, from, to)))
+                            .toList());
+        }
+
+        void compileInto(Path folder) throws IOException {
+            for (Mutant mutant : mutants) {
+                mutant.compileInto(folder);
+            }
+        }
+
         @Override
         public String toString() {
             return page;
@@ -53,11 +67,7 @@ class UndoneFixesTest {
                         "catalog.Uptake",
                         "versions.put(name, pool.getDefinitionVersion());",
                         ""),
-                undo(
-                        "L19g-sign-on-an-old-disk",
-                        "dispatch.Offer",
-                        "reading > 0 && reading < readingOf(current)",
-                        "false"),
+                undo("L19g-sign-on-an-old-disk", "dispatch.Offer", "reading != readingOf(current)", "false"),
                 undo("M3-former-slot", "dispatch.RecordRouter", "if (reenrolment == null)", "if (slot >= 0)"),
                 undo(
                         "M3c-new-slot-never-told",
@@ -96,10 +106,11 @@ class UndoneFixesTest {
                         "view.number < 0 && !hasUnitsLeft"),
                 undo("R6-lost-pool", "catalog.LogMarks", "report.getEpoch() > 0", "false"),
                 undo(
-                        "R16-refused-after-a-restore",
-                        "settlement.query.ChainScan",
-                        "selection.heedsLeaps() && records",
-                        "false && records"),
+                                "R16-refused-after-a-restore",
+                                "settlement.query.ChainScan",
+                                "selection.heedsLeaps() && records",
+                                "false && records")
+                        .and("settlement.ledger.Tail", "head.number() > 0 && headPosition == 0", "false"),
                 undo(
                         "R17-lost-after-a-move",
                         "catalog.Founders",
@@ -114,14 +125,14 @@ class UndoneFixesTest {
     }
 
     private static Undone undo(String page, String type, String from, String to) {
-        return new Undone(page, new Mutant(type, from, to));
+        return new Undone(page, List.of(new Mutant(type, from, to)));
     }
 
     @ParameterizedTest
     @MethodSource("fixes")
     void eachCanStillBeUndone(Undone fix, @TempDir Path folder) throws IOException {
         assertThat(Path.of("../../journal/bugs", fix.page() + ".md")).exists();
-        fix.mutant().compileInto(folder);
+        fix.compileInto(folder);
     }
 
     // Shows that the world still has its teeth. Off by default, since it takes about an hour of CPU. Turn it on after a
@@ -135,7 +146,7 @@ class UndoneFixesTest {
 
     /** A seed counts only if it passes with the fix in place. */
     static Optional<Run> firstFind(Undone fix, Path folder, int mostSeeds) throws IOException {
-        fix.mutant().compileInto(folder);
+        fix.compileInto(folder);
         var undone = new NodeSeeds(Optional.of(folder));
         Optional<Run> found = Seeds.first(
                 mostSeeds,

@@ -112,6 +112,8 @@ final class Books {
     boolean offtakePositive;
     /** The operator sends nothing while the desk changes its sign. */
     boolean signIsChanging;
+    /** Nor until then. */
+    long silentUntilMicros;
 
     final Setting<Integer> keepMillis = new Setting<>(10_000);
     /** Times at which the pool did things that a restore may not have brought back. */

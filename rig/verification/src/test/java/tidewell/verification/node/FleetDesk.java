@@ -142,6 +142,7 @@ final class FleetDesk {
 
     private void putInService(Person person, Home home, String kind) {
         changesUnitsOf(home.pool());
+        home.troubles.add(new Spell(0, Books.NEVER));
         home.idleSinceMicros = Books.NEVER;
         change(
                 person,
@@ -195,6 +196,7 @@ final class FleetDesk {
     private Home takeAway(Person person) {
         Home home = timeline.anyOf(town.homes);
         changesUnitsOf(home.pool());
+        home.troubles.add(new Spell(0, Books.NEVER));
         homeFaults.keepFromItsPool(home);
         person.sleep(timeline.spread(1, 5_000));
         return home;
@@ -224,8 +226,13 @@ final class FleetDesk {
         change(person, "changes of a row", home.name, "units change " + home.name + " " + value, value);
     }
 
+    /** Under a standing target, nothing but the split itself makes the epochs that it needs. */
     private void split(Person person) {
         String pool = town.anyPool();
+        if (timeline.chance(0.3)) {
+            keep(person, town.books(pool), LONG_KEEP_MILLIS);
+            town.books(pool).silentUntilMicros = timeline.nowMicros() + 120_000_000;
+        }
         change(
                 person,
                 "splits",

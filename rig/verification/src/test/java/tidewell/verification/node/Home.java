@@ -26,6 +26,9 @@ final class Home {
     final Battery battery;
     final Map<String, Diary> diaries = new TreeMap<>();
     final Setting<String> owner;
+    /** When it or its cloud had a fault, or the desk may have had it out of its first pool. */
+    final List<Spell> troubles = new ArrayList<>();
+
     final Line line = new Line();
     /** From when the desk was told that it is out of service, until the desk next asks for anything else. */
     long idleSinceMicros = Books.NEVER;

@@ -51,11 +51,11 @@ final class HomeFaults {
     }
 
     private void silence(Home home) {
-        silence(home.name, home.line);
+        silence(home.name, home.line, duration(List.of(home)));
     }
 
     private void delay(Home home) {
-        delay(home.name, home.line);
+        delay(home.name, home.line, duration(List.of(home)));
     }
 
     private void troubleACloud(Home home) {
@@ -63,34 +63,44 @@ final class HomeFaults {
             town.count("faults of a cloud");
             Cloud cloud = town.cloud(home.maker(), town.books(home.pool()));
             String name = "the cloud of " + home.maker();
+            long millis = duration(town.homes.stream()
+                    .filter(each -> each.maker().equals(home.maker()))
+                    .toList());
             timeline.anyOf(List.<Runnable>of(
-                            () -> silence(name, cloud.line), () -> delay(name, cloud.line), cloud.links::hangUp))
+                            () -> silence(name, cloud.line, millis),
+                            () -> delay(name, cloud.line, millis),
+                            cloud.links::hangUp))
                     .run();
         }
     }
 
-    private void silence(String name, Line line) {
+    private void silence(String name, Line line, long millis) {
         int ways = timeline.random().nextInt(3);
         line.heard = ways == 0;
         line.hears = ways == 1;
-        mendLater(line, name + List.of(" is deaf", " is unheard", " is cut off").get(ways));
+        mendLater(
+                line,
+                millis,
+                name + List.of(" is deaf", " is unheard", " is cut off").get(ways));
     }
 
-    private void delay(String name, Line line) {
+    private void delay(String name, Line line, long millis) {
         long micros = timeline.spread(300_000, 6_000_000);
         line.weather = new Weather(micros, micros + 50_000, 0, 0, 0);
-        mendLater(line, name + " is " + micros / 1_000 + " ms away");
+        mendLater(line, millis, name + " is " + micros / 1_000 + " ms away");
     }
 
-    private void mendLater(Line line, String fault) {
-        long millis = duration();
+    private void mendLater(Line line, long millis, String fault) {
         town.did("bad lines", fault + " for " + millis + " ms");
         timeline.after(millis, line::mend);
     }
 
     /** Some outlast a split, or a backup and a restore. */
-    private long duration() {
-        return timeline.chance(0.15) ? timeline.spread(30_000, 200_000) : timeline.spread(100, 30_000);
+    private long duration(List<Home> struck) {
+        long millis = timeline.chance(0.15) ? timeline.spread(30_000, 200_000) : timeline.spread(100, 30_000);
+        struck.forEach(
+                home -> home.troubles.add(new Spell(timeline.nowMicros(), timeline.nowMicros() + millis * 1_000)));
+        return millis;
     }
 
     private void hangUp(Home home) {
@@ -101,6 +111,6 @@ final class HomeFaults {
     private void trip(Home home) {
         town.did("trips", home.name + " trips");
         home.trip();
-        timeline.after(duration(), home::boot);
+        timeline.after(duration(List.of(home)), home::boot);
     }
 }

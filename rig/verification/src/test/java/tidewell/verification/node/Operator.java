@@ -26,7 +26,6 @@ final class Operator {
     private final Program program;
     private double chanceOfSilence;
     private LongSupplier signal = this::wander;
-    private long silentUntilMicros;
 
     Operator(Town town, Books books, Ears ears) {
         this.town = town;
@@ -43,11 +42,11 @@ final class Operator {
     void follow(LongSupplier watts) {
         signal = watts;
         chanceOfSilence = 0;
-        silentUntilMicros = 0;
+        books.silentUntilMicros = 0;
     }
 
     void stop() {
-        silentUntilMicros = Books.NEVER;
+        books.silentUntilMicros = Books.NEVER;
     }
 
     /** One in twenty is more than the units have. */
@@ -57,11 +56,11 @@ final class Operator {
     }
 
     private void sendNext() {
-        if (timeline.nowMicros() >= silentUntilMicros && !books.signIsChanging) {
+        if (timeline.nowMicros() >= books.silentUntilMicros && !books.signIsChanging) {
             books.targets.add(new Asked(books.targets.size(), signal.getAsLong(), timeline.nowMicros()));
             insist(books.targets.getLast());
             if (timeline.chance(chanceOfSilence)) {
-                silentUntilMicros = timeline.nowMicros() + timeline.spread(3_000_000, 150_000_000);
+                books.silentUntilMicros = timeline.nowMicros() + timeline.spread(3_000_000, 150_000_000);
             }
         }
     }
@@ -76,7 +75,7 @@ final class Operator {
     }
 
     private void repeatAnOldOne() {
-        if (!books.targets.isEmpty() && silentUntilMicros != Books.NEVER) {
+        if (!books.targets.isEmpty() && books.silentUntilMicros != Books.NEVER) {
             offer(books.targets.get(books.targets.size() - (int) timeline.spread(1, books.targets.size())));
         }
     }

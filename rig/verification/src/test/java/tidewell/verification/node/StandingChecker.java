@@ -97,8 +97,8 @@ record StandingChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
                 fromMicros += SECOND) {
             long toMicros = fromMicros + LONGEST_REST_MICROS;
             if (books.limitedMicros > toMicros
-                    && books.hasItsFirstUnits(toMicros)
-                    && town.wasCalm(target.dueMicros, toMicros)) {
+                    && town.wasCalm(target.dueMicros, toMicros)
+                    && hasSoundUnits(fromMicros, toMicros)) {
                 town.count("seconds of a standing target in a calm");
                 require(
                         !rests(fromMicros, toMicros),
@@ -109,6 +109,14 @@ record StandingChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
                         toMicros);
             }
         }
+    }
+
+    private boolean hasSoundUnits(long fromMicros, long toMicros) {
+        return town.homes.stream()
+                        .filter(home -> home.pool().equals(books.name)
+                                && home.troubles.stream().noneMatch(spell -> spell.meets(fromMicros, toMicros)))
+                        .count()
+                >= 2;
     }
 
     private void checkStaysOut(Asked target, long surelyOutMicros, long endMicros) {
