@@ -173,8 +173,12 @@ public final class NodeWorld {
         long savedMicros = archivist.wholeSinceMicros().orElseThrow();
         archivist.beginAnew();
         faults.forgetImages();
-        boss.sleep(timeline.spread(7_000, 20_000));
+        boss.sleep(timeline.spread(100, 13_000));
 
+        // Or a receipt of the lost logs could still arrive.
+        town.homes.forEach(Home::hangUp);
+        town.clouds.values().forEach(cloud -> cloud.links.hangUp());
+        boss.sleep(7_000);
         lost.forEach(books -> books.losses.add(new Spell(savedMicros, timeline.nowMicros())));
         town.nodes.ids().forEach(town.nodes::start);
         var over = new CompletableFuture<Boolean>();
