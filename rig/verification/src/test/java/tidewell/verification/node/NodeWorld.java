@@ -94,7 +94,7 @@ public final class NodeWorld {
         homeFaults.begin(timeline.spread(2_000, 30_000));
         work(timeline.chance(0.05) ? faults.killForLong() + 20_000 : timeline.spread(50_000, 150_000));
         if (timeline.chance(0.6) && archivist.wholeSinceMicros().isPresent()) {
-            if (!(timeline.chance(0.6) || !faults.lostForGood().isEmpty()
+            if (!((timeline.chance(0.6) || !faults.lostForGood().isEmpty())
                     ? loseAllAndRestore()
                     : loseAPoolAndRestore())) {
                 return;
