@@ -39,6 +39,12 @@ public final class RestoreCommand extends ClusterCommand {
 
     /** Where the cluster takes a table, and the table. */
     private record Upload(String route, byte[] table) {
+        boolean changesAnything(NodeClient client) {
+            return !client.change(route + "&dry_run=true", Response.CSV, table, JsonNode.class)
+                    .path("changes")
+                    .isEmpty();
+        }
+
         void send(NodeClient client, Consumer<String> say) {
             client.change(route, Response.CSV, table, JsonNode.class)
                     .path("warnings")
@@ -96,11 +102,10 @@ public final class RestoreCommand extends ClusterCommand {
             fail("nodes " + trusting + " may still trust certificates that were revoked: give them the newest crl.pem");
         }
         load(client, restores);
-        // Before any pool takes a target, which it would read by the backup's sign and address.
-        Optional<Upload> unapplied = pools.filter(_ -> !attempts.problems().isEmpty());
-        if (unapplied.isEmpty()) {
-            pools.ifPresent(table -> table.send(client, this::say));
-        }
+        // Before any pool takes a target, which it would read by the backup's sign and address. If an earlier run has
+        // stored the table, nothing waits for it here: a pool that is half restored may confirm no change.
+        pools.filter(table -> attempts.problems().isEmpty() && table.changesAnything(client))
+                .ifPresent(table -> table.send(client, this::say));
         sendRecords(restores);
         for (Backup backup : backups) {
             if (!attempts.problems().containsKey(backup.pool())) {
@@ -108,12 +113,13 @@ public final class RestoreCommand extends ClusterCommand {
             }
         }
         if (!attempts.problems().isEmpty()) {
-            if (unapplied.isPresent() || units.isPresent()) {
+            if (pools.isPresent() || units.isPresent()) {
                 fail(
                         "today's tables were not all applied, since not every pool was restored: use `tidewell pools apply` and `tidewell units apply --move`");
             }
             return;
         }
+        pools.ifPresent(table -> table.send(client, this::say));
         Thread.sleep(SLOT_RECALL);
         units.ifPresent(table -> table.send(client, this::say));
         say("Restored. The operator may send targets. Keep the backup until every node is ready.");
