@@ -1,9 +1,10 @@
 """Promises about the energy schedule. The other checks take each epoch's from the record, so it is checked here."""
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import accumulate, pairwise
 
-from ..history import RAMP_S, History, Trade
+from ..history import RAMP_S, History, Revision, Trade
 from .cases import Cases, grouped
+from .notices import targets
 
 # The docs say "at once". This allows for a failover.
 LATE_S = 3
@@ -16,15 +17,21 @@ def _traded_kw(trades: list[Trade], at: float) -> float:
     return sum((trade.kw - before_kw) * min(1, max(0, (at - trade.asked) / RAMP_S)) for before_kw, trade in steps)
 
 
+def _epochs(history: History, pool: str) -> list[Revision]:
+    return [each for each in history.revisions if (each.pool, each.revision) == (pool, 0)]
+
+
 def dispatched(history: History, pool: str) -> Iterator[tuple[float, float]]:
-    """From when each scheduled power held."""
-    return ((each.proposed, each.scheduled_kw) for each in history.revisions if (each.pool, each.revision) == (pool, 0))
+    """From when each scheduled power held: like its epoch's target, from when that was due."""
+    epochs, dues = _epochs(history, pool), {each.epoch: each.due for each in targets(history) if each.pool == pool}
+    starts: Iterator[float] = accumulate((dues.get(each.epoch, each.proposed) for each in epochs), max)
+    return zip(starts, (each.scheduled_kw for each in epochs))
 
 
 def epochs_take_up_what_was_traded(history: History) -> Cases:
     for pool, trades in grouped(history.trades, lambda each: each.pool).items():
         doubt_s = LATE_S + max(each.confirmed - each.asked for each in trades)
-        for at, scheduled_kw in dispatched(history, pool):
+        for at, scheduled_kw in ((each.proposed, each.scheduled_kw) for each in _epochs(history, pool)):
             bounds_kw = [_traded_kw(trades, moment) for moment in (at - doubt_s, at, at + 1)]
             yield min(bounds_kw) - 0.001 <= scheduled_kw <= max(bounds_kw) + 0.001, (pool, at, scheduled_kw, bounds_kw)
 

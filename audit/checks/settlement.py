@@ -37,12 +37,19 @@ def deliveries_are_recorded(history: History) -> Cases:
 
 
 def applied_commands_have_their_delivery(history: History) -> Cases:
-    """Also if its unit tripped under it, unless that was an agent with counters which had not yet reported it."""
-    reported = {*map(address, history.deliveries + history.open_records)}
+    """
+    Also if its unit tripped under it. An agent without notes may then never have reported any that the pool heard and
+    kept. Its command must stay `unheard`, by which the statement's bounds allow for it.
+    """
+    closed = {*map(address, history.deliveries)}
+    reported = closed | {*map(address, history.open_records)}
+    without_notes = {pool.name for pool in history.pools if pool.agents != "notes"}
     rows = {address(row): row for row in history.rows}
     for command in history.commands:
         if command.outcome == "applied" and (row := rows.get(address(command))):
-            if not history.open_records or address(row) in reported:
+            if row.pool in without_notes and address(row) not in closed:
+                yield row.delivered_w is not None or row.outcome == "unheard", row
+            elif not history.open_records or address(row) in reported:
                 yield row.delivered_w is not None, row
 
 

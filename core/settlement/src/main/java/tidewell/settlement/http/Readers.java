@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import tidewell.settlement.Document;
 import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.ledger.Tail;
 import tidewell.settlement.query.ReadAhead;
@@ -37,6 +38,9 @@ final class Readers {
     /** A row group with long names, in buffers that grow by doubling. */
     private static final long PARQUET_BYTES = 96L << 20;
 
+    /** A day's power and its bounds, by tenths of a second. */
+    private static final long CURVES_BYTES = 112L << 20;
+
     interface Query {
         void read(LedgerView view) throws IOException;
     }
@@ -49,12 +53,13 @@ final class Readers {
     private final Semaphore turns = new Semaphore(MAX_AT_WORK, true);
 
     /** About the most that a query of this log holds at once. The tail is parsed, and then sorted into blocks. */
-    static long bytesToRead(Tail tail, boolean parquet) {
+    static long bytesToRead(Tail tail, String path) {
         return SCAN_BYTES
                 + 2 * tail.bytes()
                 + BYTES_PER_UNIT * tail.units().size()
                 + (tail.settings().getShardsCount() > 0 ? SHARD_BYTES : 0)
-                + (parquet ? PARQUET_BYTES : 0);
+                + (path.equals(Document.PARQUET.path()) ? PARQUET_BYTES : 0)
+                + (path.equals(Document.STATEMENT.path()) || path.equals(Document.OWNERS.path()) ? CURVES_BYTES : 0);
     }
 
     /** {@code bytes} is the memory that the answer needs. */

@@ -108,7 +108,7 @@ public final class SettlementRoutes {
                 LiveRecord.bringUpToDate(logs, ledger, request.flag("seal"));
             }
             boolean withOwners = request.identity().readsAllPools();
-            long bytes = Readers.bytesToRead(LedgerCalls.view(ledger).tail(), path.equals(Document.PARQUET.path()));
+            long bytes = Readers.bytesToRead(LedgerCalls.view(ledger).tail(), path);
             // The view is taken when the query's turn comes, so those that wait hold no memory.
             return Response.stream(
                     contentType,

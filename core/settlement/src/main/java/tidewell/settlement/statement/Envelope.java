@@ -28,13 +28,18 @@ final class Envelope {
     private static final double MORE_SHARE = 0.003;
     private static final double MORE_SHARE_OF_TURNS = 0.5;
 
+    /** Counters split each unit's energy where its own sign turns. Under a schedule the pool's turns elsewhere. */
+    private static final double SCHEDULED_MARGIN = 2;
+
     private final PowerCurve power;
+    private final PowerCurve scheduled;
     private final float[] belowWatts;
     private final float[] aboveWatts;
     private final float[] scatterWatts;
 
     /** Each tick is then {@link #set}. */
-    Envelope(PowerCurve power) {
+    Envelope(PowerCurve power, PowerCurve scheduled) {
+        this.scheduled = scheduled;
         this.power = power;
         belowWatts = new float[power.ticks()];
         aboveWatts = new float[power.ticks()];
@@ -52,7 +57,7 @@ final class Envelope {
         double slopeWatts = Math.max(
                 Math.abs(power.watts(Math.max(0, tick - 1)) - watts),
                 Math.abs(power.watts(Math.min(power.ticks() - 1, tick + 1)) - watts));
-        return scatterWatts[tick] + SLOPE_SHARE * slopeWatts;
+        return (scatterWatts[tick] + SLOPE_SHARE * slopeWatts) * (scheduled.watts(tick) == 0 ? 1 : SCHEDULED_MARGIN);
     }
 
     Bounds watts(int tick) {

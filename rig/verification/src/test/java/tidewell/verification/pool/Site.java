@@ -98,6 +98,10 @@ final class Site {
         down.carry(timeline, sentMicros, () -> receive(message));
     }
 
+    List<Commands> everSent() {
+        return everSent;
+    }
+
     /** Hands the unit some of the commands that it was sent, lost ones too, in any order. */
     void replay(int count) {
         for (int i = 0; i < count && !everSent.isEmpty(); i++) {
