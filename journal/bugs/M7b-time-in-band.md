@@ -1,4 +1,4 @@
-# M7b: The stated time in band is off the truth (partly fixed)
+# M7b: The stated time in band is off the truth
 
 Found by: the audit.
 
@@ -40,3 +40,5 @@ Without them the worst of nine seeds is still 4.3% off. Smoothing over 0.3 to 1.
 With the statement's own definition, `StatedTimeInBandTest.theEnergyThatLackedToTheCorridorIsTrue` has nine pools within 0.15% of the requested energy.
 
 **PJM's scores** rest on one second in ten of the same curve, so one modelled sample in a spike can move them by 0.1 (audit 8303, and 0.05 in 8509).
+
+**Since then.** What this page leaves open is closed by [bounds](../decisions/bounds.md).

@@ -41,3 +41,5 @@ Half of the way, which is the most that the middle of a round trip could give, l
 - Agents without notes or counters keep their errors.
 
 `CountedEnergyTest`, `AgentCountersTest` and `StatedEnergyThroughFaultsTest` expect the first remainder, the last fall and agents without counters to fail.
+
+**Since then.** What this page leaves open is closed by [bounds](../decisions/bounds.md).

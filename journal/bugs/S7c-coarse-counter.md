@@ -1,4 +1,4 @@
-# S7c: A coarse or late counter moved energy between the directions (partly fixed)
+# S7c: A coarse or late counter moved energy between the directions
 
 Found by: a developer, while fixing or checking related bugs.
 
@@ -50,3 +50,5 @@ With a refresh of 2 or 3 s, pools of one real agent were paid -2.6 to +2.3% on a
 The other records are marked `doubtful_counters`. The SunSpec agent has no counter, and the simulator a fine one.
 
 **Cost.** Three kilobytes for an agent whose counter has stood still, and the first row above. If counter and reading freeze together, a setpoint that was replaced is claimed for 5 s more.
+
+**Since then.** What this page leaves open is closed by [bounds](../decisions/bounds.md).

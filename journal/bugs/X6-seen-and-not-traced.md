@@ -33,6 +33,7 @@ The audit's runs were on 01682744, with a load of 40 to 60 on 32 cores.
 | C9 | 8705 | During an upgrade, a `short` of 56 kW for a target that power had reached. | [N10k](N10k-short-of-the-release-before.md) |
 | B10 | 8705 | Stations of 0.4.0 refused three valid setpoints. An absurd one followed each within 8 ms. | [I1b](I1b-setpoints-refused-with-no-fault.md), fixed since that release |
 | C6 | testers' pools of one SunSpec unit | A `met` was false, with a battery that rests before it reverses. | [Its wait after a release was reported as zero](../decisions/second-source.md#figures) |
+| D2, D6 | `resize`, 9003 | A pool was paid 1.7% too little upward, with no record lost. | [Two causes](../decisions/bounds.md#first-the-17), one of them the audit's own |
 | none | 8704, 8706, 8711 | The audit's checks `3o`, `restated` and `1h` failed. | [X8](X8-three-checks-of-the-audit.md) |
 
 ## Not traced
@@ -48,5 +49,4 @@ None of these has a fix or a test.
 | C11 | 8908, and two runs by hand | `restored` did not come for 14 s with ideal units. Just after a restart or a falling award, an `unconfirmed` had three times the true size, or the wrong sign. | Nothing more. |
 | E11 | `upgrade`, 9005 | A unit got a burst of over 6 commands. | Its coordinator still ran 0.4.0. |
 | C10 | 9008, 9013 | Over 10 s after `operator_silent`, power stood 3 to 4 kW past zero for 4 s, with no notice. | The last target was 1 kW. It looks like [P3](P3-stray-power.md). |
-| D2, D6 | `resize`, 9003 | A pool was paid 1.7% too little upward, with no record lost. | It had 20 faults in 110 s. In all, 15 of 96 figures of pay were over 0.5% off on 98c4d3b5, and 6 of 96 on d202630f with other seeds and less load. |
 | C19 | drill `calm`, real, 9703 | Power overshot by 11.9% with no fault. | The simulator was up to 1.2 s behind. The run's files were not kept. |
