@@ -8,6 +8,8 @@ from .notices import powers_kw, samples_of
 from .statements import QUARTER_S, even_steps, requests, stated_bounds, stated_sum, true_steps, within_one_day
 
 ACCEPTED_SHARE = 0.02
+# How far a score itself may be off. In a small pool its bounds can span all from 0 to 1.
+PJM_POINTS = {"pjm_accuracy": 0.05, "pjm_precision": 0.1}
 WINDOW_S, STEP_S = 300, 10
 # A second has the target of its middle, and the audit's due times are not quite the cluster's.
 MIDDLES_S = 0.4, 0.6
@@ -60,4 +62,6 @@ def pjm_scores_are_true(history: History) -> Cases:
             true = [_pjm(history, figure.pool, figure.quarter, middle_s)[figure.column] for middle_s in MIDDLES_S]
             row = [each for each in history.figures if each[:3] == figure[:3]]
             bounds = stated_bounds(row, figure.column)
-            yield bounds.hold(median([*true, bounds.best])), (figure, bounds, "true", true)
+            nearest = median([*true, bounds.best])
+            yield (bounds.hold(nearest) and abs(bounds.best - nearest) <= PJM_POINTS[figure.column],
+                   (figure, bounds, "true", true))

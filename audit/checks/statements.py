@@ -26,6 +26,10 @@ WIDTH_SHARE = {"notes": 0.01, "counters": 0.01, "plain": 0.15}
 WIDTH_OF_A_TRIP_S = {"notes": 1.5, "counters": 5, "plain": 5}
 # Of the requested time.
 IN_BAND_WIDTH_SHARE = {"notes": 0.5, "counters": 0.7, "plain": 0.8}
+# Trips widen the bounds far more than they move a figure, and it is the figure that is paid. So it may be off by no
+# more than this share of the energy of both directions, of the requested time, and of the requested energy.
+PAID_OFF_SHARE = {"notes": 0.01, "counters": 0.02, "plain": 0.04}
+IN_BAND_OFF_SHARE, SHORTFALL_OFF_SHARE = 0.03, 0.01
 # Due times are the audit's, and the statement counts whole seconds.
 REQUESTED_SHARE = 0.01
 WAYS = {"delivered_up_kwh": 1, "delivered_down_kwh": -1}
@@ -148,6 +152,9 @@ def paid_energy_is_true(history: History) -> Cases:
     for pool in within_one_day(history):
         for what, bounds, true_kwh in *_pools_energy(history, pool), *_owners_energy(history, pool):
             yield bounds.hold(true_kwh), (pool, what, bounds, "true", true_kwh)
+        most_kwh = PAID_OFF_SHARE[pool.agents] * sum(abs(kwh) for _, kwh in true_steps(history, pool.name))
+        for what, bounds, true_kwh in _pools_energy(history, pool):
+            yield abs(bounds.best - true_kwh) <= most_kwh, (pool, what, bounds.best, "is far from", true_kwh)
 
 
 def bounds_are_narrow(history: History) -> Cases:
@@ -237,19 +244,22 @@ def _shortfall_kwh(history: History, pool: str) -> float:
                for seconds, kw, low, high in _corridor_steps(history, pool)) / 3600
 
 
-def _within_bounds(history: History, column: str, own: Callable[[History, str], float]) -> Cases:
+def _within_bounds(history: History, column: str, own: Callable[[History, str], float], off_share: float,
+                   whole_columns: list[str]) -> Cases:
     for pool in within_one_day(history):
         bounds = stated_bounds(_of_pool(history, pool.name), column)
         true = _nearest(bounds.best, history, own, pool.name)
-        yield bounds.hold(true), (pool, bounds, "true", true)
+        whole = sum(stated_sum(history, pool.name, each) for each in whole_columns)
+        yield (bounds.hold(true) and abs(bounds.best - true) <= off_share * whole,
+               (pool, bounds, "of", whole, "true", true))
 
 
 def time_in_band_is_true(history: History) -> Cases:
-    return _within_bounds(history, "in_band_s", _in_band_s)
+    return _within_bounds(history, "in_band_s", _in_band_s, IN_BAND_OFF_SHARE, ["requested_s"])
 
 
 def shortfall_is_true(history: History) -> Cases:
-    return _within_bounds(history, "shortfall_kwh", _shortfall_kwh)
+    return _within_bounds(history, "shortfall_kwh", _shortfall_kwh, SHORTFALL_OFF_SHARE, REQUESTED_COLUMNS)
 
 
 def awards_are_stated(history: History) -> Cases:

@@ -7,7 +7,7 @@ from ..history import Attempt, Figure, History, Keep, Notice, Pool, Revision, Sa
 from .cases import Check, own_stall
 from .notices import silence_is_true
 from .scores import pjm_scores_are_true
-from .statements import requested_energy_is_true, shortfall_is_true, true_steps
+from .statements import paid_energy_is_true, requested_energy_is_true, shortfall_is_true, true_steps
 from .targets import carried_epochs_keep_the_target
 
 START = 1_800_000_000.0
@@ -23,10 +23,10 @@ def history_of(targets: Iterable[tuple[float, float]], samples: Iterable[tuple[f
     return history
 
 
-def passes(check: Check, history: History, **stated: float) -> bool:
-    """Each figure has bounds of 0.5% either way."""
+def passes(check: Check, history: History, margin: float = 0.005, **stated: float) -> bool:
+    """Each figure has bounds of this share either way."""
     history.figures = [Figure("p", "", START, column + end, value * share) for column, value in stated.items()
-                       for end, share in (("_low", 0.995), ("", 1), ("_high", 1.005))]
+                       for end, share in (("_low", 1 - margin), ("", 1), ("_high", 1 + margin))]
     return all(kept for kept, _ in check(history))
 
 
@@ -49,6 +49,14 @@ class OwnFigures(unittest.TestCase):
         history = history_of([(0, 50), (10, 100)], [(-1, 50), (5, 50), (9, 100), (15, 100), (19, 0), (30, 0)])
         self.assertTrue(passes(pjm_scores_are_true, history, pjm_precision=1))
         self.assertFalse(passes(pjm_scores_are_true, history, pjm_precision=0.94))
+
+    def test_wide_bounds_excuse_no_figure_that_is_far_off(self) -> None:
+        history = history_of([(0, 360)], [(tenth / 10, 180) for tenth in range(101)])
+        for share, passed in (1, True), (0.85, False):
+            self.assertEqual(passed, passes(paid_energy_is_true, history, 1, delivered_up_kwh=0.5 * share))
+            self.assertEqual(passed, passes(shortfall_is_true, history, 1, shortfall_kwh=0.47 * share,
+                                            requested_up_kwh=1))
+            self.assertEqual(passed, passes(pjm_scores_are_true, history, 1, pjm_precision=0.5 * share ** 2))
 
     def test_power_is_known_for_the_time_that_the_audit_was_held_up(self) -> None:
         history = History()

@@ -25,6 +25,9 @@ class StatedTimeInBandTest {
     /** Of the requested time, in a pool of only 30 units. */
     private static final double WIDEST_SHARE = 0.5;
 
+    /** Bounds so wide say little, so the figure itself is held to this share. */
+    private static final double FURTHEST_SHARE = 0.04;
+
     @TempDir
     Path root;
 
@@ -34,13 +37,13 @@ class StatedTimeInBandTest {
         for (int seed = 4; seed <= 12; seed++) {
             Run run = run(seed, root.resolve("seed" + seed));
             ArchiveFigures.Range inBand = ArchiveFigures.statedRange(run.chain, "in_band_s");
+            double trueSeconds =
+                    (double) run.offWatts.stream().filter(watts -> watts == 0).count() / 10;
 
-            assertThat((double) run.offWatts.stream()
-                                    .filter(watts -> watts == 0)
-                                    .count()
-                            / 10)
+            assertThat(trueSeconds).as("seed %d", seed).isBetween(inBand.low(), inBand.high());
+            assertThat(run.stated("in_band_s"))
                     .as("seed %d", seed)
-                    .isBetween(inBand.low(), inBand.high());
+                    .isCloseTo(trueSeconds, within(FURTHEST_SHARE * run.stated("requested_s")));
             assertThat(inBand.width()).as("seed %d", seed).isLessThan(WIDEST_SHARE * run.stated("requested_s"));
         }
     }

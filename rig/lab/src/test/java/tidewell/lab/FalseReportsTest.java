@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,13 +47,30 @@ class FalseReportsTest {
 
     private Unit liar = Unit.getDefaultInstance();
 
-    /** Any doubt that it states or implies is one that the band has room for. */
-    private Hearing withLiar(int seed, Consumer<Report.Builder> lie) {
-        return withLiar(seed, 150, lie.andThen(report -> {
-            if (report.hasDoubtW() || report.getRecordsFromReadings()) {
-                report.setDoubtW(Integer.remainderUnsigned(report.getDoubtW(), 1_000));
-            }
-        }));
+    private boolean doubted;
+
+    /** A doubt may cost a small pool its proof and nothing else, and not even that if the band has room for it. */
+    private void assertThatItCostsOnlyTheLiar(int seed, Supplier<Consumer<Report.Builder>> lies) {
+        Hearing run = withLiar(seed, 150, lies.get().andThen(report -> doubted |= doubts(report)))
+                .run();
+        if (!doubted) {
+            assertThePoolIsUnharmed(run);
+            return;
+        }
+        assertThePoolDelivers(run);
+        assertThePoolIsUnharmed(withLiar(seed, 600, lies.get()).run());
+        assertThePoolIsUnharmed(withLiar(seed, 150, lies.get().andThen(FalseReportsTest::lessenDoubt))
+                .run());
+    }
+
+    private static boolean doubts(Report.Builder report) {
+        return report.hasDoubtW() || report.getRecordsFromReadings();
+    }
+
+    private static void lessenDoubt(Report.Builder report) {
+        if (doubts(report)) {
+            report.setDoubtW(Integer.remainderUnsigned(report.getDoubtW(), 1_000));
+        }
     }
 
     private Hearing withLiar(int seed, int units, Consumer<Report.Builder> lie) {
@@ -106,6 +124,9 @@ class FalseReportsTest {
 
     private void assertThePoolDelivers(Hearing run) {
         assertThat(run.score().verdicts()).allMatch(verdict -> !verdict.scored() || verdict.delivered(true));
+        assertThat(run.recording.alarms(run.score()).falseAlarms())
+                .as("false alarms")
+                .isZero();
         for (Recording.Revision revision : run.recording.revisions) {
             Setpoints sent = revision.allocation().getSetpoints();
             int row = sent.getSlotsList().indexOf(liar.getSlot());
@@ -121,23 +142,21 @@ class FalseReportsTest {
     @ParameterizedTest
     @MethodSource("fields")
     void oneFieldMayHoldAnything(FieldDescriptor field) {
-        var random = new SplittableRandom(field.getNumber());
-
-        assertThePoolIsUnharmed(
-                withLiar(1, report -> scramble(report, field, random)).run());
+        assertThatItCostsOnlyTheLiar(1, () -> {
+            var random = new SplittableRandom(field.getNumber());
+            return report -> scramble(report, field, random);
+        });
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
     void soMayAnyOfThemTogether(int seed) {
-        var random = new SplittableRandom(seed);
-        Hearing run = withLiar(
-                seed,
-                report -> FIELDS.stream()
-                        .filter(_ -> random.nextInt(1 + 2 * seed) == 0)
-                        .forEach(field -> scramble(report, field, random)));
-
-        assertThePoolIsUnharmed(run.run());
+        assertThatItCostsOnlyTheLiar(seed, () -> {
+            var random = new SplittableRandom(seed);
+            return report -> FIELDS.stream()
+                    .filter(_ -> random.nextInt(1 + 2 * seed) == 0)
+                    .forEach(field -> scramble(report, field, random));
+        });
     }
 
     @ParameterizedTest
@@ -146,13 +165,12 @@ class FalseReportsTest {
         Consumer<Report.Builder> lie =
                 stated ? report -> report.setDoubtW(-1) : report -> report.setRecordsFromReadings(true);
 
-        assertThePoolDelivers(withLiar(1, 150, lie).run());
-        assertThePoolIsUnharmed(withLiar(1, 600, lie).run());
+        assertThatItCostsOnlyTheLiar(1, () -> lie);
     }
 
     @Test
     void aUnitThatClaimsAnEpochWhichNeverWasIsNamed() {
-        Hearing run = withLiar(1, report -> report.setEpoch(5_000));
+        Hearing run = withLiar(1, 150, report -> report.setEpoch(5_000));
         var listed = new AtomicReference<List<Figures.Suspect>>();
         run.at(25_000, () -> {
             Node node = run.trial.coordinator();
