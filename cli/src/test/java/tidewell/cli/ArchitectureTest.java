@@ -88,6 +88,18 @@ class ArchitectureTest {
                 .check(PRODUCT));
     }
 
+    /** They must go on while a pool's thread is held up. */
+    @Test
+    void timersAndStreamsNeedNoReplicaOrPlanner() {
+        noClasses()
+                .that()
+                .resideInAPackage("tidewell.dispatch.notices")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("tidewell.dispatch", "tidewell.dispatch.shares", "tidewell.planner..")
+                .check(PRODUCT);
+    }
+
     @Test
     void estimatesKnowNothingOfWhatIsDoneWithThem() {
         noClasses()
@@ -140,7 +152,7 @@ class ArchitectureTest {
                 .resideInAnyPackage(
                         "tidewell.agent",
                         "tidewell.planner..",
-                        "tidewell.dispatch",
+                        "tidewell.dispatch..",
                         "tidewell.replication",
                         "tidewell.simulator")
                 .and()

@@ -2,6 +2,7 @@ package tidewell.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,17 @@ class OneAlarmForEachEpisodeTest {
         bench.run(10_000);
         assertThat(bench.heard).isEmpty();
         assertThat(alarm(1)).isEmpty();
+    }
+
+    @Test
+    void anOldWordThatComesLateEndsNone() {
+        List<ByteString> calm = List.copyOf(bench.node(2).received);
+        lapse(OFF_TRACK, 1_000);
+        Alarm standing = alarm(2).orElseThrow();
+
+        calm.forEach(message -> bench.node(2).replica.receive(0, message));
+
+        assertThat(alarm(2)).contains(standing);
     }
 
     @Test

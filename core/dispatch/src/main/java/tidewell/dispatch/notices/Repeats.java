@@ -43,7 +43,7 @@ public final class Repeats {
     }
 
     private static long stepAt(long wallMicros) {
-        return STEPS + Math.floorMod(wallMicros / 1_000 / STEP_MILLIS, STEPS);
+        return (long) STEPS + Math.floorMod(wallMicros / 1_000 / STEP_MILLIS, STEPS);
     }
 
     private static int numbered(long step, boolean awaitingMeters) {

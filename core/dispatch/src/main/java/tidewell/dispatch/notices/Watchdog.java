@@ -69,6 +69,9 @@ public final class Watchdog {
     private int deadlineMillis = Pools.defaults("", 0).getDeadlineMs();
     private Assurance word = Assurance.getDefaultInstance();
     private long untakenWatts;
+    // The newest word of another node: when it was given, and when it came.
+    private long heardMicros;
+    private long heardMillis = NEVER;
     private long wordMillis = NEVER;
     private long alarmedMillis = NEVER;
     private long markedMillis = NEVER;
@@ -131,12 +134,18 @@ public final class Watchdog {
 
     /** @param givenMillis the earliest that the coordinator, on this node or another, can have given it */
     public synchronized void assured(Assurance given, long givenMillis) {
+        given.getNoticesList().forEach(outlet::echo);
+        // Words that waited for a node to come back may arrive out of turn. A clock that was set back is soon believed.
+        if (given.getGivenUs() < heardMicros && clock.nowMillis() - heardMillis < TRUSTED_MILLIS) {
+            return;
+        }
+        heardMicros = given.getGivenUs();
+        heardMillis = clock.nowMillis();
         if (givenMillis > NEVER) {
             word = given;
             wordMillis = givenMillis;
             graceMillis = NEVER;
         }
-        given.getNoticesList().forEach(outlet::echo);
         episode.adopt(Optional.of(given.getAlarm()).filter(_ -> given.hasAlarm()));
     }
 
