@@ -127,6 +127,20 @@ class Notice(NamedTuple):
     repeat: int = 0
     awaiting_meters: bool = False
     cause: str = ""
+    least_kw: float | None = None
+    most_kw: float | None = None
+    as_of: float | None = None
+
+
+class Alarm(NamedTuple):
+    """An event of one node's stream of alarms."""
+    node: int
+    pool: str
+    id: int
+    severity: str
+    cause: str
+    ended: bool
+    received: float
 
 
 class LoggedNotice(NamedTuple):
@@ -394,6 +408,7 @@ class History:
     silences: list[Silence] = field(default_factory=list)
     notices: list[Notice] = field(default_factory=list)
     verdicts: list[Notice] = field(default_factory=list)
+    alarms: list[Alarm] = field(default_factory=list)
     commands: list[Command] = field(default_factory=list)
     deliveries: list[Delivery] = field(default_factory=list)
     receipts: list[Receipt] = field(default_factory=list)

@@ -15,7 +15,7 @@ HEARTBEAT_S = 1.3
 # For a commit to reach every replica.
 SPREAD_S = 0.5
 # From the end of the ramp until every setpoint is zero: as 0.4.0 promised, and as the docs allow now.
-ZERO_S, LAST_LOAD_S = 7, 30
+LAST_LOAD_S = 30
 # For a fleet to come back from its full power: a period, and the slowest unit's command gap and settling.
 RETURN_S = 12
 # For a listener to give up on a silent stream, and to open another.
@@ -182,14 +182,13 @@ def silence_ends_at_zero(history: History) -> Cases:
                 if (each.pool, each.epoch, each.kind) == (pool, last.epoch, "operator_silent")]
         final_kw = next(each.true_kw for each in reversed(history.samples) if each.pool == pool)
         yield bool(told) and abs(final_kw) <= band_kw(history, pool, 0), (last, "told after", told, "ends at", final_kw)
-    yield from setpoints_end(history, LAST_LOAD_S)
 
 
-def setpoints_end(history: History, after_ramp_s: float = ZERO_S) -> Cases:
+def setpoints_end(history: History) -> Cases:
     for pool, taken in grouped(targets(history), lambda each: each.pool).items():
         last = max(taken, key=lambda each: each.epoch)
         late = [each for each in history.rows if each.pool == pool and each.setpoint_w
-                and each.proposed > last.due + KEEP_S + RAMP_DOWN_S + after_ramp_s + SPREAD_S]
+                and each.proposed > last.due + KEEP_S + RAMP_DOWN_S + LAST_LOAD_S + SPREAD_S]
         yield not late, (last, len(late), late[-1:])
 
 

@@ -4,7 +4,8 @@ from dataclasses import replace
 from typing import Any, NamedTuple
 
 from ..history import History, Revision
-from . import availability, fence, notices, power, proofs, schedule, scores, settlement, statements, targets, verdicts
+from . import (alarms, availability, fence, notices, power, proofs, schedule, scores, settlement, statements, targets,
+               verdicts)
 from .cases import Cases, Check, without_repeats
 
 Doctor = Callable[[History], History]
@@ -62,6 +63,14 @@ def _every_second_is_marked(history: History) -> History:
     return replace(history, verdicts=[
         each._replace(kind="unconfirmed", repeat=2 * place + marked + 1, awaiting_meters=bool(marked))
         for place, each in enumerate(verdicts) for marked in (0, 1)])
+
+
+def _alarms_differ_by_node(history: History) -> History:
+    return replace(history, alarms=[each._replace(id=each.id + each.node) for each in history.alarms])
+
+
+def _alarms_come_twice(history: History) -> History:
+    return replace(history, alarms=history.alarms * 2)
 
 
 def _heartbeats_skip(history: History) -> History:
@@ -141,7 +150,7 @@ PROMISES = [
                 _emptied("verdicts")(history))),
     Promise("3k", "A short has the side of the lack, and its size within a factor of two",
             verdicts.shortfalls_have_their_size, _changed("verdicts", kw=1e6)),
-    Promise("3l", "A target that awaits meters has its last word within 9 s of the deadline",
+    Promise("3l", "A target that awaits meters has its last word within 31 s of its due time",
             verdicts.waiting_for_meters_ends, _changed("verdicts", awaiting_meters=True)),
     Promise("3m", "A verdict names the epoch that its seq got",
             verdicts.epochs_are_those_of_their_seq, _changed("verdicts", seq=None)),
@@ -152,6 +161,14 @@ PROMISES = [
             settlement.allocations_are_what_units_were_told, _changed("revisions", allocated_kw=1e6)),
     Promise("3q", "An alarm is not followed by a mere wait for meters, while power stays off its target",
             power.alarms_are_not_taken_back, _every_second_is_marked),
+    Promise("3r", "What power lacked lies within a warning's bounds",
+            verdicts.sizes_have_true_bounds, _changed("verdicts", least_kw=1e6, most_kw=1e6)),
+    Promise("episodes", "A pool has one alarm at a time, with one id on every node and through a failover",
+            alarms.one_for_each_episode, _alarms_differ_by_node),
+    Promise("ended", "An alarm that has ended does not stand again", alarms.ends_are_final, _alarms_come_twice),
+    Promise("alarmed", "Away from faults, a coordinator's short or unmarked doubt comes with an alarm",
+            alarms.warnings_raise_one, _emptied("alarms")),
+    _probed("dark", "A pool whose units have all tripped is critical on every node"),
     Promise("reached", "With no fault, every target that the fleet can reach is reached within 4 s",
             notices.calm_targets_are_reached, _changed("samples", true_kw=1e6)),
     Promise("4a", "Every command is in the record once", settlement.commands_are_recorded, _without("rows")),
@@ -253,7 +270,7 @@ PROMISES = [
             notices.streams_have_a_heartbeat, _heartbeats_skip),
     Promise("silence", "A pool whose operator falls silent says so, and goes to zero",
             notices.silence_ends_at_zero, _changed("samples", true_kw=100)),
-    Promise("zero", "Every setpoint is zero 7 s after the ramp",
+    Promise("zero", "Every setpoint is zero 30 s after the ramp",
             notices.setpoints_end, _changed("rows", proposed=FAR_FUTURE)),
     Promise("stray", "On the way there, power strays by under 1% of what was sold",
             power.winding_down_does_not_stray, _changed("samples", true_kw=1e6)),

@@ -6,7 +6,7 @@ from ..history import SAMPLE_S, Attempt, History, Notice
 from .cases import (CUTS, KILLS, WARNINGS, Cases, faults, grouped, kept_until, own_stall, replicas, said_at,
                     without_repeats)
 from .notices import DEADLINE_S, SPREAD_S, band_kw, can_be_warned, powers_kw, reached, samples_of, targets
-from .power import CARRIED_ON, as_followed, outside_corridor, targets_by_pool
+from .power import CARRIED_ON, as_followed, in_force, outside_corridor, targets_by_pool
 
 # A target that was only touched may rightly be called short by meters that lag.
 HELD_S = 0.5
@@ -14,6 +14,7 @@ HELD_S = 0.5
 # or 31 if the coordinator is lost.
 LAST_WORD_S = 27.5
 SIZE_FACTOR = 2
+ABOUT_S = 0.3
 # A notice that is older than this came from a stream that was catching up.
 FRESH_S = 1
 
@@ -80,6 +81,26 @@ def shortfalls_have_their_size(history: History) -> Cases:
         low, high = sorted([verdict.kw / SIZE_FACTOR, verdict.kw * SIZE_FACTOR])
         yield (verdict.kw != 0 and any(low <= max(each) + band and high >= min(each) - band for each in lacks if each),
                (target, verdict, "power lacked", [(round(min(each)), round(max(each))) for each in lacks if each]))
+
+
+def sizes_have_true_bounds(history: History) -> Cases:
+    """A verdict's size is how far power stays from its target, and a standing one's what lacks at `as_of`."""
+    for kind in sorted(WARNINGS):
+        for verdict, target, taken in _said(history, kind):
+            if (verdict.as_of and verdict.least_kw is not None and verdict.most_kw is not None
+                    and (verdict.repeat <= 1 or in_force(taken, verdict.raised, verdict.raised) == [target])
+                    and abs(verdict.received - verdict.raised) < FRESH_S):
+                deadline, band = target.due + DEADLINE_S, band_kw(history, target.pool, target.target_kw)
+                start, end = ((verdict.as_of - ABOUT_S, verdict.as_of + ABOUT_S) if verdict.repeat > 1
+                              else (target.due, deadline))
+                lacks = [target.sum_kw - kw for kw in powers_kw(history, target.pool, start, end)]
+                if verdict.repeat <= 1:
+                    lacks = [0 if min(lacks) < 0 < max(lacks) else min(lacks, key=abs)]
+                    # It would have come nearer, had it stood.
+                    lacks += [0] * any(target.due < each.due < deadline for each in taken)
+                low, high = sorted([verdict.least_kw, verdict.most_kw])
+                yield (low - band <= max(lacks) and min(lacks) <= high + band,
+                       (target, verdict, "power lacked", [round(each) for each in lacks]))
 
 
 def waiting_for_meters_ends(history: History) -> Cases:

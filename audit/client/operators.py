@@ -9,11 +9,11 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import datetime
 from typing import NamedTuple
 
-from ..history import NOT_SENT, Attempt, History, Notice, Pool, Silence, now
+from ..history import NOT_SENT, Alarm, Attempt, History, Notice, Pool, Silence, now
 from ..threads import spawn
 from .web import WEB_ERRORS, Directory, Web
 
@@ -86,6 +86,7 @@ class Operators:
                 spawn(self._listen, "steady", self.first.tls, node, address, float("inf"))
                 spawn(self._listen, "verdicts", self.first.tls, node, address, float("inf"))
                 spawn(self._listen, "fitful", self.second.tls, node, address, 2)
+                spawn(self._follow_alarms, node, address)
 
     @staticmethod
     def _rivals(sent: list[Target], pool: Pool, chance: random.Random) -> list[tuple[float, Target]]:
@@ -149,15 +150,31 @@ class Operators:
                     elif field == "data" and "pool" in (said := json.loads(value)):
                         last_id = event_id
                         raised = datetime.fromisoformat(said["raised"]).timestamp()
+                        as_of = datetime.fromisoformat(said["as_of"]).timestamp() if "as_of" in said else None
                         heard.append(Notice(listener, node, event_id, said["pool"], said["epoch"], said["kind"], raised,
                                             now(), said.get("seq"), said["kw"], said.get("repeat", 0),
-                                            said.get("awaiting_meters", False), said.get("cause", "")))
+                                            said.get("awaiting_meters", False), said.get("cause", ""),
+                                            said.get("least_kw"), said.get("most_kw"), as_of))
             except TimeoutError:
                 self._end_silence(node, beat)
             except WEB_ERRORS:
                 pass
             connection.close()
             time.sleep(2 if listener == "fitful" else 0.2)
+
+    def _follow_alarms(self, node: int, address: str) -> None:
+        while self.listening:
+            connection = http.client.HTTPSConnection(address, timeout=STREAM_TIMEOUT_S, context=self.first.tls)
+            with suppress(*WEB_ERRORS):
+                connection.request("GET", "/v1/alarms")
+                stream = connection.getresponse()
+                while stream.status == 200 and (line := stream.readline().decode()).endswith("\n"):
+                    if line.startswith("data: "):
+                        said = json.loads(line.removeprefix("data: "))
+                        self.history.alarms.append(Alarm(node, said["pool"], said["id"], said["severity"],
+                                                         said["cause"], "end" in said, now()))
+            connection.close()
+            time.sleep(0.2)
 
     def _end_silence(self, node: int, since: float | None) -> float:
         if since is not None:

@@ -7,7 +7,7 @@ from contextlib import AbstractContextManager, ExitStack, nullcontext
 from ..checks.cases import grouped
 from ..checks.targets import ANSWER_S
 from ..client.operators import PERIOD_S, Target
-from ..history import Held, now
+from ..history import Attempt, Held, now
 from ..run import say
 from .harm import Harm
 
@@ -16,6 +16,7 @@ DEAF_S = 4.2
 # Under a node's limit for a stall, around an election, and around the deadline.
 PAUSES_S = [(0.36, 0.48), (0.6, 1.6), (2.2, 3.6), (4.1, 6)]
 CUT_S = 3.5
+UNKNOWN_FROM_S = 0.7
 ROUND_TRIPS_S = [0.3, 0.8]
 
 
@@ -63,17 +64,26 @@ class Ambushes:
                     due = self._hold(f"a round trip of {round_trip_s} s", node, [], 0)
                     time.sleep(max(0, due + 3 - now()))
                     if pauses:
-                        self._probe_acceptance(round_trip_s, start)
+                        end = now() - ANSWER_S
                     with self.harm.paused(nodes[:1]) if pauses else nullcontext():
                         time.sleep(max(0, due + DEAF_S - now()))
             time.sleep(CALM_S)
+            self._probe_acceptance(round_trip_s, start, end)
 
-    def _probe_acceptance(self, round_trip_s: float, start: float) -> None:
-        periods = grouped((each for each in self.run.history.attempts if start < each.due < now() - ANSWER_S),
+    def _probe_acceptance(self, round_trip_s: float, start: float, end: float) -> None:
+        """With shards the answer may be `unknown` at long round trips, but the pool must have taken the target."""
+        def taken(attempt: Attempt) -> bool:
+            return (attempt.answer == "accepted" and attempt.answered < end + ANSWER_S
+                    or attempt.answer == "unknown" and (attempt.pool, attempt.seq) in recorded)
+
+        may_be_unknown = self.run.shards and round_trip_s >= UNKNOWN_FROM_S
+        recorded = {(pool, each.seq) for pool in self.run.fleet.pools if may_be_unknown
+                    for each in self.run.records.revisions(pool)}
+        periods = grouped((each for each in self.run.history.attempts if start < each.due < end),
                           lambda each: (each.pool, each.due))
         self.run.history.probe(
             "slow-links", f"of {len(periods)} periods at a round trip of {round_trip_s} s, those not accepted", [],
-            [each[-1] for each in periods.values() if all(attempt.answer != "accepted" for attempt in each)])
+            [each[-1] for each in periods.values() if not any(map(taken, each))])
 
     def _diverted(self) -> AbstractContextManager["queue.Queue[Target]"]:
         return self.run.operators.diversion(self.pool.name)

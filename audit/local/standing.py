@@ -63,6 +63,7 @@ class Standing:
             with self.harm.span("trip", [[]], partial(self._trip, LAPSE_S)):
                 time.sleep(LAPSE_S - 1)
                 self._probe_conditions("every unit has tripped", self._conditions(), {"short", "unconfirmed"})
+                self._probe_dark()
             self._probe_repeats(target, start, "every unit has tripped")
 
     def restart_all(self) -> None:
@@ -113,7 +114,9 @@ class Standing:
             time.sleep(2 * LAPSE_S)
             with self.harm.span("trip", [[]], partial(self._trip, LAPSE_S)):
                 start = now()
-                time.sleep(LAPSE_S)
+                time.sleep(LAPSE_S - 1)
+                self._probe_dark()
+                time.sleep(1)
             self._probe_repeats(target, start, "every unit trips after a lonely follower has warned")
 
     def leave_replicas_waiting(self) -> None:
@@ -175,6 +178,16 @@ class Standing:
         for where, said in shown.items():
             self.history.probe("status", f"when {why}, {where} says {said}: one of {any_of}", True,
                                bool(any_of & {*said}) and "normal" not in said)
+
+    def _probe_dark(self) -> None:
+        nodes, name = self.run.nodes, self.pool.name
+        for node, address in nodes.http.items():
+            streamed = [each.severity for each in self.history.alarms if (each.node, each.pool) == (node, name)]
+            measured = [re.findall(r'severity="(\w+)"', line)[0]
+                        for line in nodes.admin.get(address, "/metrics").body.decode().splitlines()
+                        if line.startswith("tidewell_pool_alarm") and f'"{name}"' in line and float(line.split()[-1])]
+            self.history.probe("dark", f"the stream, metrics and status of node {node} say", ["critical"] * 3,
+                               [*streamed[-1:], *measured, nodes.view(name, node).get("alarm", {}).get("severity")])
 
     def _weaken(self, share: float, admitted: bool) -> None:
         for unit in self.units:
