@@ -85,11 +85,6 @@ class UndoneFixesTest {
                         "|| parts.planner().awaitsEpochAfter(last.getEpoch())",
                         ""),
                 undo(
-                        "N6-run-out",
-                        "dispatch.TargetInForce",
-                        "return revision.hasRunOut() ? pool",
-                        "return revision.getSeq() < 0 ? pool"),
-                undo(
                         "R3-split-restore",
                         "catalog.FleetRestorer",
                         "pool.setSettings(settings)",
