@@ -33,7 +33,7 @@ final class Witness {
         startedEmpty = copy.version() == 0;
         noted = file.load().map(copy.atFounding()::with).orElseGet(copy::atFounding);
         if (outdates(copy) && beyond(copy).isEmpty()) {
-            Wait wait = waitForPeers();
+            Wait wait = waitWith(copy);
             LOG.warn("{}. {}", wait.problem(), wait.action());
         }
     }
@@ -107,7 +107,7 @@ final class Witness {
 
     Optional<Wait> trouble(Directory copy) {
         if (outdates(copy)) {
-            return Optional.of(waitForPeers());
+            return Optional.of(waitWith(copy));
         }
         return isUnwritten()
                 ? Optional.of(new Wait(
@@ -118,7 +118,15 @@ final class Witness {
                 : Optional.empty();
     }
 
-    private Wait waitForPeers() {
+    private Wait waitWith(Directory copy) {
+        if (!startedEmpty && isOfAnotherFounding(copy)) {
+            return new Wait(
+                    "node %d starts nothing, since its data folder and %s are from different sides of a restore"
+                            .formatted(self, folder),
+                    "If that restore went back to 0.5.0 or earlier, keep the data, empty that folder, and restart the node."
+                            + " Otherwise the data is from before the restore: empty the data folder.",
+                    List.of());
+        }
         List<Integer> peers = peers().stream().map(NodeAddress::id).toList();
         return new Wait(
                 "node %d has lost the data of the cluster that %s names, and starts nothing%s"

@@ -97,6 +97,11 @@ class OldDiskAloneTest {
         restartAndPropose(oldDisk);
 
         assertThat(cluster.node(0).hosted).isEmpty();
+        // The same shows if 0.5.0, which keeps no witness, has restored the cluster. The data is then the newer one.
+        assertThat(cluster.node(0).catalog.waits()).singleElement().satisfies(wait -> {
+            assertThat(wait.problem()).doesNotContain("lost");
+            assertThat(wait.action()).contains("0.5.0", "keep the data");
+        });
     }
 
     @Test
