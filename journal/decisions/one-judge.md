@@ -33,6 +33,7 @@ Three watches raised notices, and each replica then had to reconcile its own wit
 - A timer on its own thread was not enough. On a starved machine it was prompt, and notices still came 4.1 to 4.8 s after their targets were due, since both wait unseen in sockets. It now also allows for how late its pool is.
 - Keeping a target open for 30 s gave a false `met` in the seeded simulation (`ShardsKeepThePromisesTest`), 15 s after the target was due. A new shard claims that its units were at rest for the last 16 s,
   which had been true for the 12 s that a target used to stay open. Older targets now end as `unproved` when units change their log.
+- It also let the audit see a target called `short` 22 s after it was due, when its shards were lost. From 8 s past its deadline, only a `met` now changes a verdict.
 - A successor that had restarted raised an alarm for each marked target that it knew only from the log's list. Each revision now says which of those have had a notice.
 - Lab tests that pin one seed flipped, though steering had not changed. The lab draws a time for each entry's sync, so one more logged notice changes every later draw.
   Over 24 seeds a tripped maker left power outside for 3.77 s before and 3.78 s after, and 10 seeds were over that test's 3.75 s before. Over 48, a split overshot by more than 3% in 4 before and 2 after.
@@ -57,5 +58,6 @@ So a replica that stops writes what its log lacks to `notices/`, and the node of
 
 - No follower gives a `met` or a `short` while there is no coordinator, not even for a target that is cut to its award.
 - A node that is cut off cannot tell that the pool is sound, so each partition still brings alarms from that node.
+  The lab's `real-failovers` has 11.8% false alarms on two seeds, against an aim of 5%. `real-calm` has none.
 - A target's last word can take 30 s, and each revision lists up to 15 open epochs in place of 6.
-- `core/dispatch` did not get shorter by this: the watches' 1,830 lines became about as many, which now include the alarm, refusals and the handover.
+- `core/dispatch` did not get shorter by this: the watches became about as many lines, which now include the alarm and refusals.

@@ -102,9 +102,16 @@ final class TargetVerdicts {
         progress.called |= lastCall;
         Outlook outlook = outlook(target, sitting, progress.called);
         progress.onTrack = isOnTrack(outlook);
-        if (target.wasCut()) {
-            tellOfFollowedPart(target, outlook, nowMillis);
-        } else {
+        // Any bad news of its own time has come by now. What fails later says nothing of it.
+        boolean stale = nowMillis > target.latestDeadlineMillis() + OpenTargets.METERS_AWAITED_MILLIS
+                && !(outlook instanceof Outlook.Met)
+                && outlet.hasSpokenOf(target.epoch());
+        if (stale && !closes) {
+            return false;
+        }
+        if (!stale && target.wasCut()) {
+            tellOfFollowedPart(target, outlook);
+        } else if (!stale) {
             tell(target, progress, outlook, sitting);
         }
         if (closes) {
@@ -128,7 +135,6 @@ final class TargetVerdicts {
     }
 
     private void tell(Open target, Progress progress, Outlook outlook, Sitting sitting) {
-        long nowMillis = sitting.nowMillis();
         Allocation first = target.first;
         long epoch = target.epoch();
         boolean alarm = !isOnTrack(outlook) && (progress.called || !(outlook instanceof Outlook.Open));
@@ -144,7 +150,7 @@ final class TargetVerdicts {
             power.met(target);
         } else if (outlook instanceof Outlook.Shortfall
                 || (progress.called && !outlet.hasSpokenOf(epoch))
-                || (alarm && !outlet.hasFinished(epoch) && mayDoubt(target, nowMillis))) {
+                || (alarm && !outlet.hasFinished(epoch) && mayDoubt(target))) {
             warn(target, outlook);
         }
     }
@@ -163,21 +169,20 @@ final class TargetVerdicts {
     }
 
     /** A target that is cut to its award has had its alarm, with the size of the cut. This tells the whole lack. */
-    private void tellOfFollowedPart(Open target, Outlook own, long nowMillis) {
+    private void tellOfFollowedPart(Open target, Outlook own) {
         Optional<Unfollowed> cut = Unfollowed.of(target.newest);
         Optional<Outlook> whole = own instanceof Outlook.Shortfall
                 ? Optional.of(cut.map(part -> part.with(own)).orElse(own))
                 : cut.orElse(new Unfollowed(0, "the target was cut at first", false))
                         .withDoubt(own, target.first.getPhase().getBandW())
-                        .filter(_ -> mayDoubt(target, nowMillis));
+                        .filter(_ -> mayDoubt(target));
         whole.ifPresent(
                 lack -> notices.raise(notices.warning(target.first, lack).setRepeat(Repeats.FINAL)));
     }
 
-    /** Otherwise only readings can still change what was said of it. */
-    private boolean mayDoubt(Open target, long nowMillis) {
-        return target.earliestDeadlineMillis(nowMillis) > inheritedMillis
-                && nowMillis <= target.latestDeadlineMillis() + OpenTargets.METERS_AWAITED_MILLIS;
+    /** A predecessor that had its last call knew more of that time, so only readings can change what it said. */
+    private boolean mayDoubt(Open target) {
+        return target.earliestDeadlineMillis(parts.world().nowMillis()) > inheritedMillis;
     }
 
     private void warn(Open target, Outlook outlook) {

@@ -128,6 +128,17 @@ class LateVerdictTest {
     }
 
     @Test
+    void aLossLongAfterItsDeadlineDoesNotMakeItShort() {
+        awaitMeters();
+        bench.run(9_000);
+
+        say(new Outlook.Shortfall(50_000, "all shards are out of reach"));
+        bench.run(20_000);
+
+        assertThat(bench.heard).extracting(Notice::getKind).containsExactly(UNCONFIRMED, Notice.Kind.UNPROVED);
+    }
+
+    @Test
     void aLateMetDoesNotEndALapseFromAfterItsDeadline() {
         awaitMeters();
         bench.nodes.forEach(node -> node.planner.lapse = new Outlook.Shortfall(9_000, "derated"));
