@@ -52,10 +52,25 @@ On real processes, with one node and one modelled 5 kW inverter, one run each. E
 The last is the false `met` that [X6](../bugs/X6-seen-and-not-traced.md) could not trace, or one of its kind: that run's files were not kept. From `--settle-ms` after a release
 the agent reported zero, while the battery still stood and its house lacked the baseline. A plain fall of the target hid it, since the planner then kept a load on the unit.
 
+## Loading doubtful units last
+
+One loaded site with no meter cost a pool of 150 its `met`. `Sparing` now gives such units no load until the others are nine tenths full, if they are at most a tenth of the pool.
+The scene is that of `UnprovableUnitsTest`, with five seeds of 60 s. Each cell is for 1 such site / for 15, and counts the targets of 150 that were `met`.
+
+| targets, as a share of the sold power | before | now |
+| --- | --- | --- |
+| 0.6, held | 22 / 0 | 150 / 149 |
+| a sine of 1 | 134 / 5 | 150 / 144 |
+| jumps between -1 and 1.6 | 47 / 0 | 116 / 121 |
+| a sine of 2 | 139 / 15 | 141 / 104 |
+
+Of all 1,200 targets, 9 were missed before and 5 now. Putting such units on probation was tried first, and failed: that tier still gets small loads, and any load brings the whole doubt.
+With 15 of them no target was `met`. The cost is that their owners earn little, and that each hour's trial of one may cost a few targets their proof.
+
 ## Cost
 
 - A pool of sites with no meter proves no target, and its bounds of pay say next to nothing. Its best figure is as wrong as before.
-- One such unit, or one that lies about its doubt, takes up to twice its nameplate of the band. That cost a pool of 150 units its `met`, and one of 600 nothing (`FalseReportsTest`). Loading such units last would mend it, and was not built.
+- One such unit, or one that lies about its doubt, takes up to twice its nameplate of the band. One that states it even at rest still costs a pool of 150 units its `met`, and one of 600 nothing (`FalseReportsTest`).
 - Agents of 0.5.0 state no doubt, and so prove nothing under load.
 - A hybrid in the sun that does not follow its house has up to 7% of its battery's power in doubt.
 - The module grew by half, from 2,100 lines to 3,200. We had hoped to delete the nudges and `Stillness`, but a doubt neither frees a frozen unit's load nor improves the best figure.

@@ -29,6 +29,11 @@ public final class Leeway {
     }
 
     double usableWatts(int slot, int sign) {
+        return table.sparing.spares(slot) ? 0 : utmostWatts(slot, sign);
+    }
+
+    /** The same if the pool needs it, though it is {@linkplain Sparing spared} now. */
+    double utmostWatts(int slot, int sign) {
         return table.value(slot, sign > 0 ? UnitTable.UP_WATTS : UnitTable.DOWN_WATTS);
     }
 

@@ -58,7 +58,7 @@ final class Reachable {
         double waitSeconds =
                 Math.clamp(table.seconds(slot, UnitTable.CHANGE_FROM) - surveySeconds, 0, Math.max(0, movingSeconds));
         double waitedWatts = moved(slot, watts, sign * Math.max(0, sign * goalWatts), waitSeconds);
-        return moved(slot, waitedWatts, sign * leeway.usableWatts(slot, sign), movingSeconds - waitSeconds);
+        return moved(slot, waitedWatts, sign * leeway.utmostWatts(slot, sign), movingSeconds - waitSeconds);
     }
 
     private double moved(int slot, double watts, double goalWatts, double seconds) {

@@ -118,6 +118,7 @@ public final class UnitTable {
     private final List<TrackedUnit> units;
     private final Makers makers;
     private final RowWriter writer = new RowWriter(this);
+    final Sparing sparing = new Sparing();
     private final BitSet outdated = new BitSet();
     private final BitSet direct = new BitSet();
     private int directUnits;
@@ -222,6 +223,7 @@ public final class UnitTable {
 
     /** Writes a unit's row. Returns its limits, and its schedule if its hold is renewed in time. */
     Trajectory write(TrackedUnit unit, double nowSeconds) {
+        sparing.note(unit);
         return writer.write(unit, nowSeconds);
     }
 

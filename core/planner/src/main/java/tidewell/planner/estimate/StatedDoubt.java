@@ -18,6 +18,12 @@ public final class StatedDoubt {
     /** Neighbouring doubts that differ by less are kept as one, the larger. */
     private static final double ALIKE = 1.25;
 
+    /** Of its nameplate. A site with no meter states more than this under any load. */
+    private static final double LARGE_SHARE = 0.5;
+
+    /** A unit that is spared states no doubt, and is tried again after this long. */
+    private static final double LARGE_REMEMBERED_SECONDS = 3_600;
+
     /** Takes each span of time that has a doubt. Spans may overlap. */
     public interface Taker {
         void take(double fromSeconds, double untilSeconds, double watts);
@@ -30,6 +36,7 @@ public final class StatedDoubt {
     private double lastWatts;
     private double reportSeconds = Double.NEGATIVE_INFINITY;
     private double loadedUntilSeconds = Double.NEGATIVE_INFINITY;
+    private double largeUntilSeconds = Double.NEGATIVE_INFINITY;
     private boolean reportedALoad;
     private boolean toldALoad;
     /** It was told a load that no report has yet stated a doubt for. */
@@ -46,6 +53,11 @@ public final class StatedDoubt {
         double watts = report.hasDoubtW()
                 ? Math.min((double) Integer.toUnsignedLong(report.getDoubtW()), anyWatts)
                 : report.getRecordsFromReadings() && atSeconds < loadedUntilSeconds ? anyWatts : 0;
+        if (watts > LARGE_SHARE * nameplateWatts || (report.getRecordsFromReadings() && !report.hasDoubtW())) {
+            largeUntilSeconds = atSeconds + LARGE_REMEMBERED_SECONDS;
+        } else if (reportedALoad) {
+            largeUntilSeconds = atSeconds;
+        }
         double fromSeconds = Math.min(reportSeconds, Math.max(readingSeconds, atSeconds - FADING_SECONDS));
         add(new Span(fromSeconds, atSeconds, Math.max(watts, lastWatts)));
         lastWatts = watts;
@@ -78,6 +90,11 @@ public final class StatedDoubt {
     private void loaded(double holdSeconds, double atSeconds) {
         double heldSeconds = Math.min(holdSeconds, SentCommands.LONGEST_HOLD_SECONDS);
         loadedUntilSeconds = Math.max(loadedUntilSeconds, atSeconds + heldSeconds + FADING_SECONDS);
+    }
+
+    /** Whether a load on the unit would take much of the band that a proof needs. */
+    public boolean isLargeUnderLoad() {
+        return reportSeconds < largeUntilSeconds;
     }
 
     public void forEach(Taker taker) {
