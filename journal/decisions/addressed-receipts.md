@@ -17,4 +17,7 @@ It gets one in `Receipts.addressed`, with the boot id of the report that it answ
 **Cost.** The mark never ends, and a pool that is created after such a restore gets it too, since the backup may have lacked that pool. An agent of 0.5.0 or earlier in a marked slot behind a bridge gets no receipt.
 It loses nothing, but its later records wait until it is upgraded, and it refuses commands once its journal is full. Direct units and clouds are not affected.
 
-**Left.** `status` has no trouble of its own for such a unit. Slots that 0.5.0 gave out after a restore have only the wait.
+**Naming it.** A unit that lists eight records or more, with the same stored one first for a minute, has the trouble `records_pile_up` and a finding. That goes by the symptom and not by the mark,
+so it covers any agent that takes no receipts. It heads the list of troubles, or twenty worse suspects would hide it from `status`.
+
+**Left.** Slots that 0.5.0 gave out after a restore have only the wait.

@@ -27,6 +27,7 @@ final class ScriptedPlanner implements Planner {
 
     final List<Report> heard = new ArrayList<>();
     final List<Integer> closed = new ArrayList<>();
+    final List<Integer> keepingRecords = new ArrayList<>();
     Outlook outlook = new Outlook.Met();
     final Map<Long, Outlook> outlookByEpoch = new HashMap<>();
     /** Null while power is proved to be inside the corridor. */
@@ -71,6 +72,11 @@ final class ScriptedPlanner implements Planner {
     @Override
     public void linkClosed(int slot, long nowMillis) {
         closed.add(slot);
+    }
+
+    @Override
+    public void keepsStoredRecords(int slot, long heardMillis) {
+        keepingRecords.add(slot);
     }
 
     @Override

@@ -30,6 +30,9 @@ final class Diagnosis {
     }
 
     private @Nullable Trouble troubleOf(TrackedUnit unit) {
+        if (unit.identity.keepsRecords(listenedSeconds)) {
+            return Trouble.RECORDS_PILE_UP;
+        }
         if (unit.identity.isShared(listenedSeconds)) {
             return Trouble.NAME_SHARED;
         }

@@ -49,6 +49,8 @@ public record Figures(
 
     /** Worst first. */
     public enum Trouble {
+        /** It takes no receipt, and will refuse commands once it is full. It is first, since the status has a finding for it. */
+        RECORDS_PILE_UP,
         /** Two devices report under its name. Neither gets load. */
         NAME_SHARED,
         /** Its clock started again under the same boot id, so no command to it could be fenced. It gets none. */

@@ -55,6 +55,18 @@ class TroublesTest {
     }
 
     @Test
+    void aUnitThatKeepsStoredRecordsIsNamedUntilThatStops() {
+        run(5, (_, report) -> report);
+        planner.keepsStoredRecords(51, nowMillis);
+        run(2, (_, report) -> report);
+        assertThat(planner.figures(nowMillis).suspects()).containsExactly(new Suspect("u51", Trouble.RECORDS_PILE_UP));
+        assertThat(planner.troubles(nowMillis, 0, 0).counts()).containsEntry(Trouble.RECORDS_PILE_UP, 1);
+
+        run(45, (_, report) -> report);
+        assertThat(planner.figures(nowMillis).suspects()).isEmpty();
+    }
+
+    @Test
     void twinsAndWrappedClocksComeFirstAndCountForNothing() {
         run(5, (_, report) -> report);
         run(10, (slot, report) -> switch (slot) {

@@ -10,6 +10,7 @@ const PAGE_UNITS = 100;
 
 /** @type {Record<string, string>} */
 const TROUBLES = {
+  records_pile_up: "Takes no receipts, so records pile up",
   name_shared: "Two devices use this name",
   clock_went_back: "Its clock went back",
   meter_stuck: "Meter stuck",

@@ -14,6 +14,7 @@ import tidewell.catalog.Placement;
 import tidewell.dispatch.Condition;
 import tidewell.dispatch.Lack;
 import tidewell.dispatch.wire.Alarm;
+import tidewell.input.Words;
 import tidewell.node.api.AlarmView;
 import tidewell.planner.Figures;
 import tidewell.protocol.Shards;
@@ -142,6 +143,22 @@ final class Diagnosis {
             found.add(Finding.warning(
                     "the reserve is being spent: the loss of a maker could not be made up in time",
                     "It is rebuilt when the target falls or units come back. If it lasts, enrol quick units or sell less.",
+                    view.pool()));
+        }
+        checkReceipts(view);
+    }
+
+    private void checkReceipts(PoolView view) {
+        List<String> units = view.suspects().stream()
+                .filter(suspect -> suspect.trouble().equals(Words.of(Figures.Trouble.RECORDS_PILE_UP)))
+                .map(PoolView.Suspect::unit)
+                .toList();
+        if (!units.isEmpty()) {
+            found.add(Finding.warning(
+                    "records pile up on unit " + units.getFirst() + (units.size() > 1 ? " and others" : "")
+                            + ", though the oldest are stored. A unit that is full refuses commands",
+                    "`tidewell troubles` lists them. Behind a bridge after a restore, upgrade agents of 0.5.0 or earlier,"
+                            + " and keep their journals. Otherwise see that receipts reach them.",
                     view.pool()));
         }
     }

@@ -69,6 +69,11 @@ final class PipelinedPlanner implements Planner {
     }
 
     @Override
+    public void keepsStoredRecords(int slot, long heardMillis) {
+        tell(() -> planner.keepsStoredRecords(slot, heardMillis));
+    }
+
+    @Override
     public void commanded(long stamp, Setpoints setpoints, long nowMillis) {
         tell(() -> planner.commanded(stamp, setpoints, nowMillis));
         handOver();

@@ -38,6 +38,8 @@ class DiagnosisTest {
             AMPLE,
             "down",
             AMPLE,
+            "suspects",
+            List.of(),
             "makers",
             List.of(new Figures.Maker("acme", 98, 2, 0))));
 
@@ -96,6 +98,15 @@ class DiagnosisTest {
     void unitsThatAreSetAsideAreAmongThoseThatAnswer() {
         view.put("makers", List.of(new Figures.Maker("acme", 100, 0, 30)));
         assertThat(screen(0, 1, 2)).contains("60 of the 200 units of maker acme answer, but are given no load");
+    }
+
+    @Test
+    void aUnitWhoseRecordsPileUpIsNamedWithTheRemedy() {
+        view.put("suspects", List.of(new PoolView.Suspect("u9", "meter_high")));
+        assertThat(screen(0, 1, 2)).startsWith("All is well");
+
+        view.put("suspects", List.of(new PoolView.Suspect("u7", "records_pile_up")));
+        assertThat(screen(0, 1, 2)).contains("WARNING   records pile up on unit u7", "upgrade agents");
     }
 
     @Test

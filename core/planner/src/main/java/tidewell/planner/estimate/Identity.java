@@ -1,6 +1,6 @@
 package tidewell.planner.estimate;
 
-/** Whether the reports under one unit's name come from one device with one clock. If not, no command is safe with it. */
+/** Whether the reports under one unit's name come from one device with one clock. If not, no command is safe with it. It also remembers other faults of the agent. */
 public final class Identity {
     /** Stragglers from before a reboot can bring an old boot id back once or twice. */
     private static final int TELLING_RETURNS = 4;
@@ -13,6 +13,7 @@ public final class Identity {
     private double returnedSeconds = Double.NEGATIVE_INFINITY;
     private double wentBackSeconds = Double.NEGATIVE_INFINITY;
     private double misreportedSeconds = Double.NEGATIVE_INFINITY;
+    private double keptRecordsSeconds = Double.NEGATIVE_INFINITY;
 
     void bootChanged(long fromBootId, long toBootId, double atSeconds) {
         if (toBootId == formerBootId || toBootId == earlierBootId) {
@@ -34,6 +35,15 @@ public final class Identity {
 
     public boolean hasMisreported(double nowSeconds) {
         return nowSeconds < misreportedSeconds + REMEMBERED_SECONDS;
+    }
+
+    /** A report listed records that were stored long ago. */
+    public void keptRecords(double atSeconds) {
+        keptRecordsSeconds = atSeconds;
+    }
+
+    public boolean keepsRecords(double nowSeconds) {
+        return nowSeconds < keptRecordsSeconds + REMEMBERED_SECONDS;
     }
 
     /** Two or three devices take turns under this name. */
