@@ -69,6 +69,13 @@ def _alarms_differ_by_node(history: History) -> History:
     return replace(history, alarms=[each._replace(id=each.id + each.node) for each in history.alarms])
 
 
+def _strays_untold(history: History) -> History:
+    """From when the cluster runs this release, since no lapse that began before is judged."""
+    since = max((span.end + 30 for span in history.spans if span.fault == "earlier_release"), default=0)
+    return replace(history, verdicts=[], samples=[
+        each._replace(true_kw=1e6) if each.at > since else each for each in history.samples])
+
+
 def _alarms_come_twice(history: History) -> History:
     return replace(history, alarms=history.alarms * 2)
 
@@ -146,8 +153,7 @@ PROMISES = [
     Promise("3i", "No short is told of a target that power has held, while it keeps to the corridor",
             verdicts.shortfalls_are_true, _all_told_short),
     Promise("3j", "While power stays off its target, a warning is left in each deadline",
-            power.lapses_are_told_again, lambda history: _changed("samples", true_kw=1e6)(
-                _emptied("verdicts")(history))),
+            power.lapses_are_told_again, _strays_untold),
     Promise("3k", "A short has the side of the lack, and its size within a factor of two",
             verdicts.shortfalls_have_their_size, _changed("verdicts", kw=1e6)),
     Promise("3l", "A target that awaits meters has its last word within 31 s of its due time",

@@ -88,7 +88,8 @@ def sizes_have_true_bounds(history: History) -> Cases:
     for kind in sorted(WARNINGS):
         for verdict, target, taken in _said(history, kind):
             if (verdict.as_of and verdict.least_kw is not None and verdict.most_kw is not None
-                    and (verdict.repeat <= 1 or in_force(taken, verdict.raised, verdict.raised) == [target])
+                    and (verdict.repeat <= 1 or in_force(taken, verdict.raised, verdict.raised) == [target]
+                         and verdict.raised < kept_until(history, target))
                     and abs(verdict.received - verdict.raised) < FRESH_S):
                 deadline, band = target.due + DEADLINE_S, band_kw(history, target.pool, target.target_kw)
                 start, end = ((verdict.as_of - ABOUT_S, verdict.as_of + ABOUT_S) if verdict.repeat > 1
