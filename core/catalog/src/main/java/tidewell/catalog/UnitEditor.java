@@ -187,6 +187,7 @@ final class UnitEditor {
                 || edit.hasChargeW()
                 || edit.hasCapacityWh()
                 || edit.hasMeterLagMs()
+                || edit.hasMeterErrorPermille()
                 || edit.hasCommandGapMs();
     }
 
@@ -350,6 +351,8 @@ final class UnitEditor {
                 .setChargeW(edit.hasChargeW() ? edit.getChargeW() : old.getChargeW())
                 .setCapacityWh(edit.hasCapacityWh() ? edit.getCapacityWh() : old.getCapacityWh())
                 .setMeterLagMs(edit.hasMeterLagMs() ? edit.getMeterLagMs() : old.getMeterLagMs())
+                .setMeterErrorPermille(
+                        edit.hasMeterErrorPermille() ? edit.getMeterErrorPermille() : old.getMeterErrorPermille())
                 .setCommandGapMs(edit.hasCommandGapMs() ? edit.getCommandGapMs() : old.getCommandGapMs())
                 .setStanding(edit.hasStanding() ? edit.getStanding() : old.getStanding())
                 .build();
@@ -442,6 +445,7 @@ final class UnitEditor {
                 .note("capacity_kwh", old.getCapacityWh() / 1e3, unit.getCapacityWh() / 1e3)
                 .note("meter_lag_ms", old.getMeterLagMs(), unit.getMeterLagMs())
                 .note("command_gap_ms", old.getCommandGapMs(), unit.getCommandGapMs())
+                .note(FleetRow.METER_ERROR, old.getMeterErrorPermille() / 10.0, unit.getMeterErrorPermille() / 10.0)
                 .note("owner", old.getOwner(), unit.getOwner())
                 .note(
                         "former_owner",

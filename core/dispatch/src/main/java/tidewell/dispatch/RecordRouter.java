@@ -54,7 +54,7 @@ final class RecordRouter {
     /** @param maker a former one, whose mark by name these records move, or {@link FormerMakers#BY_STAMP} */
     void take(Report report, String maker) {
         take(
-                StatedDoubt.inRecords(report),
+                StatedDoubt.inRecords(state.roster().unit(report.getSlot()), report),
                 maker,
                 new Origin(false, state.retirements().has(report.getSlot())));
     }

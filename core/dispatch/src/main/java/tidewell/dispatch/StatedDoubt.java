@@ -1,6 +1,8 @@
 package tidewell.dispatch;
 
 import tidewell.protocol.Counted;
+import tidewell.protocol.MeterError;
+import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Counters;
 import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
@@ -12,11 +14,11 @@ final class StatedDoubt {
     private StatedDoubt() {}
 
     /** The report as it came from its unit, with the meter's steady error and the lack of a counter in each record. */
-    static Report inRecords(Report report) {
-        if (report.getMeterErrorPermille() == 0 && !report.getRecordsFromReadings()) {
+    static Report inRecords(Unit enrolled, Report report) {
+        double share = MeterError.share(enrolled, report);
+        if (share == 0 && !report.getRecordsFromReadings()) {
             return report;
         }
-        double share = Math.min(Integer.toUnsignedLong(report.getMeterErrorPermille()), 1_000) / 1_000.0;
         Report.Builder amended = report.toBuilder();
         for (DeliveryRecord.Builder record : amended.getRecordsBuilderList()) {
             if (record.hasCounters()) {

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
  *
  * @param meterLagMillis how late the meter shows a value, by the maker's data sheet
  * @param commandGapMillis the least time that the maker allows between two changes of setpoint
+ * @param meterErrorPermille the most that the meter is off, by that data sheet, or 0 if that is not known
  */
 public record FleetRow(
         String unit,
@@ -21,18 +22,22 @@ public record FleetRow(
         int chargeWatts,
         int capacityWattHours,
         int meterLagMillis,
-        int commandGapMillis) {
+        int commandGapMillis,
+        int meterErrorPermille) {
+    public static final String METER_ERROR = "meter_error_pct";
+
     /** What every table that enrols a unit must have. */
     public static final List<String> COLUMNS =
             List.of("unit", "pool", "maker", "link", "discharge_kw", "charge_kw", "capacity_kwh");
 
     /** Those, and the ones that have a default. */
     public static final List<String> ALL_COLUMNS = Stream.concat(
-                    COLUMNS.stream(), Stream.of("meter_lag_ms", "command_gap_ms"))
+                    COLUMNS.stream(), Stream.of("meter_lag_ms", "command_gap_ms", METER_ERROR))
             .toList();
 
     public static final int MAX_METER_LAG_MILLIS = 60_000;
     public static final int MAX_COMMAND_GAP_MILLIS = 3_600_000;
+    public static final double MAX_METER_ERROR_PCT = 20;
     public static final int MAX_UNITS = 5_000_000;
     public static final int MAX_UPLOAD_BYTES = 400 << 20;
     public static final double MAX_RATING_KW = 100_000;
@@ -54,7 +59,7 @@ public record FleetRow(
             int dischargeWatts,
             int chargeWatts,
             int capacityWattHours) {
-        this(unit, pool, maker, link, dischargeWatts, chargeWatts, capacityWattHours, 0, 0);
+        this(unit, pool, maker, link, dischargeWatts, chargeWatts, capacityWattHours, 0, 0, 0);
     }
 
     public boolean direct() {
@@ -63,7 +68,10 @@ public record FleetRow(
 
     /** Writes the cells of {@link #ALL_COLUMNS}, and leaves the row open. */
     public TableWriter writeTo(TableWriter table) {
-        return writeRequiredTo(table).whole(meterLagMillis).whole(commandGapMillis);
+        return writeRequiredTo(table)
+                .whole(meterLagMillis)
+                .whole(commandGapMillis)
+                .number(meterErrorPermille / 10.0);
     }
 
     /** The same for {@link #COLUMNS}. */
@@ -85,6 +93,22 @@ public record FleetRow(
     /** A time in whole milliseconds, rounded up, which is 0 where none is given. */
     public static int millis(Table row, String column, int max) {
         return (int) Math.ceil(row.number(column, 0, max, 0));
+    }
+
+    /** Rounded up, and 0 where none is given. */
+    public static int meterErrorPermille(Table row) {
+        double pct = row.number(METER_ERROR, 0, MAX_METER_ERROR_PCT, 0);
+        if (pct > 0 && pct < 0.1) {
+            throw row.error(
+                    METER_ERROR,
+                    "no such meter is within " + Numbers.plain(pct) + "%. Write a percentage, such as 1 for 1%.");
+        }
+        return permille(pct);
+    }
+
+    /** Rounded up. */
+    public static int permille(double pct) {
+        return (int) Math.ceil(pct * 10 - 1e-9);
     }
 
     /** Reads the rows of one table, and remembers them in order to refuse a repeat. */
@@ -133,7 +157,8 @@ public record FleetRow(
                     thousandths(row, "charge_kw", MAX_RATING_KW),
                     thousandths(row, "capacity_kwh", MAX_CAPACITY_KWH),
                     millis(row, "meter_lag_ms", MAX_METER_LAG_MILLIS),
-                    millis(row, "command_gap_ms", MAX_COMMAND_GAP_MILLIS));
+                    millis(row, "command_gap_ms", MAX_COMMAND_GAP_MILLIS),
+                    meterErrorPermille(row));
         }
 
         public int count() {

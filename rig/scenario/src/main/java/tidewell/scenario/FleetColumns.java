@@ -43,7 +43,8 @@ final class FleetColumns {
                         told.getOrDefault("charge_kw", row.chargeWatts()),
                         told.getOrDefault("capacity_kwh", row.capacityWattHours()),
                         told.getOrDefault(METER_LAG, row.meterLagMillis()),
-                        told.getOrDefault("command_gap_ms", row.commandGapMillis())),
+                        told.getOrDefault("command_gap_ms", row.commandGapMillis()),
+                        told.getOrDefault(FleetRow.METER_ERROR, row.meterErrorPermille())),
                 physical);
     }
 
@@ -53,6 +54,8 @@ final class FleetColumns {
             case "capacity_kwh" -> told.put(name, thousandths(value, FleetRow.MAX_CAPACITY_KWH));
             case METER_LAG -> told.put(name, (int) value.whole(0, FleetRow.MAX_METER_LAG_MILLIS));
             case "command_gap_ms" -> told.put(name, (int) value.whole(0, FleetRow.MAX_COMMAND_GAP_MILLIS));
+            case FleetRow.METER_ERROR ->
+                told.put(name, FleetRow.permille(value.number(0, FleetRow.MAX_METER_ERROR_PCT)));
             default -> {
                 SimColumn column = Arrays.stream(SimColumn.values())
                         .filter(known -> known.header().equals(name))

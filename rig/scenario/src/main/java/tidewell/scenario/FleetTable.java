@@ -14,7 +14,8 @@ final class FleetTable {
     static void write(Path file, List<SimUnit> fleet) {
         boolean hasDataSheets = fleet.stream()
                 .map(SimUnit::nameplate)
-                .anyMatch(row -> row.meterLagMillis() > 0 || row.commandGapMillis() > 0);
+                .anyMatch(
+                        row -> row.meterLagMillis() > 0 || row.commandGapMillis() > 0 || row.meterErrorPermille() > 0);
         List<SimColumn> physical = Arrays.stream(SimColumn.values())
                 .filter(column ->
                         !column.isHardware() || fleet.stream().anyMatch(unit -> column.of(unit) != column.fallback))

@@ -117,7 +117,8 @@ final class RealHardware {
                 row.chargeWatts(),
                 row.capacityWattHours(),
                 meter.lagMillis,
-                limits.commandGapMillis);
+                limits.commandGapMillis,
+                row.meterErrorPermille());
         boolean idle = limits.wakeMillis > 0 && random.nextDouble() < IDLE_SHARE;
         return fitted(unit, told, motion, idle ? 0 : unit.houseKw(), hardware);
     }

@@ -134,6 +134,7 @@ final class Sheets {
                 "command_gap_ms",
                 column -> millis(row, column, FleetRow.MAX_COMMAND_GAP_MILLIS),
                 edit::setCommandGapMs);
+        given(row, FleetRow.METER_ERROR, _ -> FleetRow.meterErrorPermille(row), edit::setMeterErrorPermille);
         given(row, "owner", column -> owner(row, column), edit::setOwner);
         given(row, "former_owner", column -> owner(row, column), edit::setFormerOwner);
         given(

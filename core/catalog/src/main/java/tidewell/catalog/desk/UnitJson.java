@@ -38,6 +38,7 @@ record UnitJson(
         boolean superseded,
         int meterLagMs,
         int commandGapMs,
+        double meterErrorPct,
         @Nullable String formerOwner,
         @Nullable String ownerFrom,
         boolean pending,
@@ -58,7 +59,8 @@ record UnitJson(
             "meter_lag_ms",
             "command_gap_ms",
             "former_owner",
-            "owner_from");
+            "owner_from",
+            FleetRow.METER_ERROR);
     static final List<String> EDITABLE = COLUMNS.stream()
             .filter(column ->
                     !List.of("unit", "slot", "moving_to", "superseded").contains(column))
@@ -85,7 +87,8 @@ record UnitJson(
                         meterLagMs,
                         commandGapMs,
                         cellOf(formerOwner),
-                        ownerFrom)
+                        ownerFrom,
+                        meterErrorPct)
                 .map(Columns::text)
                 .toList();
     }
@@ -123,6 +126,7 @@ record UnitJson(
                 row.getSuperseded(),
                 unit.getMeterLagMs(),
                 unit.getCommandGapMs(),
+                unit.getMeterErrorPermille() / 10.0,
                 seller.map(FormerOwner::getOwner).orElse(null),
                 seller.map(former -> Instant.ofEpochMilli(former.getUntilUs() / 1_000)
                                 .toString())

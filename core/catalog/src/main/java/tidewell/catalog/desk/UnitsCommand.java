@@ -22,7 +22,7 @@ import tidewell.web.NodeOptions;
 public final class UnitsCommand implements Subcommand {
     private static final String ROUTE = "/v1/units";
     private static final String KEYS =
-            "pool, maker, link (cloud or direct), discharge_kw, charge_kw, capacity_kwh, owner, owner_from, meter_lag_ms and command_gap_ms.";
+            "pool, maker, link (cloud or direct), discharge_kw, charge_kw, capacity_kwh, owner, owner_from, meter_lag_ms, meter_error_pct and command_gap_ms.";
 
     @Spec
     private CommandSpec spec;

@@ -126,7 +126,7 @@ class OldListingTest extends DeskFixture {
     }
 
     private String listing(String rows) throws IOException {
-        return file(String.join(",", UnitJson.COLUMNS) + "\n" + rows);
+        return file(String.join(",", UnitJson.COLUMNS).replace(",meter_error_pct", "") + "\n" + rows);
     }
 
     private void awaitArrival() throws InterruptedException {

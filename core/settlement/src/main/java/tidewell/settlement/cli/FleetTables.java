@@ -149,7 +149,8 @@ final class FleetTables {
                 .setOwner(row.text("owner", ""))
                 .setStanding(row.choice("standing", Unit.Standing.class))
                 .setMeterLagMs(whole(row, "meter_lag_ms"))
-                .setCommandGapMs(whole(row, "command_gap_ms"));
+                .setCommandGapMs(whole(row, "command_gap_ms"))
+                .setMeterErrorPermille(FleetRow.meterErrorPermille(row));
         if (row.has("owner_from")) {
             unit.addFormerOwnersBuilder()
                     .setOwner(row.text("former_owner", ""))

@@ -170,7 +170,7 @@ public final class CsvExport {
     public static void units(String pool, List<Unit> bySlot, Predicate<Unit> superseded, OutputStream out) {
         var table = TableWriter.to(
                 out,
-                "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,owner,standing,superseded,meter_lag_ms,command_gap_ms,former_owner,owner_from");
+                "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,owner,standing,superseded,meter_lag_ms,command_gap_ms,former_owner,owner_from,meter_error_pct");
         for (Unit unit : bySlot) {
             table.text(unit.getName());
             table.text(pool).text(unit.getMaker()).text(unit.getDirect() ? "direct" : "cloud");
@@ -184,8 +184,8 @@ public final class CsvExport {
                     unit.getFormerOwnersList().reversed().stream().findFirst();
             table.text(former.map(FormerOwner::getOwner).orElse(""));
             table.text(former.map(last -> Times.text(last.getUntilUs() / 1_000_000 * 1_000_000))
-                            .orElse(""))
-                    .endRow();
+                    .orElse(""));
+            table.number(unit.getMeterErrorPermille() / 10.0).endRow();
         }
         table.flush();
     }
