@@ -1,6 +1,7 @@
 package tidewell.planner.control;
 
 import java.util.Arrays;
+import tidewell.planner.estimate.TrackedUnit;
 
 /** The commands of one tier while a {@link Split} works on them. Units are known by their row in the tier. */
 final class Draft {
@@ -54,9 +55,19 @@ final class Draft {
         return movedWatts;
     }
 
-    /** A deaf unit is steered only if nearly all are. It may be refusing the target's direction, and would take the other. */
-    boolean isBarred(int row, double watts) {
-        return table.is(tier.slots[row], UnitTable.DEAF) && targets.newest().isOpposedBy(watts);
+    /**
+     * Whether a deaf unit has been told in vain to turn to the target, and still has a load against it. It may be refusing
+     * that direction, and would take its former one again.
+     */
+    boolean hasFailedToTurn(int row) {
+        int slot = tier.slots[row];
+        if (!table.is(slot, UnitTable.DEAF)) {
+            return false;
+        }
+        TrackedUnit unit = table.unit(slot);
+        Targets.Target target = targets.newest();
+        return target.isOpposedBy(table.value(slot, UnitTable.SETPOINT_WATTS))
+                && !target.isOpposedBy(unit.commands.newestWatts(unit.link.sentSeconds()));
     }
 
     boolean isCommanded(int row) {
@@ -85,7 +96,6 @@ final class Draft {
             int watts = kinds[row] == Command.RENEWAL
                     ? oldWatts
                     : (int) Math.rint(newGoalWatts[row] / table.value(slot, UnitTable.GAIN));
-            watts = isBarred(row, watts) ? 0 : watts;
             assert watts == 0 || watts == oldWatts || !tier.is(row, Tier.LOCKED);
             commands.add(slot, watts, holds.seconds(slot, nowSeconds));
             changeWatts += watts - (double) oldWatts;

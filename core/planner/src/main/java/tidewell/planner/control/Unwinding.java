@@ -20,13 +20,28 @@ final class Unwinding {
     /** Up to this share of the sold power is left to the tiers' drift. Test loads and readying come to as much. */
     private static final double BEARABLE_SHARE = 0.005;
 
+    /** In a smaller log one unit's step is several bands, so the ramp is slower, by the square. */
+    private static final double AMPLE_UNITS = 150;
+
+    /** The drift is as fast as this by itself. */
+    private static final double LEAST_BANDS_PER_SECOND = 0.3;
+
+    /** The ramp waits while power is further from the target, since steering then needs the whole forecast. */
+    private static final double SETTLED_BANDS = 4;
+
     private double opposedWatts;
+    private double paceWattsPerSecond;
     private double wattsPerSecond;
     private int answerStep;
 
-    void follow(Survey survey, double soldWatts) {
+    void follow(Survey survey, Targets.Target target, double soldWatts) {
         opposedWatts = Math.max(0, Tier.opposedWatts(List.of(survey.tiers)) - BEARABLE_SHARE * soldWatts);
-        wattsPerSecond = Math.clamp(wattsPerSecond, opposedWatts / WHOLE_SECONDS, opposedWatts / ENDING_SECONDS);
+        double haste = Math.min(1, Math.pow(survey.table.rows() / AMPLE_UNITS, 2));
+        paceWattsPerSecond =
+                Math.clamp(paceWattsPerSecond, haste * opposedWatts / WHOLE_SECONDS, opposedWatts / ENDING_SECONDS);
+        boolean settled = Math.abs(survey.watts()[0] - target.watts) <= SETTLED_BANDS * target.bandWatts;
+        wattsPerSecond =
+                settled && paceWattsPerSecond >= LEAST_BANDS_PER_SECOND * target.bandWatts ? paceWattsPerSecond : 0;
         List<Tier> movable = survey.movableTiers();
         answerStep = movable.isEmpty()
                 ? STEPS
