@@ -348,7 +348,7 @@ paths:
       summary: Enrols or changes units, all or none
       description: >-
         The columns are unit, pool, maker, link, discharge_kw, charge_kw and capacity_kwh, and optionally
-        owner, standing, meter_lag_ms and command_gap_ms.
+        owner, standing, meter_lag_ms, meter_error_pct and command_gap_ms.
       parameters:
         - $ref: "#/components/parameters/dryRun"
         - $ref: "#/components/parameters/ticket"
@@ -1396,6 +1396,7 @@ components:
         superseded: {type: boolean, description: "It has since been enrolled in another slot."}
         meter_lag_ms: {type: integer}
         command_gap_ms: {type: integer}
+        meter_error_pct: {type: number, description: "The most that its meter is off, or 0 if that is not known."}
         former_owner: {type: string, description: "Who is paid until owner_from."}
         owner_from: {type: string, description: "Only while a change of owner is still to come."}
         pending: {type: boolean, description: "The pool is not known to have taken the last change of owner, and until then pays by what it had."}
