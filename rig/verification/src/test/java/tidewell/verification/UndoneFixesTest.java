@@ -41,6 +41,11 @@ class UndoneFixesTest {
 
     static Stream<Undone> fixes() {
         return Stream.of(
+                undo(
+                        "R2-whole-fleet",
+                        "catalog.FleetRestorer",
+                        "var settings = saved.getSettings().toBuilder()",
+                        "var settings = saved.getSettings().toBuilder().clearSchedule()"),
                 undo("L4-old-node-after-restore", "catalog.Origin", ": id == other.id", ": true"),
                 undo(
                         "M3d-told-its-former-slot",

@@ -3,9 +3,11 @@ package tidewell.verification.node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tidewell.verification.world.Check;
 import tidewell.verification.world.Timeline;
 import tools.jackson.databind.JsonNode;
@@ -14,6 +16,7 @@ import tools.jackson.databind.JsonNode;
 final class FleetDesk {
     private static final int MOST_POOLS = 3;
     private static final int LONG_KEEP_MILLIS = 300_000;
+    private static final String SCHEDULE_OF = "the schedule of ";
     private static final int MOST_HOMES = 26;
     private static final String NAMEPLATE = "discharge_kw=10 charge_kw=10 capacity_kwh=20";
 
@@ -311,7 +314,12 @@ final class FleetDesk {
         String table = "pool,from,until," + columns + "\n" + pool + ",2027-03-01T" + from + "Z,2027-03-01T09:00Z,"
                 + values + "\n";
         timeline.tell("the schedule is " + table.strip().replace("\n", " | "));
-        change(person, kind, pool, "schedule apply " + person.save("schedule.csv", table), "");
+        String[] cells = values.split(",", -1);
+        String[] names = columns.split(",", -1);
+        String wanted = IntStream.range(0, names.length)
+                .mapToObj(i -> names[i] + "=" + cells[i])
+                .collect(Collectors.joining(" "));
+        change(person, kind, SCHEDULE_OF + pool, "schedule apply " + person.save("schedule.csv", table), wanted);
     }
 
     private boolean set(Person person, String pool, String values) {
@@ -362,6 +370,9 @@ final class FleetDesk {
         }
         town.count("listings");
         confirmed.forEach((subject, values) -> values.forEach((column, value) -> {
+            if (subject.startsWith(SCHEDULE_OF)) {
+                return;
+            }
             JsonNode row = rows.get(subject);
             // A unit that arrives while the pools are listed in turn may be in none of them.
             boolean shown = row == null
@@ -378,6 +389,33 @@ final class FleetDesk {
                     String.valueOf(row));
         }));
         return true;
+    }
+
+    /** Says whether the node gave them. Every row of the desk's reaches to nine o'clock, and one of zero may be left out. */
+    boolean checkSchedules(Person person, int node) {
+        Optional<JsonNode> listing = person.getJson(node, "/v1/schedule");
+        listing.ifPresent(all -> town.pools
+                .keySet()
+                .forEach(pool -> confirmed(SCHEDULE_OF + pool).forEach((column, value) -> {
+                    double listed = all.path("schedule")
+                            .valueStream()
+                            .filter(row -> row.path("pool").asString().equals(pool)
+                                    && row.path("until").asString().startsWith("2027-03-01T09:00")
+                                    && row.hasNonNull(column))
+                            .mapToDouble(row -> row.path(column).asDouble())
+                            .findFirst()
+                            .orElse(0);
+                    timeline.require(
+                            listed == Double.parseDouble(value),
+                            Check.FLEET,
+                            "%s=%s of %s was confirmed, and node %d lists %s",
+                            column,
+                            value,
+                            pool,
+                            node,
+                            all);
+                })));
+        return listing.isPresent();
     }
 
     private static boolean shows(JsonNode row, String column, String value) {

@@ -304,6 +304,7 @@ public final class NodeWorld {
             timeline.require(statement.done(), Check.RECORDED, "no statement is issued: %s", statement.text());
         }
         inTime(Check.RECOVERS, "the refusal of listings", () -> fleet.checkListings(boss, town.nodes.any()));
+        inTime(Check.RECOVERS, "the refusal of schedules", () -> fleet.checkSchedules(boss, town.nodes.any()));
         inTime(Check.BACKED_UP, "the failing of backups", () -> archivist.backUp(boss));
     }
 
