@@ -142,7 +142,7 @@ public final class NodeCore implements AutoCloseable {
         new Timers(() -> watchdogs().values(), clock, parts.own(shell.machine().worker("timers"))).keepTicking();
         new WarningCourier(KeptWarnings.of(premises), pools, calls, this::replicasOf)
                 .keepOffering(loop("handing warnings over"));
-        new AlarmRoute(this::alarms, clock, streams).mount(router);
+        new AlarmRoute(this::alarms, clock, streams, informed).mount(router);
         new ConditionRoute(pools, streams).mount(router);
         new OnCallRoutes(selfCheck, pools, catalog, calls, clock).mount(router);
         new TroubleRoute(catalog, whereabouts, pools, calls).mount(router);

@@ -3,7 +3,6 @@ package tidewell.node;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tidewell.catalog.Catalog;
-import tidewell.node.api.NoticeRoute;
 import tidewell.node.api.TargetRoute;
 import tidewell.web.Access;
 import tidewell.web.Request;
@@ -13,8 +12,8 @@ import tidewell.web.identity.Identity;
 
 /** Until a starting node knows what is revoked, any client may be, and gets only what cannot wait. */
 final class RevocationGate {
-    /** A node that is cut off must still warn its operator. {@link NoticeRoute} keeps those warnings bare. */
-    private static final Set<String> OPEN = Set.of("/v1/health", "/v1/notices");
+    /** A node that is cut off must still warn its operator. The routes keep those warnings bare. */
+    private static final Set<String> OPEN = Set.of("/v1/health", "/v1/notices", "/v1/verdicts", "/v1/alarms");
 
     private static final String VOUCH = "/v1/nodes/{node}/vouch";
 

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.input.Folders;
 import tidewell.web.NodeClient;
 import tidewell.web.identity.Authority;
@@ -109,8 +111,6 @@ class SharedRevocationTest {
         assertThat(send(viewer, "GET", "/v1/pools?stale=true").statusCode()).isEqualTo(503);
         assertThat(send(admin, "POST", "/v1/nodes/2/vouch").statusCode()).isEqualTo(503);
         assertThat(send(admin, "POST", "/v1/nodes/refound").statusCode()).isEqualTo(503);
-        assertThat(send(viewer, "GET", "/v1/alarms").statusCode()).isEqualTo(503);
-        assertThat(send(viewer, "GET", "/v1/verdicts").statusCode()).isEqualTo(503);
         assertThat(send(viewer, "GET", "/v1/health").statusCode()).isEqualTo(200);
         assertThat(send(viewer, "GET", "/v1/notices").statusCode()).isEqualTo(200);
         assertThat(send(node(2), "GET", "/v1/status").statusCode()).isEqualTo(200);
@@ -130,18 +130,33 @@ class SharedRevocationTest {
     }
 
     /** Node 1 has its disk, and with it the pool. */
-    @Test
-    void itsWarningsAreBare() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/notices", "/v1/verdicts"})
+    void itsWarningsAreBare(String stream) throws Exception {
         cluster.stop(0, 1);
         cluster.start(1);
 
-        try (var listener = new NoticeListener(new NodeClient(cluster.address(1), operator), null)) {
+        try (var listener = new NoticeListener(new NodeClient(cluster.address(1), operator), stream, null)) {
             JsonNode warning = listener.next();
 
             assertThat(warning.path("cause").asString()).contains("has not heard its peers");
             assertThat(warning.path("kind").asString()).isEqualTo("unconfirmed");
             assertThat(warning.path("epoch").asLong()).isZero();
             assertThat(warning.path("kw").asDouble()).isZero();
+        }
+    }
+
+    @Test
+    void soIsItsAlarm() throws Exception {
+        cluster.stop(0, 1);
+        cluster.start(1);
+
+        try (var listener = new NoticeListener(new NodeClient(cluster.address(1), operator), "/v1/alarms", null)) {
+            JsonNode alarm = listener.next();
+
+            assertThat(alarm.path("cause").asString()).isEqualTo("no_coordinator");
+            assertThat(alarm.path("detail").asString()).contains("has not heard its peers");
+            assertThat(alarm.path("kw").asDouble()).isZero();
         }
     }
 

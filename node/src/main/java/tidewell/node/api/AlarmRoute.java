@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.protocol.Clock;
@@ -28,8 +29,12 @@ public final class AlarmRoute {
     private final Supplier<Map<String, Alarm>> newestByPool;
     private final Clock clock;
     private final EventStreams streams;
+    private final BooleanSupplier informed;
 
-    public AlarmRoute(Supplier<Map<String, Alarm>> newestByPool, Clock clock, EventStreams streams) {
+    /** @param informed whether the node knows yet which identities are revoked */
+    public AlarmRoute(
+            Supplier<Map<String, Alarm>> newestByPool, Clock clock, EventStreams streams, BooleanSupplier informed) {
+        this.informed = informed;
         this.newestByPool = newestByPool;
         this.clock = clock;
         this.streams = streams;
@@ -45,6 +50,12 @@ public final class AlarmRoute {
         for (long look = 0; ; look++) {
             var now = new TreeMap<>(newestByPool.get());
             now.keySet().removeIf(pool -> !listener.mayRead(pool));
+            if (!informed.getAsBoolean()) {
+                now.replaceAll((_, alarm) -> alarm.toBuilder()
+                        .clearWatts()
+                        .setDetail(NoticeRoute.BARE_CAUSE)
+                        .build());
+            }
             List<AlarmView> news = news(told, now, clock.wallMicros());
             for (AlarmView alarm : news) {
                 write(out, "data: " + Json.MAPPER.writeValueAsString(alarm) + "\n\n");

@@ -20,6 +20,7 @@ import tidewell.input.Words;
 import tidewell.node.pool.Bulletin;
 import tidewell.node.pool.NoticeBoard;
 import tidewell.node.pool.NoticeBoard.Posted;
+import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.log.Notice;
 import tidewell.web.Access;
 import tidewell.web.Json;
@@ -32,6 +33,9 @@ import tidewell.web.Router;
  * misses nothing.
  */
 public final class NoticeRoute {
+
+    static final String BARE_CAUSE =
+            "the node has just started, has not heard its peers, and cannot vouch for the pool";
 
     private static final Duration FRESH_LISTENER_GETS = Duration.ofSeconds(10);
     private static final Duration HEARTBEAT = Duration.ofMillis(500);
@@ -112,7 +116,9 @@ public final class NoticeRoute {
             write(out, "event: gap\ndata: {\"missed\":" + missed + "}\n\n");
         }
         for (Posted posted : news) {
-            if (wanted.test(posted)) {
+            if (wanted.test(posted)
+                    && (informed.getAsBoolean()
+                            || !NoticeKinds.isGoodNews(posted.notice().getKind()))) {
                 write(
                         out,
                         "id: " + source.idPrefix() + posted.number() + "\ndata: "
@@ -130,7 +136,7 @@ public final class NoticeRoute {
         return Notice.newBuilder()
                 .setKind(Notice.Kind.UNCONFIRMED)
                 .setRepeat(Repeats.ofLookout(notice.getRaisedUs()))
-                .setCause("the node has just started, has not heard its peers, and cannot vouch for the pool")
+                .setCause(BARE_CAUSE)
                 .setNode(notice.getNode())
                 .setRaisedUs(notice.getRaisedUs())
                 .build();
