@@ -15,6 +15,7 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 - [A reserve that plans keep](decisions/reserve.md)
 - [How long a silence stays in doubt](decisions/holds-and-trips.md)
 - [Commands that are safe if nothing follows](decisions/safe-commands.md)
+- [Loads that cancel each other come off at their own pace](decisions/no-fighting.md)
 
 ## Real batteries
 
@@ -28,6 +29,8 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 - [Fitting a kind's response](decisions/fitting-a-kind.md)
 - [A loss that late meters have yet to show](decisions/hidden-losses.md)
 - [Every family of the lab](decisions/lab-families.md)
+- [SunSpec claims only what a second source bears out](decisions/second-source.md)
+- [What no load has shown is `untested`](decisions/untested.md)
 
 ## Verdicts and notices
 
@@ -38,6 +41,9 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 - [One bound for a target's age](decisions/one-bound-for-age.md)
 - [Judging a target for as long as it stands](decisions/target-in-force.md)
 - [What a node does when it fails, stalls or starts](decisions/node-stalls.md)
+- [The mark means "on track by the estimate"](decisions/on-track.md)
+- [One judge, and one alarm](decisions/one-judge.md)
+- [One timeline for each target](decisions/one-timeline.md)
 
 ## Replication and failover
 
@@ -51,6 +57,7 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 - [Raft under overload](decisions/raft-under-load.md)
 - [Restarting under load, and the ahead-of-time cache](decisions/restarts.md)
 - [Three connections to each peer](decisions/peer-transport.md)
+- [A node that has had peers never acts alone](decisions/never-alone.md)
 
 ## Shards and scale
 
@@ -89,6 +96,9 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 - [The archive's figures](decisions/archive-figures.md)
 - [Awards as steps in a pool's settings](decisions/awards.md)
 - [The energy schedule, and what to propose](decisions/energy-schedule.md)
+- [A receipt that could reach the wrong device names its boot](decisions/addressed-receipts.md)
+- [A figure is measured, or comes with bounds](decisions/bounds.md)
+- [A correction has every command and record of the issue before it](decisions/corrections-rest-on-the-same-record.md)
 
 ## Operating
 
@@ -99,6 +109,9 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 - [One condition for a pool, and what "covers" means](decisions/pool-condition.md)
 - [The dashboard asks one node](decisions/dashboard.md)
 - [Trying the install guide and the runbook](decisions/runbook-trials.md)
+- [No mixed releases](decisions/no-mixed-releases.md)
+- [Nothing that a request gives is passed over](decisions/nothing-is-passed-over.md)
+- [A change counts from when the pool's log takes it](decisions/the-pool-dates-a-change.md)
 
 ## Interfaces
 
@@ -107,6 +120,7 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 - [Bounding all clients together](decisions/greedy-clients.md)
 - [Giving an IEC 104 setpoint a seq](decisions/iec104-setpoints.md)
 - [Protocols and formats against their texts](decisions/standards.md)
+- [The order of targets](decisions/order-of-targets.md)
 
 ## Checking
 
@@ -116,6 +130,8 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 - [Random faults on real processes](decisions/fault-campaign.md)
 - [Simulating the real code, and proving that the checks can fail](decisions/verification.md)
 - [Checking the promises from outside](decisions/audit.md)
+- [The lab as a gate](decisions/lab-gate.md)
+- [A cheaper simulator](decisions/simulator-cost.md)
 
 ## Bugs of 0.4.0
 
