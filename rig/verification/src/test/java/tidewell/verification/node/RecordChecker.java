@@ -8,7 +8,6 @@ import java.util.TreeMap;
 import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.verification.machine.Network;
 import tidewell.verification.node.Books.Asked;
-import tidewell.verification.node.Books.Key;
 import tidewell.verification.node.Books.Sent;
 import tidewell.verification.node.Rows.Row;
 import tidewell.verification.world.Check;
@@ -84,7 +83,7 @@ final class RecordChecker {
     }
 
     private void checkCommands(List<Row> commands, List<Row> unmatched) {
-        var rows = new HashMap<Key, Row>();
+        var rows = new HashMap<Books.Key, Row>();
         for (Row row : commands) {
             require(rows.put(row.key(), row) == null, Check.RECORDED, row.key() + " is there twice");
             Sent sent = books.commands.get(row.key());
@@ -99,7 +98,7 @@ final class RecordChecker {
                     row.key() + " is falsely said to be " + outcome);
             require(row.text("impossible").isEmpty(), Check.RECORDED, row.key() + " is said to be impossible: " + row);
         }
-        var strays = new HashMap<Key, Row>();
+        var strays = new HashMap<Books.Key, Row>();
         for (Row row : unmatched) {
             strays.put(row.key(), row);
             Sent sent = books.commands.get(row.key());
