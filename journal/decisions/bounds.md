@@ -50,16 +50,16 @@ The same scenarios on seeds 31 to 36, which nothing was fitted to. Most have 120
 | notes, a third of the units tripping three or four times | 40 | 1.3, 2.4, 4.8% | |
 | no counters | 24 | 9.5, 31, 65% | |
 
-Every pool's energy, shortfall and PJM accuracy and precision lay within its bounds. One time in band was 0.2 s outside, since a target had begun within a second, and the bounds now allow for that.
+Every pool's energy, shortfall and PJM accuracy and precision lay within its bounds. One time in band of 99 was 0.2 s above its high: all units stopped following at once, and the model spread that over their records. That is not mended.
 
 **Missed.** The aim was 1% with sound counters and no trip. Nine of those 134 are wider: six where the units stopped following halfway, two in pools of 30 units, and one under overload.
-For an owner of a single unit the median is 0.7%, and three in ten are over 1%. One in eleven of those was up to 2.2 Wh outside its bounds. The largest seen were meters' noise, which counts by how often a meter is read, but they were not traced one by one.
+For an owner of a single unit the median is 0.55%, and one in seven is over 1%. One direction in eight of such an owner was up to 2.2 Wh outside its bounds. The largest seen were meters' noise, which counts by how often a meter is read, but they were not traced one by one.
 PJM's bounds are wide, with a median of 0.14, and the German figures' 4%. No test has a truth for the German figures, or for PJM's delay.
 
 ## On real processes
 
-The audit, with `--hardware real` and `--load-units 300`, on a machine with a load of 80 to 250. Each row has two pools of 120 units. Widths are of the true energy of a direction.
-Its units trip about twice each in `local`, and the bounds allow for every `unheard` command, though almost none was applied.
+The audit, with `--hardware real` unless noted, and `--load-units 300`, on a machine with a load of 80 to 250. Each row has two pools of 120 units. Widths are of the true energy of a direction.
+Its units trip about twice each in `local` and `resize`, and the bounds allow for every `unheard` command, though almost none was applied.
 
 | seed | mode | agents | error of the figure | width for the pool | for owners | time in band | truth outside |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -67,10 +67,16 @@ Its units trip about twice each in `local`, and the bounds allow for every `unhe
 | 7202 | `local --shards 3` | counters | -1.2 to +0.2% | 12 to 35% | 11, 13% | 34, 48% | none |
 | 7203 | `local` | plain | -2.6 to +8.9% | 18 to 73% | 39, 45% | 53, 54% | none |
 | 7301 | `schedule`, no trip | notes | 0 to +0.7% | 0.8 to 2.0% | 1.5% | 13, 19% | one energy, one shortfall |
+| 7302 | `steps --split 3`, one pool with no trip | notes | 0 to +0.14% | 1.0 to 4.2% | 2.0% | 14, 21% | none |
+| 9003 | `resize`, ideal hardware | notes | -0.08 to +0.2% | 1.8 to 13% | 2.5, 8.7% | 10, 18% | none |
 
 **7301 broke the bounds**: its scheduled pool was paid 0.7% too much downward, and the low was 0.15% above the truth. Counters split a unit's energy where its own sign turns, which pins the pool's turn too,
 but not under a schedule. The margin on power is now doubled there. That run, stated again, is within its bounds, and so are twelve virtual runs with a schedule, which were before too.
 We first blamed the audit, which took a schedule to begin at its proposal and not when it was due. Mending that made the miss larger.
+
+**Open: a split widens the bounds as a trip does.** A unit's first record in a shard says nothing of its earlier commands, so those that never arrived stay `unheard`, and its last fall in the parent is modelled.
+The pool of 7302 that had no trip was 3.1% wide upward, and its owners broke the check `narrow`, which allows 1% of all the units' energy. The unit's clock could tie the two logs' records together. That is not built.
+
 In 7202, 31 open records of tripped units were never stored. The check `4h` demanded them, and now demands that they are `unheard`.
 
 ## Cost

@@ -19,7 +19,7 @@ final class UnitDoubt {
     private static final int LEAST_FALL_MILLIS = 300;
 
     /** Counters are split by sign only every 500 ms, so at a reversal about this long of the smaller setpoint cancels. */
-    private static final int CANCELLED_MILLIS = 125;
+    private static final int CANCELLED_MILLIS = 100;
 
     /** The same for a unit that swings past zero, as a time of the setpoint before. */
     private static final int RUNG_MILLIS = 5;
@@ -80,10 +80,14 @@ final class UnitDoubt {
         command.payee().mayBeMore(-wattMillis);
     }
 
-    /** It may have been applied, unless the unit had tripped before, and its next record shows that it noted none. */
-    void unheard(Arrivals.Dated dated) {
+    /**
+     * It may have been applied, unless the unit's notes show that it was not.
+     *
+     * @param falling the unit's last record had run out
+     */
+    void unheard(Arrivals.Dated dated, boolean falling) {
         Command command = dated.command();
-        if (trippedWithNotes && dated.isFollowedByRecord()) {
+        if ((trippedWithNotes && dated.isFollowedByRecord()) || (falling && dated.beforeNotedFall())) {
             return;
         }
         settle(command.proposedMillis());
