@@ -47,13 +47,13 @@ The same scenarios on seeds 31 to 36, which nothing was fitted to. Most have 120
 | agents | directions | energy: median, nine in ten, worst | time in band: median, worst |
 | --- | --- | --- | --- |
 | notes, no trip | 134 | 0.61, 0.89, 1.54% | 11, 49% |
-| notes, a third of the units tripping three or four times | 40 | 1.3, 2.4, 4.8% | |
+| notes, a third of the units tripping three or four times | 40 | 1.2, 2.0, 2.7% | |
 | no counters | 24 | 9.5, 31, 65% | |
 
 Every pool's energy, shortfall and PJM accuracy and precision lay within its bounds. One time in band of 99 was 0.2 s above its high: all units stopped following at once, and the model spread that over their records. That is not mended.
 
 **Missed.** The aim was 1% with sound counters and no trip. Nine of those 134 are wider: six where the units stopped following halfway, two in pools of 30 units, and one under overload.
-For an owner of a single unit the median is 0.55%, and one in seven is over 1%. One direction in eight of such an owner was up to 2.2 Wh outside its bounds. The largest seen were meters' noise, which counts by how often a meter is read, but they were not traced one by one.
+For an owner of a single unit the median is 0.55%, and one in seven is over 1%. One direction in eight of such an owner was up to 2.2 Wh outside its bounds, and with trips up to 2.8 Wh. The largest seen were meters' noise, which counts by how often a meter is read, but they were not traced one by one.
 PJM's bounds are wide, with a median of 0.14, and the German figures' 4%. No test has a truth for the German figures, or for PJM's delay.
 
 ## On real processes
@@ -68,6 +68,7 @@ Its units trip about twice each in `local` and `resize`, and the bounds allow fo
 | 7203 | `local` | plain | -2.6 to +8.9% | 18 to 73% | 39, 45% | 53, 54% | none |
 | 7301 | `schedule`, no trip | notes | 0 to +0.7% | 0.8 to 2.0% | 1.5% | 13, 19% | one energy, one shortfall |
 | 7302 | `steps --split 3`, one pool with no trip | notes | 0 to +0.14% | 1.0 to 4.2% | 2.0% | 14, 21% | none |
+| 7304 | `links`, one pool with a single trip | counters | -0.03 to +0.05% | 0.7 to 2.3% | 1.4, 1.8% | 10, 13% | none |
 | 9003 | `resize`, ideal hardware | notes | -0.08 to +0.2% | 1.8 to 13% | 2.5, 8.7% | 10, 18% | none |
 
 **7301 broke the bounds**: its scheduled pool was paid 0.7% too much downward, and the low was 0.15% above the truth. Counters split a unit's energy where its own sign turns, which pins the pool's turn too,
@@ -77,6 +78,8 @@ We first blamed the audit, which took a schedule to begin at its proposal and no
 **Open: a split widens the bounds as a trip does.** A unit's first record in a shard says nothing of its earlier commands, so those that never arrived stay `unheard`, and its last fall in the parent is modelled.
 The pool of 7302 that had no trip was 3.1% wide upward, and its owners broke the check `narrow`, which allows 1% of all the units' energy. The unit's clock could tie the two logs' records together. That is not built.
 
+These runs were made before a noted fall was taken to show that no command followed, which narrows the bounds after a trip: the worst virtual run went from 4.8 to 2.7%.
+In 7203 `in_band_s` itself was 3.5% of the time off, within its bounds. The audit also holds that figure to 3%, which this run breaks.
 In 7202, 31 open records of tripped units were never stored. The check `4h` demanded them, and now demands that they are `unheard`.
 
 ## Cost
