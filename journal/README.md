@@ -272,6 +272,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N27c: A successor doubted cut targets anew, and some were never judged](bugs/N27c-cuts-judged-anew-or-never.md)
 - [N28: A restart of all nodes ended a target as if the operator were silent (partly open)](bugs/N28-false-silence-after-a-restart.md)
 - [N29: A lost proposal lent its due time to a later target](bugs/N29-due-time-of-a-lost-proposal.md)
+- [N30: Some misses get no alarm (open)](bugs/N30-misses-with-no-alarm.md)
 
 ### Power
 

@@ -65,6 +65,10 @@ def _every_second_is_marked(history: History) -> History:
         for place, each in enumerate(verdicts) for marked in (0, 1)])
 
 
+def _all_left_unproved(history: History) -> History:
+    return _changed("samples", true_kw=1e6)(_changed("verdicts", kind="unproved")(history))
+
+
 def _alarms_differ_by_node(history: History) -> History:
     return replace(history, alarms=[each._replace(id=each.id + each.node) for each in history.alarms])
 
@@ -169,6 +173,8 @@ PROMISES = [
             power.alarms_are_not_taken_back, _every_second_is_marked),
     Promise("3r", "What power lacked lies within a warning's bounds",
             verdicts.sizes_have_true_bounds, _changed("verdicts", least_kw=1e6, most_kw=1e6)),
+    Promise("3s", "A target from which power stays over 1.5 bands away has an alarm within 4 s",
+            verdicts.plain_misses_are_alarmed, _all_left_unproved),
     Promise("episodes", "A pool has one alarm at a time, with one id on every node and through a failover",
             alarms.one_for_each_episode, _alarms_differ_by_node),
     Promise("ended", "An alarm that has ended does not stand again", alarms.ends_are_final, _alarms_come_twice),

@@ -39,7 +39,7 @@ def deliveries_are_recorded(history: History) -> Cases:
 def applied_commands_have_their_delivery(history: History) -> Cases:
     """
     Also if its unit tripped under it. An agent without notes may then never have reported any that the pool heard and
-    kept. Its command must stay `unheard`, by which the statement's bounds allow for it.
+    kept. Its command must stay `unheard`, by which the statement's bounds allow for it. But most are kept.
     """
     closed = {*map(address, history.deliveries)}
     reported = closed | {*map(address, history.open_records)}
@@ -51,6 +51,9 @@ def applied_commands_have_their_delivery(history: History) -> Cases:
                 yield row.delivered_w is not None or row.outcome == "unheard", row
             elif not history.open_records or address(row) in reported:
                 yield row.delivered_w is not None, row
+    if opened := [rows[each] for each in reported - closed if each in rows]:
+        kept = sum(row.delivered_w is not None for row in opened)
+        yield 2 * kept >= len(opened), ("of", len(opened), "open records that were reported, the record has", kept)
 
 
 def only_blips_are_impossible(history: History) -> Cases:

@@ -13,6 +13,8 @@ HELD_S = 0.5
 # From the deadline to the last word on a target that awaits meters. The docs say 30 s from its due time,
 # or 31 if the coordinator is lost.
 LAST_WORD_S = 27.5
+# As the scores have them.
+PLAIN_MISS_BANDS, WARM_UP_S = 1.5, 10
 SIZE_FACTOR = 2
 ABOUT_S = 0.3
 # A notice that is older than this came from a stream that was catching up.
@@ -117,6 +119,24 @@ def waiting_for_meters_ends(history: History) -> Cases:
             excused = 2 * len(hit) > replicas(history, target.due)
             yield (any(each.received <= end or excused for each in words),
                    (target, verdicts, faults(history, target.due, end), own_stall(history, target.due, end)))
+
+
+def plain_misses_are_alarmed(history: History) -> Cases:
+    """Of targets left `unproved`: any other has a `met` or an alarm. One not accepted stands for an alarm."""
+    unproved = {(each.pool, each.seq) for each in history.verdicts if each.kind == "unproved"}
+    accepted = {(each.pool, each.due) for each in history.attempts if each.answer == "accepted"}
+    told = [*((each.pool, each.received) for each in history.verdicts
+              if each.kind in WARNINGS and not each.awaiting_meters),
+            *{(each.pool, each.due) for each in history.attempts} - accepted]
+    taken = targets(history)
+    warm = min((each.due for each in taken), default=0) + WARM_UP_S
+    for target in taken:
+        powers = powers_kw(history, target.pool, target.due, target.due + DEADLINE_S)
+        if powers and target.due >= warm and (target.pool, target.seq) in unproved:
+            off_kw = max(min(powers) - target.sum_kw, target.sum_kw - max(powers))
+            yield (off_kw <= PLAIN_MISS_BANDS * band_kw(history, target.pool, target.target_kw)
+                   or any(pool == target.pool and abs(at - target.due) <= DEADLINE_S for pool, at in told),
+                   (target, "power stayed off by", off_kw))
 
 
 def _run_out(history: History, taken: list[Attempt]) -> Iterator[Attempt]:

@@ -45,11 +45,15 @@ class ShardedPoolTest {
 
     @Test
     void aSplitNearFullActivationMissesHardlyAnyTarget() {
-        assertThat(IntStream.rangeClosed(1, 10)
-                        .map(ShardedPoolTest::missesOfASplit)
-                        .sum())
-                .as("of 470 targets")
-                .isLessThan(20);
+        int[] misses = IntStream.rangeClosed(1, 10)
+                .map(ShardedPoolTest::missesOfASplit)
+                .toArray();
+
+        assertThat(IntStream.of(misses).sum()).as("of 470 targets").isLessThan(20);
+        assertThat(IntStream.of(misses))
+                .allMatch(count -> count <= 4)
+                .filteredOn(count -> count == 0)
+                .hasSizeGreaterThanOrEqualTo(3);
     }
 
     private static int missesOfASplit(int seed) {

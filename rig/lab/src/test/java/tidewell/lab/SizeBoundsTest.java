@@ -12,6 +12,7 @@ import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Outlook;
@@ -96,12 +97,12 @@ class SizeBoundsTest {
 
     /** The next target turns power back before the deadline, and has not been sent when the size is first told. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void forABriefTargetFarBeyondAllUnits(int seed) {
+    @CsvSource({"1, 3.5", "2, 3.5", "3, 3.5", "1, 5", "2, 5", "3, 5", "3, 6.5"})
+    void forABriefTargetFarBeyondAllUnits(int seed, double share) {
         assertBoundsHold(run(
                 Agents.WITH_OPEN_RECORDS,
                 "seed: " + seed + ", units: 120, duration_s: 40, hardware: real",
-                seconds -> seconds < 29.9 ? -1 : seconds < 31.9 ? 2 + 1.5 * seed : 0.9));
+                seconds -> seconds < 29.9 ? -1 : seconds < 31.9 ? share : 0.9));
     }
 
     /** No reading has shown how slow its units are. */
