@@ -58,8 +58,12 @@ final class Approach {
     /** By the energy counters: of the hindsight, or of all its time if it was not seen throughout. */
     private Range counted = Range.EMPTY;
 
+    /** What the estimate, less its own doubt, shows power to have come down to and up to. Low may be above high. */
+    private Range sure = Range.EMPTY;
+
     private long seenMillis;
     private boolean missed;
+    private boolean doubted;
 
     Approach(Targets.Target target) {
         this.target = target;
@@ -68,7 +72,7 @@ final class Approach {
         hindsightEndMillis = dueMillis + Math.min(HINDSIGHT_MILLIS, (deadlineMillis - dueMillis) / 3);
     }
 
-    void see(long nowMillis, Estimate estimate) {
+    void see(long nowMillis, Estimate estimate, double doubtWatts) {
         boolean broken = Math.min(nowMillis, deadlineMillis) > seenMillis + LONGEST_UNSEEN_MILLIS;
         missed |= broken;
         if (nowMillis < deadlineMillis) {
@@ -76,6 +80,9 @@ final class Approach {
             seen = seen.with(estimate.watts()[0]);
             withSilent.see(nowMillis, estimate.watts());
             withoutSilent.see(nowMillis, estimate.withoutSilentWatts());
+            double watts = estimate.watts()[0];
+            sure = nowMillis < hindsightEndMillis ? sure : sure.with(new Range(watts + doubtWatts, watts - doubtWatts));
+            doubted |= doubtWatts > 0;
         } else if (broken) {
             withSilent.ahead = withoutSilent.ahead = Range.EMPTY;
         }
@@ -101,6 +108,13 @@ final class Approach {
     OptionalDouble gapWatts(boolean withSilentUnits) {
         Path path = withSilentUnits ? withSilent : withoutSilent;
         return gapWatts(counted.with(path.past).with(path.ahead));
+    }
+
+    /** How far it may stay by the estimate's {@link OwnDoubt}, or 0 if that has none. */
+    double doubtedGapWatts() {
+        return doubted && !sure.equals(Range.EMPTY)
+                ? Sizes.larger(Math.max(0, target.watts - sure.highWatts), Math.min(0, target.watts - sure.lowWatts))
+                : 0;
     }
 
     /** The same by hindsight alone, or 0. */
