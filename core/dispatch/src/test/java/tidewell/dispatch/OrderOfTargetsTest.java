@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Notice;
+import tidewell.testkit.ExpectedToFail;
 
 /** A target that was sent before an accepted one never takes effect after it. */
 class OrderOfTargetsTest {
@@ -89,6 +90,18 @@ class OrderOfTargetsTest {
         setpoint(last + 1, -4_000, 73);
         setpoint(bench.lastTarget(1).seq() + 1, -4_000, 74);
         assertThat(bench.lastTarget(1).seq()).as("one leap for each telling").isEqualTo(last + Intake.LEAP + 2);
+    }
+
+    @Test
+    @ExpectedToFail("I1d")
+    void norIfAnotherCoordinatorHasToldItThat() {
+        setpoint(0, -3_000, 71);
+        long told = ((Answer.Refused) bench.answer(0, 1, 5_000)).lastSeq().orElseThrow();
+        bench.elect(2);
+        bench.run(3_000);
+        setpoint(told + 1, -4_000, 72);
+
+        assertThat(acceptedOf(told + 1_000_000)).isEmpty();
     }
 
     @Test
