@@ -1,5 +1,7 @@
 package tidewell.node;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tidewell.catalog.Catalog;
@@ -31,6 +33,14 @@ final class RevocationGate {
         var gated = new Router();
         for (Router.Route route : open.routes()) {
             gated.add(route.with(request -> {
+                if (!poll.informed().isDone() && isOwnVouch(route.path(), request)) {
+                    poll.vouch();
+                    // An empty catalog that was vouched for would wait for a majority, and no restore could found it
+                    // anew.
+                    if (catalog.directory().version() == 0) {
+                        return Response.json(Map.of("node", self, "pools", List.of(), "catalog", true));
+                    }
+                }
                 if (poll.informed().isDone() || admits(route.path(), request)) {
                     return route.handler().handle(request);
                 }
@@ -42,14 +52,12 @@ final class RevocationGate {
         return gated;
     }
 
+    private boolean isOwnVouch(String path, Request request) {
+        return path.equals(VOUCH) && request.identity().equals(Identity.node(self)) && request.pathLong("node") == self;
+    }
+
     private boolean admits(String path, Request request) {
-        if (request.identity().equals(Identity.node(self))) {
-            if (path.equals(VOUCH) && request.pathLong("node") == self) {
-                poll.vouch();
-            }
-            return true;
-        }
-        return OPEN.contains(path);
+        return request.identity().equals(Identity.node(self)) || OPEN.contains(path);
     }
 
     private String refusal() {

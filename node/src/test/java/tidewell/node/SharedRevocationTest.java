@@ -179,6 +179,22 @@ class SharedRevocationTest {
     }
 
     @Test
+    void thatWordMayBeForTheNodeThatThenFoundsTheCatalog() throws Exception {
+        cluster.stop(0, 1);
+        Folders.delete(NodeConfig.read(cluster.config(1)).data());
+        cluster.start(1, 2);
+        try (var own = new NodeClient(cluster.address(1), node(1))) {
+            own.post("/v1/nodes/1/vouch", Map.of(), JsonNode.class);
+        }
+
+        try (var client = new NodeClient(cluster.address(1), admin)) {
+            client.post("/v1/nodes/refound", Map.of(), JsonNode.class);
+            assertThat(client.get("/v1/nodes", JsonNode.class).toString())
+                    .contains(String.valueOf(cluster.address(2).getPort()));
+        }
+    }
+
+    @Test
     void aPeerThatHasLostItsDiskTooDoesNotEndThat() throws Exception {
         cluster.stop(0, 1);
         Folders.delete(NodeConfig.read(cluster.config(1)).data());
