@@ -461,12 +461,15 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [S8b: A frozen power register became the baseline (partly fixed)](bugs/S8b-frozen-baseline.md)
 - [S8c: Nudges broke a maker's gap between setpoints (partly open)](bugs/S8c-nudges-within-a-gap.md)
 - [S9: `tidewell sunspec`, paused past a hold, made an impossible record](bugs/S9-paused-agent.md)
+- [S10: A sound SunSpec unit is taken for a wrong meter (open)](bugs/S10-a-house-step-after-a-setpoint.md)
+- [S11: An inverter's own control changes under a load (open)](bugs/S11-own-control-changes-under-load.md)
 
 ### Interfaces
 
 - [I1: An older IEC 104 setpoint replaced a newer one](bugs/I1-setpoint-order.md)
 - [I1b: Setpoints were refused with no fault](bugs/I1b-setpoints-refused-with-no-fault.md)
 - [I1c: Through a station of 0.4.0 an older setpoint replaced a newer (partly open)](bugs/I1c-order-through-an-old-station.md)
+- [I1d: A stuck request replaces a newer setpoint after a failover (open)](bugs/I1d-stuck-after-a-fallback.md)
 - [I2: A held target came back](bugs/I2-hold-revived.md)
 - [I2b: A slow master's setpoint was not held](bugs/I2b-hold-for-a-slow-master.md)
 - [I3: A master heard of a miss after 4.3 to 4.7 s](bugs/I3-late-points.md)
