@@ -43,6 +43,9 @@ final class NoticeChecker {
     /** A size may be off by a band, or by this share. */
     private static final double SIZE_SHARE = 0.2;
 
+    /** A target from which power stays this far is an unalarmed miss, unless an alarm is within one deadline of it. */
+    private static final double PLAIN_MISS_BANDS = 1.5;
+
     private record Span(double lowWatts, double highWatts) {
         boolean meets(LongSummaryStatistics power) {
             return power.getMax() >= lowWatts && power.getMin() <= highWatts;
@@ -125,11 +128,12 @@ final class NoticeChecker {
         if (said.stream().noneMatch(notice -> notice.getKind() == MET || NoticeKinds.isAlarm(notice))) {
             scene.audit.count("targets left unproved");
             long dueMicros = dueMicros(first);
+            long nearMicros = (band(first, PLAIN_MISS_BANDS).meets(powerInTime(first)) ? 2 : 1) * deadlineMicros;
             timeline.require(
                     band(first).meets(powerInTime(first))
                             || truth.warnings().stream()
                                     .anyMatch(told -> NoticeKinds.isAlarm(told.notice())
-                                            && Math.abs(told.atMicros() - dueMicros) <= 2 * deadlineMicros),
+                                            && Math.abs(told.atMicros() - dueMicros) <= nearMicros),
                     Check.NEVER_SILENT,
                     "epoch %d was only called unproved, with no alarm near it, and power was %s",
                     first.getEpoch(),
@@ -364,8 +368,12 @@ final class NoticeChecker {
     }
 
     private Span band(Allocation first) {
+        return band(first, 1);
+    }
+
+    private Span band(Allocation first, double bands) {
         long watts = first.getTargetW() + first.getScheduledW();
-        double bandWatts = truth.bandWatts(first.getTargetW());
+        double bandWatts = bands * truth.bandWatts(first.getTargetW());
         return new Span(watts - bandWatts, watts + bandWatts);
     }
 
