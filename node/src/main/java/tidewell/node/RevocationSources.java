@@ -16,9 +16,13 @@ record RevocationSources(Catalog catalog, HostedPools pools) {
 
     /**
      * Each of these is enough: the voters of a log that has passed the rule, of which only a minority may have lost anything.
-     * An only voter has asked nobody, so it takes all nodes.
+     * An only voter has asked nobody, so it takes all nodes. So does a node that its witness keeps from starting any log.
      */
     List<List<Integer>> circles() {
+        List<Integer> awaited = catalog.awaitedNodes();
+        if (!awaited.isEmpty()) {
+            return List.of(awaited);
+        }
         return Stream.concat(
                         catalog.seatStatus().stream(),
                         pools.all().stream()

@@ -122,6 +122,7 @@ class OldDiskAloneTest {
     @Test
     void aRestoreEndsTheWaitForGood() {
         emptyAGrownCluster();
+        assertThat(cluster.node(0).catalog.awaitedNodes()).containsExactly(0, 1, 2);
 
         cluster.node(0).catalog.refound();
 
