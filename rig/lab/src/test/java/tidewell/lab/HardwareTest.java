@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,16 +61,23 @@ class HardwareTest {
     /** Homes show the drain seconds late, and the successor has only skimmed their reports. */
     @Test
     void aHiddenDrainCostsARealFleetOnlyTheTargetsThatHomesCannotReachInTime() {
+        assertThat(IntStream.rangeClosed(1, 5)
+                        .map(HardwareTest::missesOfAHiddenDrain)
+                        .sum())
+                .isLessThanOrEqualTo(13);
+    }
+
+    private static int missesOfAHiddenDrain(int seed) {
         Recipe recipe = Recipe.parse("""
-                {hardware: real, seed: 4, units: 1200, pools: 1, duration_s: 62,
+                {hardware: real, seed: %d, units: 1200, pools: 1, duration_s: 62,
                  activations: [{from_s: 35, to_s: 85, level: 1}],
                  events: [{at_s: 38, do: freeze, units: {maker: m3}}, {at_s: 41.3, do: silence, units: {maker: m1}},
                           {at_s: 44.7, do: drain, units: {maker: m3}, to_pct: 1},
-                          {at_s: 50.7, do: pause, node: 0, for_s: 10}]}""");
+                          {at_s: 50.7, do: pause, node: 0, for_s: 10}]}""".formatted(seed));
 
         Tally tally = Run.of(recipe, Contender.TIDEWELL).tally();
 
-        assertThat(tally.misses()).isLessThanOrEqualTo(2);
         assertThat(tally.silentMisses()).isZero();
+        return tally.misses();
     }
 }

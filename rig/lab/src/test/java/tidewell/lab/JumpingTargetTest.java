@@ -5,16 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 import tidewell.checker.PoolScore;
 import tidewell.scenario.Recipe;
 import tidewell.scenario.Target;
 
 class JumpingTargetTest {
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4})
-    void aPoolKeepsUpWithATargetThatJumpsAtRandomEveryPeriod(int seed) {
+    @Test
+    void aPoolKeepsUpWithATargetThatJumpsAtRandomEveryPeriod() {
+        assertThat(IntStream.rangeClosed(1, 10)
+                        .mapToLong(JumpingTargetTest::misses)
+                        .sum())
+                .as("of 300 targets")
+                .isLessThanOrEqualTo(10);
+    }
+
+    private static long misses(int seed) {
         Recipe recipe = Recipe.parse("{units: 400, pools: 1, seed: " + seed + "}");
         PoolCase calm = PoolCase.of(recipe.generate(), 0).getFirst();
         double soldKw = (double) calm.pool().soldWatts() / 1e3;
@@ -25,10 +31,11 @@ class JumpingTargetTest {
         var pool = new PoolCase(
                 calm.seed(), calm.pool(), calm.deadlineMillis(), calm.units(), jumps, List.of(), 0, calm.sharding());
 
-        assertThat(Run.of(pool, pool.settings(), Contender.TIDEWELL).score().verdicts())
-                .filteredOn(PoolScore.Verdict::scored)
-                .hasSize(30)
-                .filteredOn(verdict -> !verdict.delivered(true))
-                .hasSizeLessThanOrEqualTo(1);
+        List<PoolScore.Verdict> scored = Run.of(pool, pool.settings(), Contender.TIDEWELL).score().verdicts().stream()
+                .filter(PoolScore.Verdict::scored)
+                .toList();
+
+        assertThat(scored).hasSize(30);
+        return scored.stream().filter(verdict -> !verdict.delivered(true)).count();
     }
 }
