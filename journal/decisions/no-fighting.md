@@ -35,7 +35,9 @@ third of the sold power cannot be cancelled to within 0.3%.
 | the same in 3 shards | 10 | 16, 21 → **1.5, 1.9** | 0.0 → 0.1 |
 | 150 real units | 16 | 68, 101 → 12, 28 | 7.1 → 8.8 |
 
-Twenty families of the gate passed it: delivery went from 98.38 to 98.26%, throughput from 1.059 to 1.044, and commands fell by 7%.
+**Wrong guess.** Twenty families of the gate passed that, and all eighty did not: overshoot in `real-tiny-pools` went from 7 to 15%. So the ramp now waits while power is over four bands from the target,
+and is slower in a log of under 150 units, by the square. The whole gate then passed. On fresh seeds the worst gross power after a minute was 0.7% for 3,000 real units, 3.1% for 600, and 1.4% for 600 ideal ones.
+A pool of 60 ideal units still had 33%.
 
 **Cost.** A log of 200 real units or fewer misses the minute, and the smallest miss more targets. Two or three large units are all its quick ones, and each takes 1.4 commands a second.
 While the ramp lasts, the sum of the setpoints is several bands from the target. If the coordinator is lost then, power strays by as much until its successor steers.
@@ -44,5 +46,7 @@ While the ramp lasts, the sum of the setpoints is several bands from the target.
 
 An inverter that refuses to reverse looks like one that lost the command. It was sent its former setpoint again: as a probe, or, with no other unit within reach, as a renewal.
 It took that, so its hold never ended. It is now sent zero in both cases (`ProbeTest`). A silent unit is still told to do what it is presumed to do, since no report would show a stop.
+
+Stopping every such load of a deaf unit raised overshoot in `long-stall` from 1.8 to 4.9%, since some cancel late commands. So a unit that is steered unheard is stopped only once it has failed to turn (3.2%).
 
 **Cost.** If that zero lands, the pool lacks the unit's former load until its next report.
