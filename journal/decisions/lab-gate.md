@@ -42,3 +42,16 @@ shows one is luck. The rule now counts runs over 10%: three more in a family fai
 `tiny-pools` went from 0 to 2, and all families from 3 to 6. So one or two new wild runs pass unseen, and only more seeds can show them.
 
 The gate's power against real losses was tested only on made-up runs, in `GateTest`. The calibration is one trial.
+
+## The second baseline
+
+The one judge and the rule for "on track" passed the first baseline, and were stored so that their gain cannot be lost unseen.
+
+| mean of 800 runs | first | second |
+| --- | --- | --- |
+| false alarms, % | 10.68 | 1.09 |
+| delivered, % | 96.83 | 96.78 |
+| overshoot, % | 0.29 | 0.35 |
+| unalarmed misses in all | 3 | 9 |
+
+The last row is worse, though within the gate's floor, and the new baseline now allows it. See [N30](../bugs/N30-misses-with-no-alarm.md).
