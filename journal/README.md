@@ -132,6 +132,7 @@ figures of their time. The [docs](../README.md#documentation) describe today.
 - [Checking the promises from outside](decisions/audit.md)
 - [The lab as a gate](decisions/lab-gate.md)
 - [A cheaper simulator](decisions/simulator-cost.md)
+- [One seeded world runs the whole node](decisions/node-world.md)
 
 ## Bugs of 0.4.0
 
@@ -273,6 +274,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N28: A restart of all nodes ended a target as if the operator were silent (partly open)](bugs/N28-false-silence-after-a-restart.md)
 - [N29: A lost proposal lent its due time to a later target](bugs/N29-due-time-of-a-lost-proposal.md)
 - [N30: Some misses get no alarm (open)](bugs/N30-misses-with-no-alarm.md)
+- [N31: A repeated `short` can be too small (open)](bugs/N31-size-of-a-repeated-short.md)
 
 ### Power
 
@@ -320,6 +322,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P9: False reports drew a setpoint of four times the nameplate](bugs/P9-claimed-setpoint.md)
 - [P9b: A weak unit got a setpoint beyond its rating (partly open)](bugs/P9b-setpoints-of-weak-units.md)
 - [P18: A retired unit got a second zero](bugs/P18-a-second-zero-for-a-retired-unit.md)
+- [P19: Power can pass the schedule after the operator falls silent (open)](bugs/P19-beyond-the-schedule.md)
 
 ### Money
 
@@ -433,6 +436,8 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [R22b: New commands made up for lost ones in a correction (partly open)](bugs/R22b-new-evidence-for-lost.md)
 - [R23: One pool's failure stopped the statements of the others](bugs/R23-one-pool-stops-the-statements.md)
 - [R23b: `statement --archive` passed over a pool whose folder was missing](bugs/R23b-a-listed-pool-that-is-missing.md)
+- [R24: A backup that failed for a pool left a folder that did not verify](bugs/R24-checkpoint-of-a-failed-pool.md)
+- [R25: A restored pool read targets by the backup's sign](bugs/R25-the-backups-sign.md)
 
 ### Sites
 

@@ -1,0 +1,28 @@
+package tidewell.verification.pool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import tidewell.testkit.ExpectedToFail;
+import tidewell.verification.world.Check;
+
+/** Seeds beyond those of {@link EveryNoticeIsTrueTest} that break a check. A change can move a fault to another seed. */
+class RareMarketSeedsTest {
+    private static void assertKept(Check check, long... seeds) {
+        assertThat(LongStream.of(seeds).filter(seed -> MarketWorld.run(seed).broke(check)))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("N31")
+    void aRepeatedShortHasItsTrueSize() {
+        assertKept(Check.TRUE_NOTICES, 480);
+    }
+
+    @Test
+    @ExpectedToFail("P19")
+    void powerKeepsToTheScheduleOnceTheOperatorIsSilent() {
+        assertKept(Check.STAYS_OUT, 576, 592);
+    }
+}
