@@ -61,3 +61,17 @@ So a replica that stops writes what its log lacks to `notices/`, and the node of
   The lab's `real-failovers` has 11.8% false alarms on two seeds, against an aim of 5%. `real-calm` has none.
 - A target's last word can take 30 s, and each revision lists up to 15 open epochs in place of 6.
 - `core/dispatch` did not get shorter by this: the watches became about as many lines, which now include the alarm and refusals.
+
+## A thousand pools: the aim is missed
+
+The recipe `thousand-pools` (200,000 real units) overloads a machine of 32 cores, and must have no silent miss even so. 0.5.0 and 4bc1074d ran it alternately on a quiet one.
+
+| | delivered | silent misses | how it ended |
+| --- | --- | --- | --- |
+| 0.5.0, three runs | 6.5, 4.7 and 2.2% | 625, 585 and 141 | All were scored. |
+| one judge, run 1 | 6.0% | 680 | It was scored, with 2 unalarmed misses of 55,066. |
+| run 2 | | | The drill stopped after 184 s with "Too many open files" for a folder of a node. |
+| run 3 | | | It was ended after 380 s, while nodes still refused to export their records. |
+
+So a timer on a thread of its own does not help when the whole machine is starved, or the operator's side of the drill is. Which of those it is was not traced, nor were the two runs
+that did not finish. The runs' files were not kept.
