@@ -42,6 +42,7 @@ def restore(cluster: Cluster, run: Run, interrupted: bool = False) -> None:
     for node in cluster.founders:
         cluster.data(node).rename(cluster.data(node).with_suffix(".lost"))
         cluster.start(node)
+    one_is_missing = cluster.spare in run.nodes.http
     run.nodes.http = dict(enumerate(cluster.addresses("http_port")))
     await_true(run.nodes.all_ready, PATIENCE_S)
     command = ["restore", run.records.backup, "--pools", pools_csv, "--units", units_csv]
@@ -49,7 +50,12 @@ def restore(cluster: Cluster, run: Run, interrupted: bool = False) -> None:
         first = run.tidewell.start("restore", *command, *run.records.through())
         await_true(lambda: first.poll() is not None or any(cluster.data(0).glob("archive/*/*")), PATIENCE_S)
         first.kill()
-    probe("restore", "restore exits with", 0, run.records.command(*command))
+    asked = run.nodes.any()
+    if one_is_missing:
+        node = next(node for node, http in run.nodes.http.items() if http == asked)
+        probe("restore", "the vouch for the node that it asks exits with", 0,
+              run.tidewell.run("vouch", node, "--node", asked, "--tls", run.pki / f"node-{node}"))
+    probe("restore", "restore exits with", 0, run.tidewell.run(*command, "--node", asked, "--tls", run.pki / "admin"))
     probe("restore", "every node becomes ready", True, await_true(run.nodes.all_ready, PATIENCE_S))
     run.records.compare_sealed("restore")
     with run.targets(pools):
