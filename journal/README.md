@@ -380,6 +380,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M16: The audit misjudged shortfall, PJM's scores and requested energy](bugs/M16-the-audits-own-figures.md)
 - [M16b: The audit held its own delay against a target's date](bugs/M16b-an-age-that-was-written-late.md)
 - [M17: Today's statement booked the future as shortfall](bugs/M17-requested-in-the-future.md)
+- [M18: Late commands and agents without counters (open)](bugs/M18-late-commands-without-counters.md)
 
 ### Backup, restore and queries
 
