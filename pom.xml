@@ -20,6 +20,7 @@
     <module>site/sunspec</module>
     <module>core/settlement</module>
     <module>core/catalog</module>
+    <module>edge/desk</module>
     <module>edge/mqtt</module>
     <module>edge/iec104</module>
     <module>edge/dashboard</module>

@@ -36,6 +36,11 @@
     </dependency>
     <dependency>
       <groupId>tidewell</groupId>
+      <artifactId>tidewell-desk</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tidewell</groupId>
       <artifactId>tidewell-mqtt</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>tidewell</groupId>
-      <artifactId>tidewell-web</artifactId>
+      <artifactId>tidewell-input</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -43,6 +43,20 @@
             <importPath>${project.basedir}/../../protocol/src/main/protobuf</importPath>
           </importPaths>
         </configuration>
+      </plugin>
+      <plugin>
+        <!-- The tests of edge/desk use these fixtures. -->
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -37,12 +37,6 @@
       </exclusions>
     </dependency>
     <dependency>
-      <groupId>org.duckdb</groupId>
-      <artifactId>duckdb_jdbc</artifactId>
-      <version>1.5.6.0</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>tidewell</groupId>
       <artifactId>tidewell-testkit</artifactId>
       <version>${project.version}</version>
@@ -59,6 +53,20 @@
             <importPath>${project.basedir}/../../protocol/src/main/protobuf</importPath>
           </importPaths>
         </configuration>
+      </plugin>
+      <plugin>
+        <!-- The tests of edge/desk use these fixtures. -->
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <skip>false</skip>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -31,6 +31,8 @@ import tidewell.node.runtime.ProcessClock;
 import tidewell.node.runtime.RealMachine;
 import tidewell.node.runtime.SerialLoop;
 import tidewell.replication.FileDisk;
+import tidewell.web.Request;
+import tidewell.web.Router;
 
 /** Keeps the layers apart, whatever the module graph would allow. */
 class ArchitectureTest {
@@ -38,8 +40,8 @@ class ArchitectureTest {
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("tidewell");
 
-    private static final String[] DISPATCHER =
-            packages("planner", "dispatch", "replication", "settlement", "catalog", "iec104", "dashboard", "node");
+    private static final String[] DISPATCHER = packages(
+            "planner", "dispatch", "replication", "settlement", "catalog", "desk", "iec104", "dashboard", "node");
 
     /** The architecture: each module, and the others that it uses. */
     private static final Map<String, String> USES = Map.ofEntries(
@@ -54,12 +56,15 @@ class ArchitectureTest {
             entry("replication", "protocol"),
             // What a cluster keeps.
             entry("settlement", "protocol input web"),
-            entry("catalog", "protocol input web replication"),
+            entry("catalog", "protocol input replication"),
             // Its interfaces, and the process.
+            entry("desk", "protocol input web replication settlement catalog"),
             entry("mqtt", "protocol input web"),
             entry("iec104", "protocol input web planner dispatch"),
             entry("dashboard", "protocol web planner dispatch"),
-            entry("node", "protocol input web planner dispatch replication settlement catalog mqtt iec104 dashboard"),
+            entry(
+                    "node",
+                    "protocol input web planner dispatch replication settlement catalog desk mqtt iec104 dashboard"),
             // What runs beside a stock inverter.
             entry("sunspec", "protocol input web agent"),
             // The proving ground.
@@ -86,6 +91,16 @@ class ArchitectureTest {
                                 && !List.of(used.split(" ", -1)).contains(other))
                         .toArray(String[]::new)))
                 .check(PRODUCT));
+    }
+
+    @Test
+    void theCoreHasNoRouteOrCommand() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(packages("planner", "dispatch", "replication", "settlement", "catalog"))
+                .should()
+                .dependOnClassesThat(resideInAPackage("picocli..").or(belongToAnyOf(Router.class, Request.class)))
+                .check(PRODUCT);
     }
 
     /** They must go on while a pool's thread is held up. */

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine;
-import tidewell.settlement.cli.BackupCommand;
+import tidewell.desk.record.cli.BackupCommand;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.web.Json;
 import tools.jackson.databind.JsonNode;

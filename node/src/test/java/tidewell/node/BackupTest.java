@@ -14,14 +14,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.catalog.wire.UnitRow;
+import tidewell.desk.record.cli.BackupCommand;
+import tidewell.desk.record.cli.ExportCommand;
+import tidewell.desk.record.cli.QueryCommand;
+import tidewell.desk.record.cli.RestoreCommand;
+import tidewell.desk.record.cli.VerifyCommand;
 import tidewell.input.Folders;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.saved.SavedPool;
-import tidewell.settlement.cli.BackupCommand;
-import tidewell.settlement.cli.ExportCommand;
-import tidewell.settlement.cli.QueryCommand;
-import tidewell.settlement.cli.RestoreCommand;
-import tidewell.settlement.cli.VerifyCommand;
 import tidewell.settlement.proof.Checkpoint;
 
 /** A backup brings back everything, and neither it nor a restore harms what is there. */

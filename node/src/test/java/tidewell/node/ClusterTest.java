@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
-import tidewell.catalog.desk.NodesCommand;
+import tidewell.desk.fleet.NodesCommand;
 import tidewell.node.oncall.StatusCommand;
 import tidewell.node.oncall.VouchCommand;
 import tidewell.protocol.unit.Hello;

@@ -12,11 +12,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
+import tidewell.desk.record.cli.BackupCommand;
+import tidewell.desk.record.cli.CheckpointCommand;
+import tidewell.desk.record.cli.RestoreCommand;
+import tidewell.desk.record.cli.VerifyCommand;
 import tidewell.node.oncall.VouchCommand;
-import tidewell.settlement.cli.BackupCommand;
-import tidewell.settlement.cli.CheckpointCommand;
-import tidewell.settlement.cli.RestoreCommand;
-import tidewell.settlement.cli.VerifyCommand;
 
 /** The runbook's two remedies for a flipped byte in a pool's only log. It has sealed a segment since its backup. */
 @Timeout(120)

@@ -14,10 +14,10 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import tidewell.desk.record.cli.BackupCommand;
+import tidewell.desk.record.cli.RestoreCommand;
+import tidewell.desk.record.cli.VerifyCommand;
 import tidewell.protocol.log.Unit;
-import tidewell.settlement.cli.BackupCommand;
-import tidewell.settlement.cli.RestoreCommand;
-import tidewell.settlement.cli.VerifyCommand;
 
 /** More kills than {@link KilledBackupTest} has the time for, early in each backup, with whole tables and listings. */
 @Timeout(300) // Each round starts a real node and a real process.

@@ -14,11 +14,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
-import tidewell.catalog.desk.NodesCommand;
+import tidewell.desk.fleet.NodesCommand;
+import tidewell.desk.record.cli.BackupCommand;
+import tidewell.desk.record.cli.RestoreCommand;
 import tidewell.input.Folders;
 import tidewell.node.oncall.VouchCommand;
-import tidewell.settlement.cli.BackupCommand;
-import tidewell.settlement.cli.RestoreCommand;
 import tidewell.web.NodeClient;
 
 /** The membership commands against three real nodes. */

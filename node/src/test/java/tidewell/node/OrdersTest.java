@@ -6,8 +6,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import tidewell.catalog.desk.PoolsCommand;
-import tidewell.settlement.cli.PrequalifyCommand;
+import tidewell.desk.fleet.PoolsCommand;
+import tidewell.desk.record.cli.PrequalifyCommand;
 
 /** The control room's commands, against a real node. */
 @Timeout(120)

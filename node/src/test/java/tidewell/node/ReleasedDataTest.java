@@ -29,9 +29,9 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
-import tidewell.settlement.cli.BackupCommand;
-import tidewell.settlement.cli.RestoreCommand;
-import tidewell.settlement.cli.VerifyCommand;
+import tidewell.desk.record.cli.BackupCommand;
+import tidewell.desk.record.cli.RestoreCommand;
+import tidewell.desk.record.cli.VerifyCommand;
 
 /**
  * What each release stored opens whole. {@code packaging/sample} had the release itself write the files, and note the

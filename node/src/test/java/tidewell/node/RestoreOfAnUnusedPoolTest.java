@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import tidewell.settlement.cli.RestoreCommand;
+import tidewell.desk.record.cli.RestoreCommand;
 
 @Timeout(120)
 class RestoreOfAnUnusedPoolTest extends BackupFixture {

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.Objects;
 import java.util.Optional;
-import tidewell.catalog.desk.OrderJson;
+import tidewell.desk.fleet.OrderJson;
 import tidewell.dispatch.Answer;
 import tidewell.input.InputException;
 import tidewell.node.pool.HostedPool;

@@ -9,7 +9,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.Directory;
-import tidewell.catalog.desk.Proposals;
+import tidewell.desk.fleet.Proposals;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPools;
 import tidewell.protocol.Clock;

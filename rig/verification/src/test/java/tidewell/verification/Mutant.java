@@ -39,7 +39,7 @@ record Mutant(String type, String from, String to) {
 
     void compileInto(Path folder) throws IOException {
         String module = type.substring(0, type.indexOf('.'));
-        String group = Map.of("agent", "site", "node", "").getOrDefault(module, "core");
+        String group = Map.of("agent", "site", "desk", "edge", "node", "").getOrDefault(module, "core");
         Path original = Path.of("../..", group, module, "src/main/java/tidewell", type.replace('.', '/') + ".java");
         String source = Files.readString(original);
         var place = Pattern.compile(Pattern.quote(from).replace(" ", "\\E\\s*\\Q"));

@@ -52,7 +52,7 @@ class UndoneFixesTest {
                 undo(
                         "L12-current-listings",
                         Check.FLEET,
-                        "catalog.desk.CatalogApi",
+                        "desk.fleet.CatalogApi",
                         "await(catalog.confirm(), \"\");",
                         ""),
                 undo(

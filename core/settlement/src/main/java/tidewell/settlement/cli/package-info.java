@@ -1,2 +1,0 @@
-/** The commands of analysts and auditors. */
-package tidewell.settlement.cli;

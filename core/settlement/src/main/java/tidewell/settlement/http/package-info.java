@@ -1,2 +1,0 @@
-/** Serves the record, and takes a backup in. */
-package tidewell.settlement.http;

@@ -1,0 +1,185 @@
+package tidewell.desk.fleet;
+
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidewell.catalog.wire.ScheduleEdit;
+import tidewell.catalog.wire.ScheduleEdits;
+import tidewell.input.InputException;
+import tidewell.input.Moments;
+import tidewell.input.PoolRow;
+import tidewell.input.Table;
+import tidewell.protocol.Award;
+import tidewell.protocol.EnergySchedule;
+import tidewell.protocol.StepFunction;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Schedule;
+
+/** A table of what pools have sold: read as edits, and listed from a pool's settings. */
+final class ScheduleSheet {
+    static final List<String> COLUMNS = List.of("pool", "from", "until", "up_kw", "down_kw", "scheduled_kw");
+
+    private static final int MAX_ROWS = 100_000;
+    private static final List<String> IN_MEGAWATTS = List.of("up_mw", "down_mw", "scheduled_mw");
+    private static final List<String> BID = List.of("bid", "bid_id");
+
+    /** A stretch of whole quarter-hours in which nothing changes. A power is null where the pool has no such thing. */
+    record Row(
+            String pool,
+            String from,
+            String until,
+            @Nullable Double upKw,
+            @Nullable Double downKw,
+            @Nullable Double scheduledKw) {
+        List<String> cells() {
+            return Stream.concat(
+                            Stream.of(pool, from, until),
+                            Stream.<@Nullable Double>of(upKw, downKw, scheduledKw)
+                                    .map(Columns::text)
+                                    // After another number, the reader could take one or two digits for its decimals.
+                                    .map(cell -> cell.matches("[1-9][0-9]?") ? cell + ".0" : cell))
+                    .toList();
+        }
+    }
+
+    record Listing(List<Row> schedule) {}
+
+    private ScheduleSheet() {}
+
+    static ScheduleEdits.Builder read(Sheet sheet) {
+        var edits = ScheduleEdits.newBuilder();
+        var withoutEnd = new ArrayList<ScheduleEdit>();
+        List<String> bid =
+                BID.stream().filter(column -> !sheet.ignored().contains(column)).toList();
+        Table.readStrictly(sheet.source(), sheet.text(), List.of("pool", "from"), row -> {
+            if (edits.getEditsCount() == 0) {
+                sheet.checkColumns(
+                        row,
+                        Stream.of(COLUMNS, IN_MEGAWATTS, bid)
+                                .flatMap(List::stream)
+                                .toList());
+            }
+            if (edits.getEditsCount() == MAX_ROWS) {
+                throw row.error("there are more than " + MAX_ROWS + " rows. Split the table.");
+            }
+            ScheduleEdit edit = edit(row, sheet.zone())
+                    .setBid(bid.stream().filter(row::has).map(row::name).collect(Collectors.joining(" ")))
+                    .build();
+            edits.addEdits(edit);
+            if (!row.has("until")) {
+                withoutEnd.add(edit);
+            }
+        });
+        Sheets.refuseEmpty(sheet.source(), edits.getEditsCount());
+        refuseLongerBlocks(sheet.source(), withoutEnd);
+        return edits;
+    }
+
+    /** Rows with no end may each be meant to last until the next: two on the hour, or three on half-hours. */
+    private static void refuseLongerBlocks(String source, List<ScheduleEdit> withoutEnd) {
+        if (!allBeginOn(2 * Award.QUARTER_SECONDS, withoutEnd)) {
+            return;
+        }
+        int mostRows = allBeginOn(4 * Award.QUARTER_SECONDS, withoutEnd) ? 1 : 2;
+        var startsByPool = new HashMap<String, Set<Long>>();
+        for (ScheduleEdit edit : withoutEnd) {
+            Set<Long> starts = startsByPool.computeIfAbsent(edit.getPool(), _ -> new HashSet<>());
+            starts.add(edit.getFromS());
+            if (starts.size() > mostRows) {
+                throw new InputException(
+                        source + " line " + edit.getLine()
+                                + ": without until a row lasts a quarter-hour, but these rows lie further apart. Give each an until.");
+            }
+        }
+    }
+
+    private static boolean allBeginOn(int stepSeconds, List<ScheduleEdit> edits) {
+        return edits.stream().allMatch(edit -> edit.getFromS() % stepSeconds == 0);
+    }
+
+    private static ScheduleEdit.Builder edit(Table row, Optional<ZoneId> zone) {
+        long fromSecond = quarterHour(row, "from", zone);
+        long untilSecond = row.has("until") ? quarterHour(row, "until", zone) : fromSecond + Award.QUARTER_SECONDS;
+        if (row.has("until") && Moments.isDateAlone(row, "until")) {
+            throw row.error("until", "a date alone may mean the start of that day or its end. Add 00:00 or 24:00.");
+        }
+        if (!row.has("until") && Moments.isDateAlone(row, "from")) {
+            throw row.error("from", "a date alone may mean that day, or its first quarter-hour. Add an until.");
+        }
+        if (untilSecond <= fromSecond) {
+            throw row.error("until", "this is not after from.");
+        }
+        var edit = ScheduleEdit.newBuilder()
+                .setLine((int) row.line())
+                .setPool(row.name("pool"))
+                .setFromS(fromSecond)
+                .setUntilS(untilSecond);
+        watts(row, "up", 0).ifPresent(edit::setUpW);
+        watts(row, "down", 0).ifPresent(edit::setDownW);
+        watts(row, "scheduled", -PoolRow.MAX_SOLD_KW).ifPresent(edit::setScheduledW);
+        if (!edit.hasUpW() && !edit.hasDownW() && !edit.hasScheduledW()) {
+            throw row.error("it gives no power. The columns are: " + String.join(", ", COLUMNS) + ".");
+        }
+        return edit;
+    }
+
+    private static OptionalLong watts(Table row, String power, double leastKw) {
+        boolean mega = row.has(power + "_mw");
+        if (mega && row.has(power + "_kw")) {
+            throw row.error(power + "_mw", "the row has " + power + "_kw too. Give one of them.");
+        }
+        String column = power + (mega ? "_mw" : "_kw");
+        double unitKw = mega ? 1e3 : 1;
+        return row.has(column)
+                ? OptionalLong.of(Math.round(
+                        row.largeNumber(column, leastKw / unitKw, PoolRow.MAX_SOLD_KW / unitKw) * unitKw * 1e3))
+                : OptionalLong.empty();
+    }
+
+    private static long quarterHour(Table row, String column, Optional<ZoneId> zone) {
+        long second = Moments.read(row, column, zone).getEpochSecond();
+        if (second % Award.QUARTER_SECONDS != 0) {
+            throw row.error(column, "this is not on a quarter-hour. Use minute 00, 15, 30 or 45.");
+        }
+        return second;
+    }
+
+    /** From the quarter-hour in progress to the last change. Applied again, the rows change nothing. */
+    static List<Row> list(PoolSettings pool, long nowSecond) {
+        Schedule schedule = pool.getSchedule();
+        var changes = new TreeSet<Long>();
+        Stream.of(schedule.getUp(), schedule.getDown(), schedule.getEnergy())
+                .forEach(steps -> changes.addAll(steps.getFromSList()));
+        var rows = new ArrayList<Row>();
+        for (long change : List.copyOf(changes.tailSet(nowSecond, false))) {
+            changes.add(change / Award.QUARTER_SECONDS * Award.QUARTER_SECONDS);
+        }
+        for (long until : changes.tailSet(nowSecond, false)) {
+            Long from = changes.lower(until);
+            // A change to the quarter-hour in progress is listed for all of it, in place of what it replaced.
+            if (from != null && until % Award.QUARTER_SECONDS == 0) {
+                Award award = Award.at(pool, from);
+                boolean awarded = Award.haveBegun(pool, from);
+                long shownFrom = Math.max(from, nowSecond) / Award.QUARTER_SECONDS * Award.QUARTER_SECONDS;
+                rows.add(new Row(
+                        pool.getName(),
+                        Instant.ofEpochSecond(shownFrom).toString(),
+                        Instant.ofEpochSecond(until).toString(),
+                        awarded ? award.upWatts() / 1e3 : null,
+                        awarded ? award.downWatts() / 1e3 : null,
+                        EnergySchedule.exists(pool) ? StepFunction.wattsAt(schedule.getEnergy(), from) / 1e3 : null));
+            }
+        }
+        return rows;
+    }
+}

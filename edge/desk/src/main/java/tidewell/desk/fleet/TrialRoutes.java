@@ -1,0 +1,119 @@
+package tidewell.desk.fleet;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidewell.catalog.Catalog;
+import tidewell.catalog.Directory;
+import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.TrialEdit;
+import tidewell.input.InputException;
+import tidewell.input.TextFiles;
+import tidewell.protocol.Clock;
+import tidewell.protocol.Trials;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Trial;
+import tidewell.web.Access;
+import tidewell.web.HttpException;
+import tidewell.web.Request;
+import tidewell.web.Response;
+import tidewell.web.Router;
+
+/** The routes by which {@code tidewell prequalify} runs a pool's test. */
+record TrialRoutes(Catalog catalog, Clock clock, FleetRoutes.Asker asker, Changer changer) {
+    /** Sends a change to the catalog, and words the answer. */
+    interface Changer {
+        Response change(Request request, CatalogRequest.Builder change) throws IOException, InterruptedException;
+    }
+
+    /** Parallel lists: how long each step lasts, and its power. */
+    record Wanted(
+            @Nullable String group,
+            @Nullable List<@Nullable Integer> seconds,
+            @Nullable List<@Nullable Double> kw) {}
+
+    void mount(Router router) {
+        String route = "/v1/pools/{pool}/test";
+        List<String> which = List.of("from_s", "dry_run");
+        router.get(route, Access.READ, this::show)
+                .post(
+                        route,
+                        Access.ADMINISTER,
+                        List.of("dry_run"),
+                        request -> edit(request, TrialEdit.newBuilder().setBegin(trial(request.json(Wanted.class)))))
+                .action(
+                        route + "/stop",
+                        Access.ADMINISTER,
+                        which,
+                        request -> edit(request, TrialEdit.newBuilder().setStopFromS(fromSecond(request))))
+                .action(
+                        route + "/forget",
+                        Access.ADMINISTER,
+                        which,
+                        request -> edit(request, TrialEdit.newBuilder().setForgetFromS(fromSecond(request))));
+    }
+
+    private static long fromSecond(Request request) {
+        long second = request.queryLong("from_s", 0);
+        if (second <= 0) {
+            throw new InputException("from_s must name the test, as GET /v1/pools/{pool}/test gives it.");
+        }
+        return second;
+    }
+
+    private Response edit(Request request, TrialEdit.Builder edit) throws IOException, InterruptedException {
+        edit.setPool(request.path("pool")).setNowS(clock.wallSeconds());
+        return changer.change(request, CatalogRequest.newBuilder().setTrial(edit));
+    }
+
+    private Response show(Request request) throws InterruptedException {
+        asker.ask(CatalogRequest.newBuilder().setSurvey(true));
+        PoolSettings pool = catalog.directory()
+                .poolRow(request.path("pool"))
+                .filter(Directory::isPool)
+                .orElseThrow(() -> HttpException.notFound(
+                        "there is no pool " + TextFiles.quote(request.path("pool")) + ". See `tidewell pools list`."))
+                .getSettings();
+        var json = new LinkedHashMap<String, Object>();
+        json.put("now_s", clock.wallSeconds());
+        if (pool.hasTrial()) {
+            Trial trial = pool.getTrial();
+            json.put("group", trial.getGroup());
+            json.put("units", trial.getUnits());
+            json.put("from_s", trial.getFromS());
+            json.put("until_s", trial.getUntilS());
+            json.put("back_s", Trials.backSecond(trial));
+            json.put("stopped", trial.getStopped());
+        }
+        return Response.json(json);
+    }
+
+    private static Trial.Builder trial(Wanted wanted) {
+        if (wanted.seconds() == null
+                || wanted.kw() == null
+                || wanted.seconds().size() != wanted.kw().size()
+                || wanted.kw().isEmpty()
+                || wanted.kw().size() > Trials.MOST_STEPS) {
+            throw new InputException(
+                    "seconds and kw must be lists of the same length, from 1 to " + Trials.MOST_STEPS + ".");
+        }
+        if (wanted.group() != null && wanted.group().isBlank()) {
+            throw new InputException("group is empty. Name one, or leave it out to test the whole pool.");
+        }
+        var trial = Trial.newBuilder().setGroup(wanted.group() == null ? "" : wanted.group());
+        long after = 0;
+        for (int i = 0; i < wanted.kw().size(); i++) {
+            Integer seconds = wanted.seconds().get(i);
+            Double kw = wanted.kw().get(i);
+            if (seconds == null || kw == null || seconds < 1 || after + seconds > Trials.LONGEST_SECONDS) {
+                throw new InputException("each step needs a kw and at least 1 second, and all together may last "
+                        + Trials.LONGEST_SECONDS + " seconds.");
+            }
+            trial.getStepsBuilder().addFromS(after).addWatts(Math.round(kw * 1e3));
+            after += seconds;
+        }
+        trial.getStepsBuilder().addFromS(after).addWatts(0);
+        return trial;
+    }
+}

@@ -1,0 +1,209 @@
+package tidewell.desk.record.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import tidewell.input.Durable;
+import tidewell.input.FolderLock;
+import tidewell.input.InputException;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.saved.SavedFleet;
+import tidewell.protocol.saved.SavedPool;
+import tidewell.settlement.Question;
+import tidewell.settlement.proof.AuditFailure;
+import tidewell.settlement.proof.Checkpoint;
+import tidewell.settlement.proof.Extent;
+import tidewell.settlement.query.Parallel;
+import tidewell.settlement.wire.ShardHead;
+import tidewell.web.NodeClient;
+import tools.jackson.databind.JsonNode;
+
+/** {@code tidewell backup}. The fleet is read after the seals, so that it has every slot that the segments have. */
+@Command(
+        name = "backup",
+        description =
+                "Copy every pool's record, settings and units to a folder, or bring an earlier backup up to date.")
+public final class BackupCommand extends ClusterCommand {
+    private static final String WITHOUT_CATALOG =
+            "it was saved without the catalog, from its own log: recent changes of its settings, schedule and units may be lacking";
+
+    @Parameters(paramLabel = "DIR", description = "The backup's folder.")
+    private Path folder;
+
+    private final Attempts attempts = new Attempts();
+    private final Set<String> createdMeanwhile = new HashSet<>();
+
+    /** The pools whose rows in the catalog may not fit the backup's record. */
+    private final Set<String> unchecked = new HashSet<>();
+
+    @Override
+    void run(NodeClient client) throws IOException {
+        List<JsonNode> pools = pools(client);
+        if (pools.isEmpty()) {
+            throw new InputException("the cluster has no pools, so there is nothing to back up");
+        }
+        try (var _ = lock(Durable.createFolder(folder.resolve(".lock")))) {
+            // Earlier releases held a file that has the name of a possible pool.
+            if (Files.isRegularFile(folder.resolve("lock"))) {
+                try (var _ = lock(folder)) {
+                    Files.delete(folder.resolve("lock"));
+                }
+            }
+            BackupFolder backup = BackupFolder.open(folder);
+            // They would not list what they add, so a folder in that file's place keeps them out.
+            Durable.createFolder(folder.resolve("lock"));
+            update(client, pools, backup);
+        } catch (AuditFailure problem) {
+            throw new InputException(folder + ": " + problem.getMessage() + ", so name a new folder", problem);
+        }
+        attempts.problems().forEach((pool, problem) -> fail("pool " + pool + ": " + problem));
+    }
+
+    private FolderLock lock(Path place) throws IOException {
+        return FolderLock.take(place)
+                .orElseThrow(
+                        () -> new InputException("another backup is writing to " + folder + ": wait for it to end"));
+    }
+
+    private void update(NodeClient client, List<JsonNode> pools, BackupFolder backup) throws IOException {
+        // A seal is mostly waiting.
+        List<Optional<Checkpoint>> checkpoints =
+                Parallel.map(pools, pool -> attempts.of(name(pool), () -> new RemotePool(client, name(pool)).seal()));
+        var catalog = new Attempts();
+        Optional<SavedFleet> first = catalog.of("", () -> fleet(client));
+        for (int i = 0; i < pools.size(); i++) {
+            JsonNode listed = pools.get(i);
+            var remote = new RemotePool(client, name(listed));
+            checkpoints
+                    .get(i)
+                    .ifPresent(checkpoint -> attempts.of(
+                                    remote.name(), () -> copy(remote, checkpoint, first, listed, backup))
+                            .ifPresent(this::say));
+        }
+        if (first.isEmpty()) {
+            fail("the catalog did not give the fleet (" + catalog.problems().get("")
+                    + "). Each pool's own roster is saved instead, which may lack recent changes");
+        } else {
+            // Copying may have taken hours.
+            saveFleet(catalog.of("", () -> fleet(client)).orElse(first.get()), pools, backup);
+        }
+        for (String pool : backup.pools()) {
+            if (pools.stream().noneMatch(listed -> name(listed).equals(pool)) && !createdMeanwhile.contains(pool)) {
+                attempts.fail(pool, "the cluster does not have it, and the backup keeps it as it was");
+            }
+        }
+        try {
+            backup.noteRevoked(Revocations.of(client));
+        } catch (InputException unanswered) {
+            fail("the revoked certificates were not saved: " + unanswered.getMessage());
+        }
+        attempts.problems().forEach(backup::noteFailure);
+        backup.commit(attempts);
+    }
+
+    /** Returns what to tell the user. */
+    private String copy(
+            RemotePool remote, Checkpoint checkpoint, Optional<SavedFleet> fleet, JsonNode listed, BackupFolder backup)
+            throws IOException {
+        Backup before = backup.pool(remote.name());
+        long held = before.entry().extent(remote.name()).segments();
+        unchecked.add(remote.name());
+        backup.checkHistory(remote, checkpoint);
+        unchecked.remove(remote.name());
+        Optional<SavedPool> inCatalog = fleet.map(all ->
+                poolIn(all, remote.name()).orElseThrow(() -> new InputException("the catalog does not have it")));
+        if (inCatalog.isPresent()) {
+            backup.putFromCatalog(inCatalog.get(), fleet.orElseThrow());
+        }
+        SortedMap<String, Extent> logs = backup.copy(remote, checkpoint, progress("pool " + remote.name()));
+        if (inCatalog.isEmpty() || !hasEverySlot(inCatalog.get(), before, logs)) {
+            saveWithoutCatalog(remote, listed, logs, backup);
+        }
+        backup.noteRecord(remote.name(), logs);
+        return "pool " + remote.name() + ": " + checkpoint.segments() + " segments, " + (checkpoint.segments() - held)
+                + " new"
+                + (checkpoint.shards().isEmpty()
+                        ? ""
+                        : ", and "
+                                + checkpoint.shards().stream()
+                                        .mapToLong(ShardHead::getSegments)
+                                        .sum() + " segments in its "
+                                + checkpoint.shards().size() + " shards");
+    }
+
+    private boolean hasEverySlot(SavedPool fleet, Backup before, SortedMap<String, Extent> logs) throws IOException {
+        try {
+            new Backup(before.folder(), before.entry().withRecord(logs)).checkSlots(fleet);
+            return true;
+        } catch (AuditFailure lacking) {
+            unchecked.add(before.pool());
+            attempts.fail(
+                    before.pool(),
+                    "the catalog has lost units that the record has. The pool's own roster is saved instead");
+            return false;
+        }
+    }
+
+    private void saveWithoutCatalog(
+            RemotePool remote, JsonNode listed, SortedMap<String, Extent> logs, BackupFolder backup)
+            throws IOException {
+        Backup before = backup.pool(remote.name());
+        var after = new Backup(before.folder(), before.entry().withRecord(logs));
+        Optional<SavedPool> saved = backup.savedFleet(remote.name());
+        PoolSettings logged = saved.isPresent() && logs.equals(before.entry().logs())
+                ? saved.get().getSettings()
+                : FleetTables.logged(
+                        before.folder(), after.entry().extent(remote.name()).segments());
+        // A pool has no roster in the middle of a split. The units that were saved before may do for its record.
+        SavedPool fleet = attempts.of(remote.name(), () -> roster(remote, listed, logged))
+                .or(() -> saved.map(
+                        earlier -> earlier.toBuilder().setSettings(logged).build()))
+                .orElseThrow(() -> new InputException("it has no roster"));
+        after.checkSlots(fleet);
+        backup.putFleet(
+                saved.isPresent() ? FleetTables.overlay(fleet, saved.get()) : fleet,
+                before.entry().savedUs(),
+                WITHOUT_CATALOG);
+    }
+
+    private void saveFleet(SavedFleet fleet, List<JsonNode> pools, BackupFolder backup) {
+        for (SavedPool pool : fleet.getPoolsList()) {
+            String name = pool.getSettings().getName();
+            boolean isNew = !backup.pools().contains(name);
+            if (isNew || !unchecked.contains(name)) {
+                attempts.of(name, () -> {
+                    backup.putFromCatalog(pool, fleet);
+                    return pool;
+                });
+            }
+            if (pools.stream().noneMatch(listed -> name(listed).equals(name))) {
+                createdMeanwhile.add(name);
+                if (isNew && backup.pools().contains(name)) {
+                    backup.noteRecord(name, new TreeMap<>());
+                }
+            }
+        }
+    }
+
+    private static SavedPool roster(RemotePool remote, JsonNode listed, PoolSettings logged) throws IOException {
+        var roster = new ByteArrayOutputStream();
+        remote.copy("roster.csv", Question.EVERYTHING, roster);
+        return FleetTables.read(listed, new StringReader(roster.toString(UTF_8)), logged);
+    }
+
+    private static String name(JsonNode pool) {
+        return pool.path("pool").asString();
+    }
+}

@@ -1,0 +1,64 @@
+package tidewell.desk.record.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tidewell.input.InputException;
+import tidewell.settlement.Document;
+import tidewell.settlement.Question;
+import tidewell.settlement.proof.Checkpoint;
+import tidewell.web.Json;
+import tidewell.web.NodeClient;
+
+/** {@code tidewell export}. The node only sends its segments; the tables are made here, at no cost to dispatch. */
+@Command(
+        name = "export",
+        description = "Write a period of a pool's record as tables, with the evidence that `verify` checks them by.")
+public final class ExportCommand extends ClusterCommand {
+    enum Format {
+        CSV,
+        PARQUET
+    }
+
+    @Option(names = "--pool", required = true, paramLabel = "NAME", description = "The pool.")
+    private String pool;
+
+    @Option(names = "--format", defaultValue = "CSV", description = "csv (default) or parquet.")
+    private Format format;
+
+    @Option(names = "--out", required = true, paramLabel = "DIR", description = "A new folder.")
+    private Path out;
+
+    @Mixin
+    private PeriodOptions period;
+
+    @Override
+    void run(NodeClient client) throws IOException {
+        Question question = period.question();
+        Outputs.newFolder(out, folder -> export(new RemotePool(client, pool), question, folder));
+        say("Exported pool " + pool + " to " + out + ".");
+    }
+
+    private boolean export(RemotePool remote, Question question, Path folder) throws IOException {
+        Checkpoint checkpoint = remote.seal();
+        if (checkpoint.segments() == 0) {
+            throw new InputException("pool " + pool + " has had no target, so there is nothing to export");
+        }
+        remote.export(question, checkpoint, Manifest.evidence(folder), progress("fetching segments"));
+        var documents = List.of(
+                format == Format.CSV ? Document.COMMANDS : Document.PARQUET,
+                Document.REVISIONS,
+                Document.NOTICES,
+                Document.UNMATCHED);
+        var manifest = new Manifest(Manifest.FORMAT, question.parameters(), documents);
+        for (Document document : documents) {
+            Progress writing = progress("writing " + document.path());
+            Outputs.file(folder.resolve(document.path()), stream -> manifest.write(folder, document, writing, stream));
+        }
+        Outputs.file(folder.resolve(Manifest.FILE), stream -> stream.write(Json.MAPPER.writeValueAsBytes(manifest)));
+        return true;
+    }
+}

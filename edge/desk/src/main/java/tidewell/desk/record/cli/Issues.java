@@ -1,0 +1,142 @@
+package tidewell.desk.record.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import tidewell.input.InputException;
+import tidewell.settlement.Document;
+
+/** One period's statement and its numbered corrections, each in a folder. What has been issued is never rewritten. */
+record Issues(Path folder) {
+    static final List<Document> TABLES = List.of(Document.STATEMENT, Document.OWNERS);
+
+    private static final String BASIS = "as-of.txt";
+    private static final String UNFINISHED = "unfinished.txt";
+
+    interface Tables {
+        void write(Document table, long asOf, OutputStream out) throws IOException;
+    }
+
+    enum Result {
+        ISSUED,
+        UNCHANGED,
+        /** The record has lost some of what the latest issue rests on, so that one stands. */
+        LACKING
+    }
+
+    static Issues of(Path root, String pool, Object period, ZoneId zone) {
+        return new Issues(root.resolve(pool).resolve(period + "_" + zone.getId().replaceAll("[/:]", "-")));
+    }
+
+    /** The first, if there is none yet. */
+    Path latest() {
+        return numbered(Math.max(0, count() - 1));
+    }
+
+    /** For a source that may only be old. A shorter chain on a node has been restored. */
+    void requireAsLongAs(long segments) throws IOException {
+        Path latest = latest();
+        if (count() > 0 && segments < basis(latest)) {
+            throw new InputException(latest + " rests on " + basis(latest) + " segments, and this source has only "
+                    + segments + ": read a newer one, or ask a node");
+        }
+    }
+
+    /**
+     * @param unfinished why the period is not over, if it is not
+     * @param ofADay false for sums of other issues
+     */
+    Result issue(long asOf, Optional<String> unfinished, boolean ofADay, Tables tables) throws IOException {
+        Path latest = latest();
+        boolean first = count() == 0;
+        var lacking = new AtomicBoolean();
+        boolean issued = Outputs.newFolder(numbered(count()), next -> {
+            boolean changed = first || (Files.exists(latest.resolve(UNFINISHED)) && unfinished.isEmpty());
+            for (Document table : TABLES) {
+                Path file = next.resolve(table.path());
+                Outputs.file(file, out -> tables.write(table, asOf, out));
+                changed = changed || !sameFigures(latest.resolve(table.path()), file);
+            }
+            if (ofADay && changed) {
+                new IssuedGrounds(next).write(tables, asOf);
+            }
+            Outputs.file(next.resolve(BASIS), out -> out.write((asOf + "\n").getBytes(UTF_8)));
+            if (unfinished.isPresent()) {
+                Outputs.file(next.resolve(UNFINISHED), out -> out.write((unfinished.get() + "\n").getBytes(UTF_8)));
+            }
+            lacking.set(changed && !first && ofADay && !hasAllOf(latest, next, asOf, tables));
+            return changed && !lacking.get();
+        });
+        return issued ? Result.ISSUED : lacking.get() ? Result.LACKING : Result.UNCHANGED;
+    }
+
+    /** An issue of 0.5.0 or before has only counts, which can hide a loss. So only its own chain corrects it. */
+    private static boolean hasAllOf(Path issued, Path fresh, long asOf, Tables tables) throws IOException {
+        var grounds = new IssuedGrounds(issued);
+        if (grounds.exist() && !grounds.areAllIn(new IssuedGrounds(fresh))) {
+            return false;
+        }
+        String owners = Document.OWNERS.path();
+        long basis = basis(issued);
+        return (grounds.exist() && Grounds.availabilityIsKept(issued.resolve(owners), fresh.resolve(owners)))
+                || (basis <= asOf && canBeMadeAgain(issued.resolve(owners), basis, fresh.resolve("again.csv"), tables));
+    }
+
+    /** If so, the chain that it was issued from has only grown. */
+    private static boolean canBeMadeAgain(Path issued, long basis, Path scratch, Tables tables) throws IOException {
+        try {
+            Outputs.file(scratch, out -> tables.write(Document.OWNERS, basis, out));
+            return Grounds.areAlike(issued, scratch);
+        } catch (InputException | IOException shardWentBack) {
+            return false;
+        } finally {
+            Files.deleteIfExists(scratch);
+        }
+    }
+
+    boolean exist() {
+        return count() > 0;
+    }
+
+    private int count() {
+        int count = 0;
+        while (Files.exists(numbered(count))) {
+            count++;
+        }
+        return count;
+    }
+
+    private Path numbered(int number) {
+        return folder.resolve(number == 0 ? "statement" : "correction-" + number);
+    }
+
+    /** Columns that a newer release has added at the end are no reason for a correction. */
+    private static boolean sameFigures(Path issued, Path fresh) throws IOException {
+        try (var old = Files.newBufferedReader(issued);
+                var now = Files.newBufferedReader(fresh)) {
+            for (String line = old.readLine(); line != null; line = old.readLine()) {
+                String other = now.readLine();
+                if (other == null || !(other + ",").startsWith(line + ",")) {
+                    return false;
+                }
+            }
+            return now.readLine() == null;
+        }
+    }
+
+    private static long basis(Path issue) throws IOException {
+        try {
+            return Long.parseLong(Files.readString(issue.resolve(BASIS)).strip());
+        } catch (NumberFormatException problem) {
+            throw new InputException(
+                    issue.resolve(BASIS) + " must hold the number of a segment: put it back as it was issued", problem);
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package tidewell.desk.record.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tidewell.settlement.Question;
+import tidewell.web.NodeClient;
+
+/** {@code tidewell prove}. */
+@Command(name = "prove", description = "Prove one unit's rows against a checkpoint, and show no other unit's.")
+public final class ProveCommand extends ClusterCommand {
+    @Option(names = "--pool", required = true, paramLabel = "NAME", description = "The unit's pool.")
+    private String pool;
+
+    @Option(names = "--unit", required = true, paramLabel = "NAME", description = "The unit.")
+    private String unit;
+
+    @Option(
+            names = "--as-of",
+            paramLabel = "SEGMENT",
+            description = "Prove against the checkpoint of this many segments (default: a new one).")
+    private @Nullable Long asOf;
+
+    @Option(names = "--out", paramLabel = "FILE", description = "Where to write the JSON (default: standard output).")
+    private @Nullable Path out;
+
+    @Mixin
+    private PeriodOptions period;
+
+    @Override
+    void run(NodeClient client) throws IOException {
+        Question question =
+                period.question().with("unit", unit).with("as_of", asOf).with("seal", asOf == null);
+        Outputs.file(out, stream -> new RemotePool(client, pool).copy("proof.json", question, stream));
+    }
+}

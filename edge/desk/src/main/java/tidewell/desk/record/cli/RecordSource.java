@@ -1,0 +1,139 @@
+package tidewell.desk.record.cli;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import tidewell.input.InputException;
+import tidewell.settlement.Document;
+import tidewell.settlement.Question;
+import tidewell.settlement.query.Times;
+import tidewell.settlement.segment.Chain;
+import tidewell.settlement.segment.DamageException;
+import tidewell.settlement.segment.Link;
+import tidewell.settlement.segment.SegmentFolder;
+import tidewell.web.HttpException;
+import tidewell.web.NodeClient;
+
+/** Where a command reads records: from a node, or from segments on this machine. */
+sealed interface RecordSource extends AutoCloseable {
+    /**
+     * @param segments the newest that is sealed
+     * @param completeUntil the record has all that was commanded before this
+     * @param current no other source can have more
+     */
+    record Basis(long segments, Instant completeUntil, boolean current) {}
+
+    List<String> pools() throws IOException;
+
+    /** A node first seals all that it has. */
+    Basis seal(String pool) throws IOException;
+
+    void write(String pool, Document document, Question question, OutputStream out) throws IOException;
+
+    @Override
+    default void close() {}
+
+    record Cluster(NodeClient client) implements RecordSource {
+        @Override
+        public List<String> pools() {
+            return ClusterCommand.pools(client).stream()
+                    .map(pool -> pool.path("pool").asString())
+                    .toList();
+        }
+
+        @Override
+        public Basis seal(String pool) throws IOException {
+            Instant asked = Instant.now();
+            return new Basis(new RemotePool(client, pool).seal().segments(), asked, true);
+        }
+
+        @Override
+        public void write(String pool, Document document, Question question, OutputStream out) throws IOException {
+            String path = document.path()
+                    .replace("{epoch}", document == Document.EPOCH ? Long.toString(question.epoch()) : "");
+            new RemotePool(client, pool).copy(path, question, out);
+        }
+
+        @Override
+        public void close() {
+            client.close();
+        }
+    }
+
+    record Folder(Path root) implements RecordSource {
+        @Override
+        public List<String> pools() throws IOException {
+            var pools = new ArrayList<String>();
+            var names = new TreeSet<String>();
+            BackupList.read(root).ifPresent(list -> names.addAll(list.pools().keySet()));
+            BackupList.poolFolders(root)
+                    .forEach(folder -> names.add(folder.path().getFileName().toString()));
+            for (String name : names) {
+                var folder = new SegmentFolder(root.resolve(name));
+                if (!Files.isDirectory(folder.path()) || isPartial(folder) || segments(folder) > 0) {
+                    pools.add(name);
+                }
+            }
+            return pools;
+        }
+
+        @Override
+        public Basis seal(String pool) throws IOException {
+            Link head = chain(pool).head();
+            return new Basis(head.number(), Times.instant(head.lastMicros()), false);
+        }
+
+        @Override
+        public void write(String pool, Document document, Question question, OutputStream out) throws IOException {
+            try {
+                document.write(StoredRecord.open(folder(pool), chain(pool), question), question, out);
+            } catch (DamageException | HttpException problem) {
+                throw new InputException(root.resolve(pool) + ": " + problem.getMessage(), problem);
+            }
+        }
+
+        private Chain chain(String pool) throws IOException {
+            return Chain.in(folder(pool)).asOf(Math.max(1, segments(folder(pool))));
+        }
+
+        /** A backup may hold more, from an update that was cut short. */
+        private long segments(SegmentFolder folder) throws IOException {
+            String pool = folder.path().getFileName().toString();
+            Optional<BackupList> list = BackupList.read(root);
+            if (list.isEmpty()) {
+                return folder.highest();
+            }
+            if (isPartial(folder)) {
+                throw new InputException(folder.path() + " has only a part of its record: run `tidewell backup` again");
+            }
+            return list.get()
+                    .pools()
+                    .getOrDefault(pool, BackupList.Entry.NEW)
+                    .extent(pool)
+                    .segments();
+        }
+
+        private boolean isPartial(SegmentFolder folder) throws IOException {
+            return folder.highest() > 0
+                    && BackupList.read(root)
+                            .map(list ->
+                                    list.pools().get(folder.path().getFileName().toString()))
+                            .filter(entry -> entry.uncopied() != null)
+                            .isPresent();
+        }
+
+        private SegmentFolder folder(String pool) {
+            if (!Files.isDirectory(root.resolve(pool))) {
+                throw new InputException(root + " has no folder " + pool
+                        + ": name a backup, or the archive folder of a node that replicates this pool");
+            }
+            return new SegmentFolder(root.resolve(pool));
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The commands of analysts and auditors. */
+package tidewell.desk.record.cli;

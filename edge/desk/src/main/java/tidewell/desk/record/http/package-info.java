@@ -1,0 +1,2 @@
+/** Serves the record, and takes a backup in. */
+package tidewell.desk.record.http;

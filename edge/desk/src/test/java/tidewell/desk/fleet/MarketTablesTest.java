@@ -1,0 +1,59 @@
+package tidewell.desk.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Awards as a market sends them, and the settings that go with a market. */
+class MarketTablesTest extends DeskFixture {
+    private static final String FIRST_BID = """
+pool;from;until;Up (MW);Down (MW);up_kw;Bid ID
+north;2027-01-06 08:00Z;2027-01-06 12:00Z;0,5;0;;B-1
+""";
+
+    @Test
+    void bidsInMegawattsAddUpAndALaterTableReplacesThem() throws IOException {
+        String table = file(FIRST_BID + """
+north;2027-01-06 08:00Z;2027-01-06 12:00Z;0,25;1;;B-2
+north;2027-01-06 11:00Z;2027-01-06 13:00Z;;;125;B-3
+""");
+        assertThat(run("schedule", "apply", table)).contains("up_kw 125 to 875 for 5 h; down_kw 1000 for 4 h");
+
+        assertThat(run("schedule", "list", "--csv").lines())
+                .endsWith(
+                        "north,2027-01-06T08:00:00Z,2027-01-06T11:00:00Z,750,1000",
+                        "north,2027-01-06T11:00:00Z,2027-01-06T12:00:00Z,875,1000",
+                        "north,2027-01-06T12:00:00Z,2027-01-06T13:00:00Z,125,0");
+        assertThat(run("schedule", "apply", table)).contains("1 unchanged");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+0,1;;;B-1    | overlaps line 2
+0,1;;;       | overlaps line 2
+0,6;;;B-2    | more than the sold_kw
+500;;;B-2    | Check its unit
+0,1;;100;B-2 | has up_kw too
+""")
+    void aSecondRowThatMayBeAMistakeChangesNothing(String cells, String cause) throws IOException {
+        String table = file(FIRST_BID + "north;2027-01-06 11:45Z;2027-01-06 13:00Z;" + cells);
+
+        assertThat(run("schedule", "apply", table)).contains("refused", "line 3", cause);
+        assertThat(run("schedule", "list", "--csv")).doesNotContain("north");
+    }
+
+    @Test
+    void aMarketSetsWhatTheRowDoesNot() {
+        assertThat(run("pools", "set", "north", "band_pct=4", "market=de-afrr"))
+                .contains("change north: period_ms 2000 -> 4000, deadline_ms 4000 -> 300000, band_pct 3 -> 4\n");
+        run("pools", "set", "south", "market=PJM");
+        run("pools", "create", "west", "sold_kw=900", "market=be-afrr");
+
+        assertThat(run("pools", "list", "--csv"))
+                .contains("south,500,2000,10000,5,50,", "west,900,4000,300000,7.5,100,");
+        assertThat(run("pools", "set", "north", "market=fr")).contains("refused", "de-afrr");
+    }
+}
