@@ -1,7 +1,7 @@
 # Journal
 
 A page for each key decision: the problem, the options with their numbers, what failed, and why one was chosen. Pages keep the names and
-figures of their time. The [docs](../README.md#documentation) describe today.
+figures of their time. The [docs](../docs/README.md) describe today.
 
 ## Delivery
 

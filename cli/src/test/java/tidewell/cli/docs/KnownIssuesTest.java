@@ -17,7 +17,7 @@ class KnownIssuesTest {
     private static final Pattern ROW = Pattern.compile("(?m)^\\| " + ID + " \\|");
 
     @Test
-    void theReadmeListsJustTheBugsWhoseTestsAreExpectedToFail() throws IOException {
+    void thePageListsJustTheBugsWhoseTestsAreExpectedToFail() throws IOException {
         Set<String> marked = new TreeSet<>();
         // Not the whole checkout, in which other tests make and delete files meanwhile.
         for (String module : Page.read("pom.xml").found(Pattern.compile("<module>(.*)</module>"))) {
@@ -29,6 +29,6 @@ class KnownIssuesTest {
             }
         }
 
-        assertThat(Page.read("README.md").found(ROW)).containsExactlyInAnyOrderElementsOf(marked);
+        assertThat(Page.read("docs/known-issues.md").found(ROW)).containsExactlyInAnyOrderElementsOf(marked);
     }
 }

@@ -52,9 +52,13 @@ class PagesTest {
     }
 
     @Test
-    void theReadmeListsEveryPage() throws IOException {
-        assertThat(Page.read("README.md").links())
-                .containsAll(Page.under("docs").stream().map(Page::name).toList());
+    void theContentsListEveryPage() throws IOException {
+        Page contents = Page.read("docs/README.md");
+        assertThat(contents.links())
+                .containsAll(Page.under("docs").stream()
+                        .filter(page -> !page.equals(contents))
+                        .map(page -> page.name().substring("docs/".length()))
+                        .toList());
     }
 
     @ParameterizedTest
