@@ -63,9 +63,8 @@ final class Inheritance {
         if (state.roster().has(firstSlot) && state.roster().has(lastSlot)) {
             var heritage =
                     Heritage.newBuilder().setFromSlot(query.getFromSlot()).setToSlot(query.getToSlot());
-            for (float value : planner.lessons(firstSlot, lastSlot + 1, heir.getModulus() / own.getModulus())) {
-                heritage.addLessons(value);
-            }
+            heritage.setLessons(
+                    planner.lessons(firstSlot, lastSlot + 1, heir.getModulus() / own.getModulus(), world.nowMillis()));
             groups.send(
                     query.getLeaderNode(),
                     heir.getNumber(),
@@ -76,7 +75,7 @@ final class Inheritance {
     void take(Heritage heritage) {
         if (heritage.getFromSlot() == nextSlot
                 && heritage.getToSlot() <= state.roster().size()) {
-            planner.learn(nextSlot, heritage.getToSlot(), Messages.floats(heritage.getLessonsList()));
+            planner.learn(nextSlot, heritage.getToSlot(), heritage.getLessons(), world.nowMillis());
             nextSlot = heritage.getToSlot();
             askMillis = world.nowMillis();
         }

@@ -3,7 +3,6 @@ package tidewell.dispatch;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import java.util.List;
 import java.util.Optional;
 
 /** Parses messages without copying the bytes nested in them. */
@@ -32,13 +31,5 @@ final class Messages {
         var input = bytes.newCodedInput();
         input.enableAliasing(true);
         return parser.parseFrom(input);
-    }
-
-    static float[] floats(List<Float> list) {
-        float[] values = new float[list.size()];
-        for (int i = 0; i < values.length; i++) {
-            values[i] = list.get(i);
-        }
-        return values;
     }
 }

@@ -49,9 +49,7 @@ final class ResponseTransfer {
                     .setRosterVersion(state.roster().version())
                     .setFromSlot(fromSlot)
                     .setToSlot(toSlot);
-            for (float value : planner.lessons(fromSlot, toSlot, 1)) {
-                lessons.addValues(value);
-            }
+            lessons.setValues(planner.lessons(fromSlot, toSlot, 1, world.nowMillis()));
             world.send(pupil, PeerMessage.newBuilder().setLessons(lessons));
         }
     }
@@ -68,7 +66,7 @@ final class ResponseTransfer {
                 || lessons.getToSlot() > state.roster().size()) {
             return;
         }
-        planner.learn(nextSlot, lessons.getToSlot(), Messages.floats(lessons.getValuesList()));
+        planner.learn(nextSlot, lessons.getToSlot(), lessons.getValues(), world.nowMillis());
         boolean roundEnds = lessons.getToSlot() == state.roster().size();
         nextSlot = roundEnds ? 0 : lessons.getToSlot();
         askMillis = world.nowMillis() + (roundEnds ? REST_MILLIS : 0);

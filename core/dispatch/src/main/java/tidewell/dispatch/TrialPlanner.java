@@ -1,5 +1,6 @@
 package tidewell.dispatch;
 
+import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -94,7 +95,8 @@ final class TrialPlanner implements Planner {
             trialFromSecond = settings.getTrial().getFromS();
             run = new TrialRun();
             run.enrol(settings, tested.stream().mapToObj(roster::unit).toList());
-            run.planner.learn(0, tested.length(), pool.lessons(0, tested.length(), 1));
+            run.planner.learn(
+                    0, tested.length(), pool.lessons(0, tested.length(), 1, clock.nowMillis()), clock.nowMillis());
         } else {
             touched.and(tested);
             run.enrol(settings, touched.stream().mapToObj(roster::unit).toList());
@@ -222,13 +224,13 @@ final class TrialPlanner implements Planner {
     }
 
     @Override
-    public float[] lessons(int fromSlot, int toSlot, int step) {
-        return pool.lessons(fromSlot, toSlot, step);
+    public ByteString lessons(int fromSlot, int toSlot, int step, long nowMillis) {
+        return pool.lessons(fromSlot, toSlot, step, nowMillis);
     }
 
     @Override
-    public void learn(int fromSlot, int toSlot, float[] lessons) {
-        pool.learn(fromSlot, toSlot, lessons);
+    public void learn(int fromSlot, int toSlot, ByteString lessons, long takenMillis) {
+        pool.learn(fromSlot, toSlot, lessons, takenMillis);
     }
 
     @Override

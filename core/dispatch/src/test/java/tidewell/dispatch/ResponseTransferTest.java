@@ -2,6 +2,7 @@ package tidewell.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.wire.PeerMessage;
 
@@ -9,21 +10,21 @@ class ResponseTransferTest {
     @Test
     void aReplicaIsTaughtByTheCoordinatorAfterItsStartAndThenInRounds() {
         var bench = new Bench();
-        bench.node(0).planner.known = new float[] {3, 5};
+        bench.node(0).planner.known = ByteString.copyFrom(new byte[] {3, 5});
         var pupil = bench.restart(1);
         pupil.cutOff = true;
         bench.run(1_000);
-        assertThat(pupil.planner.known).containsExactly(0, 0);
+        assertThat(pupil.planner.known.toByteArray()).isEmpty();
 
         pupil.cutOff = false;
         bench.run(1_000);
-        assertThat(pupil.planner.known).containsExactly(3, 5);
+        assertThat(pupil.planner.known.toByteArray()).containsExactly(3, 5);
 
-        bench.node(0).planner.known = new float[] {7, 9};
+        bench.node(0).planner.known = ByteString.copyFrom(new byte[] {7, 9});
         bench.run(2_000);
-        assertThat(pupil.planner.known).containsExactly(3, 5);
+        assertThat(pupil.planner.known.toByteArray()).containsExactly(3, 5);
         bench.run(ResponseTransfer.REST_MILLIS);
-        assertThat(pupil.planner.known).containsExactly(7, 9);
+        assertThat(pupil.planner.known.toByteArray()).containsExactly(7, 9);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package tidewell.dispatch;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,7 +47,7 @@ final class ScriptedPlanner implements Planner {
     long dueMillis;
 
     Figures figures = Figures.NONE;
-    float[] known = {0, 0};
+    ByteString known = ByteString.EMPTY;
     int cloudsHeard;
     int proofAgeMillis = 500;
     int fenceMillis;
@@ -84,12 +85,12 @@ final class ScriptedPlanner implements Planner {
     public void commanded(long stamp, Setpoints setpoints, long nowMillis) {}
 
     @Override
-    public float[] lessons(int fromSlot, int toSlot, int step) {
+    public ByteString lessons(int fromSlot, int toSlot, int step, long nowMillis) {
         return known;
     }
 
     @Override
-    public void learn(int fromSlot, int toSlot, float[] lessons) {
+    public void learn(int fromSlot, int toSlot, ByteString lessons, long takenMillis) {
         known = lessons;
     }
 

@@ -46,7 +46,7 @@ final class Diagnosis {
             if (unit.link.isHeardTooLate(listenedSeconds)) {
                 return Trouble.REPORTS_LATE;
             }
-            return unit.link.everHeard() ? Trouble.SILENT : Trouble.NEVER_HEARD;
+            return unit.link.everHeardByAnyLeader() ? Trouble.SILENT : Trouble.NEVER_HEARD;
         }
         if (unit.meter.health() != Meter.Health.SOUND) {
             return unit.meter.health() == Meter.Health.STUCK ? Trouble.METER_STUCK : Trouble.METER_WRONG;

@@ -1,5 +1,6 @@
 package tidewell.lab;
 
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -125,12 +126,12 @@ final class PlainPlanner implements Planner {
     }
 
     @Override
-    public float[] lessons(int fromSlot, int toSlot, int step) {
-        return new float[0];
+    public ByteString lessons(int fromSlot, int toSlot, int step, long nowMillis) {
+        return ByteString.EMPTY;
     }
 
     @Override
-    public void learn(int fromSlot, int toSlot, float[] lessons) {}
+    public void learn(int fromSlot, int toSlot, ByteString lessons, long takenMillis) {}
 
     @Override
     public void commandsMissed(long nowMillis) {}

@@ -1,5 +1,6 @@
 package tidewell.lab;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
@@ -69,7 +70,7 @@ final class Capture implements InvocationHandler {
 
     /** Reports wait for a full batch, and the next call would be charged for them. */
     static void readWaitingReports(Planner planner) {
-        planner.lessons(0, 0, 1);
+        planner.learn(0, 0, ByteString.EMPTY, 0);
     }
 
     private static byte[] encode(ReportRow row) throws ReflectiveOperationException {

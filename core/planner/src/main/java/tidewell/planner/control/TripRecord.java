@@ -1,5 +1,7 @@
 package tidewell.planner.control;
 
+import tidewell.planner.estimate.Lesson;
+
 /**
  * What the pool's recent silences turned out to be. Nothing tells a trip from a failed link while a unit is silent, but
  * a unit that tripped comes back with a new boot id.
@@ -36,5 +38,9 @@ public final class TripRecord {
     /** The last incident was a trip. The next may still be a failed link, so this shortens holds and ends none early. */
     boolean isRecent(double nowSeconds) {
         return nowSeconds < trippedSeconds + RECALLED_SECONDS;
+    }
+
+    public void recall(Lesson lesson) {
+        trippedSeconds = lesson.time(trippedSeconds);
     }
 }

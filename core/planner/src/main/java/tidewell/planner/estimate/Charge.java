@@ -168,4 +168,13 @@ public final class Charge {
     public double baselineWatts() {
         return baselineWatts;
     }
+
+    void recall(Lesson lesson) {
+        if (lesson.flag(isStale())) {
+            pct = lesson.wide(pct);
+            marginPct = lesson.real(marginPct);
+            believedReading = lesson.count(believedReading);
+            lastReading = lesson.count(lastReading);
+        }
+    }
 }

@@ -116,4 +116,9 @@ final class Counter {
     double offWatts() {
         return offWatts;
     }
+
+    void recall(Lesson lesson) {
+        gain.recall(lesson);
+        passedOverSeconds = lesson.real(passedOverSeconds);
+    }
 }

@@ -54,4 +54,10 @@ final class CounterGain {
                         Math.min(usualWatts, believedWatts),
                         Math.min(countedWatts, Math.max(usualWatts, believedWatts)));
     }
+
+    void recall(Lesson lesson) {
+        gain = lesson.real(gain);
+        older = lesson.real(older);
+        newer = lesson.real(newer);
+    }
 }

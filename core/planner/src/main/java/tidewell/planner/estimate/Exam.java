@@ -176,4 +176,10 @@ final class Exam {
     private double doubtWatts() {
         return NOISE_DEVIATIONS * unit.response.noiseWatts() + unit.register.stepWatts();
     }
+
+    void recall(Lesson lesson) {
+        dueSeconds = lesson.time(dueSeconds);
+        failed = lesson.flag(failed);
+        strict = lesson.flag(strict);
+    }
 }

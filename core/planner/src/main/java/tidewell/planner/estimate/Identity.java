@@ -55,4 +55,17 @@ public final class Identity {
     public boolean hasWrapped(double nowSeconds) {
         return nowSeconds < wentBackSeconds + REMEMBERED_SECONDS;
     }
+
+    void recall(Lesson lesson) {
+        if (lesson.flag(returns > 0)) {
+            returns = lesson.count(returns);
+            returnedSeconds = lesson.time(returnedSeconds);
+        }
+        if (lesson.flag(Math.max(wentBackSeconds, Math.max(misreportedSeconds, keptRecordsSeconds))
+                > Double.NEGATIVE_INFINITY)) {
+            wentBackSeconds = lesson.time(wentBackSeconds);
+            misreportedSeconds = lesson.time(misreportedSeconds);
+            keptRecordsSeconds = lesson.time(keptRecordsSeconds);
+        }
+    }
 }

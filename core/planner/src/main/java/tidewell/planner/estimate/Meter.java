@@ -212,4 +212,22 @@ public final class Meter {
     double touch() {
         return wrongUntilSeconds + (health == Health.SOUND ? 0 : 1);
     }
+
+    void recall(Lesson lesson) {
+        if (lesson.flag(health != Health.SOUND)) {
+            health = lesson.flag(health == Health.STUCK) ? Health.STUCK : Health.WRONG;
+            wrongUntilSeconds = lesson.time(wrongUntilSeconds);
+        }
+        if (lesson.flag(retestSeconds > Double.NEGATIVE_INFINITY)) {
+            upCeilingWatts = lesson.real(upCeilingWatts);
+            downCeilingWatts = lesson.real(downCeilingWatts);
+            retestAfterSeconds = lesson.real(retestAfterSeconds);
+            failedSeconds = lesson.time(failedSeconds);
+            retestSeconds = lesson.time(retestSeconds);
+            plainSinceSeconds = lesson.time(plainSinceSeconds);
+            beyondAnyStall = lesson.flag(beyondAnyStall);
+            failedUnderWay = lesson.flag(failedUnderWay);
+            failedAgain = lesson.flag(failedAgain);
+        }
+    }
 }

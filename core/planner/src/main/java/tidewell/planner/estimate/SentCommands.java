@@ -490,4 +490,8 @@ public final class SentCommands {
         tooSoonOrders = (tooSoonOrders & ((1 << order) - 1)) | (tooSoonOrders >>> (order + 1) << order);
         confirmed -= order < confirmed ? 1 : 0;
     }
+
+    void recall(Lesson lesson) {
+        gapSeconds = Math.max(gapSeconds, lesson.real(gapSeconds));
+    }
 }

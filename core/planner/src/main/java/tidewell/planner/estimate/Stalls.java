@@ -399,4 +399,16 @@ final class Stalls {
     double touch() {
         return originSeconds + minWatts + (pause == Pause.NONE ? 0 : 1);
     }
+
+    void recall(Lesson lesson) {
+        minimum.recall(lesson);
+        rest.recall(lesson);
+        wake.recall(lesson);
+        hasMoved = lesson.flag(hasMoved);
+        neverSteered = lesson.flag(neverSteered);
+        busySeconds = lesson.time(busySeconds);
+        if (lesson.isRead()) {
+            version = kind.stallsVersion() - 1;
+        }
+    }
 }

@@ -61,6 +61,16 @@ final class Threshold {
             }
         }
 
+        /** The kind's votes are still to be {@linkplain #count counted} after this. */
+        void recall(Lesson lesson) {
+            if (lesson.flag(least > 0 || isBounded())) {
+                vote(-1);
+                least = lesson.real(least);
+                most = lesson.real(most);
+                vote(1);
+            }
+        }
+
         private void vote(int votes) {
             above[bin(least)] += least > 0 ? votes : 0;
             below[bin(most)] += isBounded() ? votes : 0;
@@ -127,7 +137,7 @@ final class Threshold {
         return least == 0 ? 0 : Math.min((least + most) / 2, reach.applyAsDouble(least));
     }
 
-    private void count() {
+    void count() {
         int best = 0;
         int gained = 0;
         int mostGained = QUORUM - 1;
