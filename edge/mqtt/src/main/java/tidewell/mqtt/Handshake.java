@@ -55,7 +55,7 @@ final class Handshake extends SimpleChannelInboundHandler<MqttMessage> {
     }
 
     private void answer(Channel channel, MqttConnectMessage connect) {
-        var writer = new Writer(channel, Terms.maxPacketBytes(connect.variableHeader()));
+        var writer = new Writer(server, channel, Terms.maxPacketBytes(connect.variableHeader()));
         Optional<Identity> identity = server.host.identify(channel);
         Optional<Allowance> allowance = identity.flatMap(server.host::allowance);
         Terms.refusal(connect.variableHeader())

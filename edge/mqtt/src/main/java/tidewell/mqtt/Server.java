@@ -24,7 +24,6 @@ public final class Server {
     final LongSupplier clockMillis;
     final Map<ClientId, Session> sessions = new ConcurrentHashMap<>();
     final Buffers buffers;
-    private final Deadlines deadlines;
 
     /** The clock must be monotonic. */
     public Server(Host host, LongSupplier clockMillis) {
@@ -35,7 +34,6 @@ public final class Server {
         buffers = new Buffers(maxBufferBytes, clockMillis);
         this.host = host;
         this.clockMillis = clockMillis;
-        deadlines = new Deadlines(host, clockMillis);
     }
 
     /** Serves a new connection, behind whatever TLS its pipeline has. */
@@ -48,7 +46,6 @@ public final class Server {
                         new Unsent(this, channel),
                         packets,
                         MqttEncoder.INSTANCE,
-                        deadlines,
                         decoder,
                         new Handshake(this, packets));
     }

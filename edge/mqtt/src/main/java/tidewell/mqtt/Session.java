@@ -37,9 +37,9 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     private static final int UNCUT_BYTES = 1 << 10;
 
     private record Route(byte[] variableHeader, Inlet inlet, boolean hello) {
-        boolean heads(ByteBuf in, int start, int bodyBytes) {
+        boolean heads(byte[] body) {
             int length = variableHeader.length;
-            return bodyBytes >= length && Arrays.equals(ByteBufUtil.getBytes(in, start, length), variableHeader);
+            return body.length >= length && Arrays.equals(body, 0, length, variableHeader, 0, length);
         }
     }
 
@@ -101,17 +101,18 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
 
     /** Takes the body of a plain PUBLISH, if it has no properties and is to a topic that has come before. */
     boolean tookRepeat(ByteBuf in, int start, int bodyBytes) {
+        byte[] body = new byte[bodyBytes];
+        in.getBytes(start, body);
         Route route = lastRoute;
-        if (route == null || !route.heads(in, start, bodyBytes)) {
-            route = routesByTopic.get(Topic.nameAt(in, start, bodyBytes));
-            if (route == null || !route.heads(in, start, bodyBytes)) {
+        if (route == null || !route.heads(body)) {
+            route = routesByTopic.get(Topic.nameIn(body));
+            if (route == null || !route.heads(body)) {
                 return false;
             }
             lastRoute = route;
         }
         if (heard()) {
-            int headerBytes = route.variableHeader().length;
-            deliver(route, ByteBufUtil.getBytes(in, start + headerBytes, bodyBytes - headerBytes));
+            deliver(route, body, route.variableHeader().length);
         }
         return true;
     }
@@ -150,16 +151,16 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     private void published(MqttPublishMessage message) {
         lastRoute = routesByTopic.computeIfAbsent(message.variableHeader().topicName(), this::newRoute);
         if (lastRoute != null) {
-            deliver(lastRoute, ByteBufUtil.getBytes(message.payload()));
+            deliver(lastRoute, ByteBufUtil.getBytes(message.payload()), 0);
         }
     }
 
-    private void deliver(Route route, byte[] bytes) {
-        var payload = UnsafeByteOperations.unsafeWrap(bytes);
+    private void deliver(Route route, byte[] bytes, int start) {
+        var payload = UnsafeByteOperations.unsafeWrap(bytes, start, bytes.length - start);
         try {
             if (route.hello()) {
                 Pieces.HELLO.of(payload).forEach(route.inlet()::hello);
-            } else if (bytes.length <= UNCUT_BYTES) {
+            } else if (payload.size() <= UNCUT_BYTES) {
                 route.inlet().reports(payload, heardMillis);
             } else {
                 Pieces.REPORTS.of(payload).forEach(piece -> route.inlet().reports(piece, heardMillis));
@@ -185,6 +186,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
             return null;
         }
         Inlet inlet = inletsByPool.computeIfAbsent(topic.pool(), pool -> server.host.open(new PoolOutlet(pool)));
+        writer.outbox.serves(inletsByPool.size());
         return new Route(Topic.variableHeader(name), inlet, topic.hello());
     }
 
@@ -294,23 +296,24 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
 
         @Override
         public boolean congested() {
-            return writer.congested();
+            return writer.outbox.congested();
         }
 
         @Override
         public boolean send(Downlink message) {
-            return !writer.congested() && writer.publish(variableHeader, message, writer::write);
+            return !congested()
+                    && writer.publish(variableHeader, message, packet -> writer.outbox.sendBy(packet, Outbox.ANY_TIME));
         }
 
         @Override
         public boolean sendBy(ByteBuffer message, long byMillis) {
-            return !writer.congested()
-                    && writer.publish(variableHeader, message, packet -> writer.writeBy(packet, byMillis));
+            return !congested()
+                    && writer.publish(variableHeader, message, packet -> writer.outbox.sendBy(packet, byMillis));
         }
 
         @Override
         public boolean sendSoon(Downlink message) {
-            return !writer.congested() && writer.publish(variableHeader, message, writer::writeSoon);
+            return !congested() && writer.publish(variableHeader, message, writer.outbox::sendSoon);
         }
 
         @Override

@@ -1,6 +1,5 @@
 package tidewell.mqtt;
 
-import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
@@ -37,10 +36,10 @@ record Topic(String pool, boolean hello) {
     }
 
     /** The topic name at the head of a PUBLISH's body, unchecked. Empty if the body is too short for it. */
-    static String nameAt(ByteBuf in, int start, int bodyBytes) {
-        int room = bodyBytes - Short.BYTES;
-        int length = room < 0 ? 0 : in.getUnsignedShort(start);
-        return length > room ? "" : in.toString(start + Short.BYTES, length, StandardCharsets.UTF_8);
+    static String nameIn(byte[] body) {
+        int room = body.length - Short.BYTES;
+        int length = room < 0 ? 0 : Byte.toUnsignedInt(body[0]) << Byte.SIZE | Byte.toUnsignedInt(body[1]);
+        return length > room ? "" : new String(body, Short.BYTES, length, StandardCharsets.UTF_8);
     }
 
     /** Whether a subscription with this filter can match a topic that the node publishes to. */

@@ -1,12 +1,9 @@
 package tidewell.mqtt;
 
 import com.google.protobuf.CodedOutputStream;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttProperties;
-import io.netty.util.concurrent.AbstractEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -26,12 +23,14 @@ final class Writer {
     /** The most that a CONNACK or a DISCONNECT has beside the text of its reason. */
     private static final int AROUND_REASON_BYTES = 10;
 
+    final Outbox outbox;
     private final Channel channel;
     private final long maxPacketBytes;
     private volatile int admittedSlot;
 
     /** @param maxPacketBytes the client's Maximum Packet Size */
-    Writer(Channel channel, long maxPacketBytes) {
+    Writer(Server server, Channel channel, long maxPacketBytes) {
+        outbox = new Outbox(server, channel);
         this.channel = channel;
         this.maxPacketBytes = maxPacketBytes;
     }
@@ -44,15 +43,13 @@ final class Writer {
         return channel;
     }
 
-    boolean congested() {
-        return !channel.isWritable();
-    }
-
+    /** On the connection's thread, behind all that was published before. */
     void reply(MqttMessage message) {
+        outbox.flush();
         if (channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
             var _ = channel.close();
         } else {
-            write(message);
+            var _ = channel.writeAndFlush(message, channel.voidPromise());
         }
     }
 
@@ -69,7 +66,7 @@ final class Writer {
      * A batch that is too large for the client goes as smaller ones. False if a part was still too large, and so was
      * dropped (MQTT-3.1.2-25).
      */
-    boolean publish(byte[] variableHeader, Downlink message, Consumer<ByteBuf> way) {
+    boolean publish(byte[] variableHeader, Downlink message, Consumer<byte[]> way) {
         if (message.getWelcome().getUnitsCount() == 1
                 && message.getWelcome().getUnits(0).hasSlot()) {
             admittedSlot = message.getWelcome().getUnits(0).getSlot();
@@ -89,7 +86,7 @@ final class Writer {
     }
 
     /** The same for a message that is encoded already. */
-    boolean publish(byte[] variableHeader, ByteBuffer message, Consumer<ByteBuf> way) {
+    boolean publish(byte[] variableHeader, ByteBuffer message, Consumer<byte[]> way) {
         int bodyBytes = variableHeader.length + message.remaining();
         try {
             if (packetBytes(bodyBytes) > maxPacketBytes) {
@@ -102,7 +99,7 @@ final class Writer {
             out.writeUInt32NoTag(bodyBytes);
             out.writeRawBytes(variableHeader);
             out.write(message);
-            way.accept(Unpooled.wrappedBuffer(packet));
+            way.accept(packet);
             return true;
         } catch (IOException wronglyEncoded) {
             throw new UncheckedIOException(wronglyEncoded);
@@ -111,21 +108,6 @@ final class Writer {
 
     private static int packetBytes(int bodyBytes) {
         return 1 + CodedOutputStream.computeUInt32SizeNoTag(bodyBytes) + bodyBytes;
-    }
-
-    /** A write that fails reaches the pipeline as an exception. */
-    void write(Object packet) {
-        var _ = channel.writeAndFlush(packet, channel.voidPromise());
-    }
-
-    void writeBy(ByteBuf packet, long byMillis) {
-        write(new Deadlines.Dated(packet, byMillis));
-    }
-
-    void writeSoon(Object packet) {
-        if (channel.isOpen() && channel.eventLoop() instanceof AbstractEventExecutor thread) {
-            thread.lazyExecute(() -> write(packet));
-        }
     }
 
     /** The task is dropped if the connection has ended, since its thread may have too. */

@@ -15,6 +15,9 @@ import tidewell.web.ForwardingIo;
 final class PacedIo extends ForwardingIo {
     private static final int MANY_SOCKETS = 9;
 
+    /** Timers that are closer together share a wake-up. */
+    private static final long TIMER_GRAIN_NANOS = 2_000_000;
+
     private static final IoHandlerContext AT_ONCE = new IoHandlerContext() {
         @Override
         public boolean canBlock() {
@@ -50,7 +53,9 @@ final class PacedIo extends ForwardingIo {
         // Set before the check for work, so that work which comes after the check finds a thread to wake.
         resting = Thread.currentThread();
         if (context.canBlock()) {
-            LockSupport.parkNanos(nextLookNanos - System.nanoTime());
+            long beforeNanos = System.nanoTime();
+            long timerNanos = Math.max(TIMER_GRAIN_NANOS, context.delayNanos(beforeNanos));
+            LockSupport.parkNanos(Math.min(nextLookNanos - beforeNanos, timerNanos));
         }
         resting = null;
         long nowNanos = System.nanoTime();

@@ -1,0 +1,129 @@
+package tidewell.mqtt;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.AbstractEventExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tidewell.protocol.Background;
+
+/**
+ * What is published to one client, until the connection's thread gets to it. It all leaves in one write, since a write costs
+ * a hundred times what a small packet does. Any thread may add to it.
+ */
+final class Outbox {
+    static final long ANY_TIME = Long.MAX_VALUE;
+
+    /** A client of this many pools gets small packets all the time, so its writes wait for a round. */
+    static final int MANY_POOLS = 32;
+
+    static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private record Packet(byte[] bytes, long byMillis) {}
+
+    private final Server server;
+    private final Channel channel;
+    private @Nullable List<Packet> waiting;
+    private volatile long waitingBytes;
+    private boolean threadCalled;
+    private volatile boolean inRounds;
+
+    Outbox(Server server, Channel channel) {
+        this.server = server;
+        this.channel = channel;
+    }
+
+    void serves(int pools) {
+        inRounds = pools >= MANY_POOLS;
+    }
+
+    boolean congested() {
+        return waitingBytes >= channel.bytesBeforeUnwritable();
+    }
+
+    /** It is dropped if the connection's thread gets to it only at this time or later. */
+    void sendBy(byte[] packet, long byMillis) {
+        if (add(new Packet(packet, byMillis), true)) {
+            try {
+                call(channel.eventLoop());
+            } catch (RejectedExecutionException stopping) {
+                // The node is closing, and sends nothing more.
+            }
+        }
+    }
+
+    /** It leaves when the connection's thread next runs. */
+    void sendSoon(byte[] packet) {
+        if (channel.isOpen()
+                && channel.eventLoop() instanceof AbstractEventExecutor thread
+                && add(new Packet(packet, ANY_TIME), false)) {
+            thread.lazyExecute(flushing());
+        }
+    }
+
+    /** Says whether the thread has yet to be told. */
+    private synchronized boolean add(Packet packet, boolean callsThread) {
+        boolean news = callsThread ? !threadCalled : waiting == null;
+        waiting = waiting == null ? new ArrayList<>() : waiting;
+        waiting.add(packet);
+        waitingBytes += packet.bytes().length;
+        threadCalled |= callsThread;
+        return news;
+    }
+
+    private void call(EventLoop thread) {
+        if (inRounds) {
+            // All clients' rounds fall together, so that they share a wake-up.
+            long delayNanos = ROUND_NANOS - Math.floorMod(thread.ticker().nanoTime(), ROUND_NANOS);
+            var _ = thread.schedule(flushing(), delayNanos, TimeUnit.NANOSECONDS);
+        } else if (thread.inEventLoop()) {
+            flush();
+        } else {
+            thread.execute(flushing());
+        }
+    }
+
+    private Runnable flushing() {
+        return Background.task("sending to an MQTT client", this::flush);
+    }
+
+    /** On the connection's thread. A write that fails reaches the pipeline as an exception. */
+    void flush() {
+        List<Packet> packets = take();
+        if (packets == null) {
+            return;
+        }
+        int bytes = 0;
+        for (Packet packet : packets) {
+            bytes += packet.bytes().length;
+        }
+        ByteBuf all = channel.alloc().ioBuffer(bytes);
+        long nowMillis = server.clockMillis.getAsLong();
+        for (Packet packet : packets) {
+            if (nowMillis < packet.byMillis()) {
+                all.writeBytes(packet.bytes());
+            } else {
+                server.host.droppedLate();
+            }
+        }
+        if (all.isReadable()) {
+            var _ = channel.writeAndFlush(all, channel.voidPromise());
+        } else {
+            all.release();
+        }
+        synchronized (this) {
+            waitingBytes -= bytes;
+        }
+    }
+
+    private synchronized @Nullable List<Packet> take() {
+        List<Packet> packets = waiting;
+        waiting = null;
+        threadCalled = false;
+        return packets;
+    }
+}
