@@ -24,11 +24,6 @@ public final class FairShare {
         senders.addAndGet(Integer.signum(afterBytes) - Integer.signum(beforeBytes));
     }
 
-    /** For amounts too small to make their sender count as one. */
-    public void countBytes(int more) {
-        bytes.addAndGet(more);
-    }
-
     public long bytes() {
         return bytes.get();
     }
