@@ -525,7 +525,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [I15: A pool's troubles were denied by a node that could not know](bugs/I15-troubles-of-an-unknown-pool.md)
 - [I16: A drained node's last word on a healthy pool was `no_coordinator`](bugs/I16-conditions-of-a-pool-that-left.md)
 - [I17: Renewing a unit's certificate took its agent off until a restart](bugs/I17-renewed-certificate-of-an-agent.md)
-- [I18: Live delivery shows a belief where a reading is doubted (open)](bugs/I18-a-belief-shown-as-metered.md)
+- [I18: Live delivery shows a belief where a reading is doubted](bugs/I18-a-belief-shown-as-metered.md)
 
 ### Tests and documents
 

@@ -89,7 +89,7 @@ class SkimmingTest {
     @Test
     void itShowsItsLeadersFiguresForAsLongAsTheyCome() {
         Figures none = Figures.NONE;
-        bench.node(0).planner.figures = new Figures(0, 0, 1_234, 0, 0, none.up(), none.down(), List.of(), List.of(), 0);
+        bench.node(0).planner.figures = new Figures(0, 0, 1_234, 0, 0, none.up(), none.down(), List.of());
         bench.run(1_100);
         assertThat(bench.node(2).status().figures().deliveredWatts()).isEqualTo(1_234);
         bench.node(0).paused = true;

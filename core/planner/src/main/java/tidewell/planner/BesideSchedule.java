@@ -24,7 +24,8 @@ public record BesideSchedule(PoolSettings pool, long scheduledWatts, long nowSec
                 left(all.down(), -1),
                 all.makers(),
                 all.suspects(),
-                all.uncoveredWatts());
+                all.uncoveredWatts(),
+                all.unread());
     }
 
     /** Power that the schedule frees counts while it does. A step's time and a later sale cannot rest on it. */

@@ -136,14 +136,15 @@ final class Census {
                         .mapToInt(maker -> maker.answering() + maker.silent())
                         .sum(),
                 byMaker.stream().mapToInt(Figures.Maker::answering).sum(),
-                Math.round(count.deliveredWatts()),
+                Math.round(count.readWatts()),
                 Math.round(count.baselineWatts()),
                 Math.round(heldWatts),
                 up.figures(targetWatts),
                 down.figures(targetWatts),
                 byMaker,
                 diagnosis.suspects(),
-                Math.round(uncoveredWatts));
+                Math.round(uncoveredWatts),
+                count.unread());
     }
 
     private void add(TrackedUnit unit) {

@@ -3,10 +3,12 @@ package tidewell.planner;
 import java.util.List;
 
 /**
- * A pool as the dispatcher believes it to be. Delivery and baseline are metered sums over answering units.
+ * A pool as the dispatcher believes it to be. Delivery and baseline are sums over answering units, and delivery is of
+ * their readings alone.
  *
  * @param uncoveredWatts the part of the worst failure domain's load that the rest could not take over in time. Above
  *     zero, the reserve is being spent
+ * @param unread the answering units that delivery leaves out, since their readings cannot be true
  */
 public record Figures(
         int units,
@@ -18,12 +20,13 @@ public record Figures(
         Direction down,
         List<Maker> makers,
         List<Suspect> suspects,
-        long uncoveredWatts) {
+        long uncoveredWatts,
+        int unread) {
 
     private static final Direction NO_POWER = new Direction(0, 0, 0, 0, 0, 0, 0, 0);
 
     /** Of a planner that knows no unit. */
-    public static final Figures NONE = new Figures(0, 0, 0, 0, 0, NO_POWER, NO_POWER, List.of(), List.of(), 0);
+    public static final Figures NONE = new Figures(0, 0, 0, 0, 0, NO_POWER, NO_POWER, List.of(), List.of(), 0, 0);
 
     /** Cover must last this long: half an hour's notice to trade energy, and the quarter-hour in which it comes. */
     public static final int COVER_MINUTES = 45;
@@ -44,16 +47,21 @@ public record Figures(
             Direction up,
             Direction down,
             List<Maker> makers) {
-        this(units, answering, deliveredWatts, baselineWatts, heldWatts, up, down, makers, List.of(), 0);
+        this(units, answering, deliveredWatts, baselineWatts, heldWatts, up, down, makers, List.of(), 0, 0);
     }
 
-    /** So many units are silent that the sums are not the pool's. */
+    /** How many units' readings delivery is the sum of. */
+    public int read() {
+        return answering - unread;
+    }
+
+    /** So many units are silent or unread that the sums are not the pool's. */
     public boolean lacksManyUnits() {
         return lacksManyOf(units);
     }
 
     public boolean lacksManyOf(int expectedUnits) {
-        return answering < LEAST_SHARE_ANSWERING * expectedUnits;
+        return read() < LEAST_SHARE_ANSWERING * expectedUnits;
     }
 
     /** A unit that someone should look at. */

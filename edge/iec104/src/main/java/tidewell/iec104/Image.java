@@ -90,7 +90,7 @@ final class Image {
     private static int quality(Point point, Feed feed) {
         Figures figures = feed.figures();
         boolean lacksSilentUnits = point == Point.POWER || point == Point.BASELINE;
-        if ((lacksSilentUnits || point == Point.DELIVERY) && figures.answering() == 0) {
+        if ((lacksSilentUnits || point == Point.DELIVERY) && figures.read() == 0) {
             return INVALID;
         }
         boolean partial = lacksSilentUnits && figures.lacksManyUnits();

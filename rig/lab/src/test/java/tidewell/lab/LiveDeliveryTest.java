@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import tidewell.testkit.ExpectedToFail;
+import tidewell.planner.Figures;
+import tidewell.testkit.ManySeeds;
 
 class LiveDeliveryTest {
     /** The latest meter's lag, its time between reports, and the age of a status. */
@@ -12,19 +13,28 @@ class LiveDeliveryTest {
 
     @Test
     void itIsNoMoreThanUnitsHaveLatelyGiven() {
-        assertTrueOnceUnitsIgnoreTheirSetpoints(0.6);
+        ManySeeds.upTo(6).allPass(seed -> assertTrueOnceUnitsIgnoreTheirSetpoints(seed, 0.6));
     }
 
     @Test
-    @ExpectedToFail("I18")
     void alsoWhenAllOfThemFail() {
-        assertTrueOnceUnitsIgnoreTheirSetpoints(1);
+        ManySeeds.upTo(6).allPass(seed -> assertTrueOnceUnitsIgnoreTheirSetpoints(seed, 1));
     }
 
-    private static void assertTrueOnceUnitsIgnoreTheirSetpoints(double share) {
+    @Test
+    void metersThatCannotBeRightAreLeftOutAndLowerItsQuality() {
+        Figures figures = Run.of("{at_s: 38, do: misscale, factor: 1000, units: {share: 0.5}}")
+                .figuresAtTheEnd();
+
+        assertThat(figures.answering()).isGreaterThan(950);
+        assertThat(figures.deliveredWatts()).isBetween(0L, figures.up().usableWatts());
+        assertThat(figures.lacksManyUnits()).isTrue();
+    }
+
+    private static void assertTrueOnceUnitsIgnoreTheirSetpoints(int seed, double share) {
         String keys =
-                "seed: 1, units: 200, hardware: real, duration_s: 70, events: [{at_s: 30.3, do: ignore, units: {share: %s}}]"
-                        .formatted(share);
+                "seed: %d, units: 200, hardware: real, duration_s: 70, events: [{at_s: 30.3, do: ignore, units: {share: %s}}]"
+                        .formatted(seed, share);
         var run = Hearing.of(keys, seconds -> 0.7 + 0.2 * Math.sin(seconds / 4));
         var shownKw = new TreeMap<Long, Double>();
         for (long millis = 30_000; millis <= 66_000; millis += 1_000) {

@@ -20,6 +20,7 @@ public final class Statuses {
                 .setBaselineW(figures.baselineWatts())
                 .setHeldW(figures.heldWatts())
                 .setUncoveredW(figures.uncoveredWatts())
+                .setUnread(figures.unread())
                 .setUp(of(figures.up()))
                 .setDown(of(figures.down()));
         figures.makers()
@@ -82,7 +83,8 @@ public final class Statuses {
                         .flatMap(Statuses::suspect)
                         .limit(Figures.MAX_SUSPECTS)
                         .toList(),
-                total(shards, ShardStatus::getUncoveredW));
+                total(shards, ShardStatus::getUncoveredW),
+                shards.stream().mapToInt(ShardStatus::getUnread).sum());
     }
 
     private static Figures.Maker plus(Figures.Maker one, Figures.Maker other) {

@@ -11,6 +11,8 @@ public final class Headcount {
     public final int[] setAside;
 
     private int outOfReach;
+    private int unread;
+    private double readWatts;
     private double deliveredWatts;
     private double baselineWatts;
     private double upWatts;
@@ -36,6 +38,12 @@ public final class Headcount {
         }
         answering[maker]++;
         setAside[maker] += table.is(slot, UnitTable.SET_ASIDE | UnitTable.DEAF) ? 1 : 0;
+        double reading = table.value(slot, UnitTable.READ_WATTS);
+        if (Double.isNaN(reading)) {
+            unread++;
+        } else {
+            readWatts += reading;
+        }
         deliveredWatts += table.value(slot, UnitTable.METERED_WATTS);
         baselineWatts += table.value(slot, UnitTable.BASELINE_WATTS);
         if (table.is(slot, UnitTable.DEAF)) {
@@ -56,6 +64,17 @@ public final class Headcount {
         return outOfReach;
     }
 
+    /** How many answer with a reading that cannot be true. */
+    public int unread() {
+        return unread;
+    }
+
+    /** The sum of the other readings. */
+    public double readWatts() {
+        return readWatts;
+    }
+
+    /** A belief: readings, carried on to their reports as if the units followed their setpoints. */
     public double deliveredWatts() {
         return deliveredWatts;
     }

@@ -1,5 +1,6 @@
 package tidewell.planner.control;
 
+import tidewell.planner.estimate.Meter;
 import tidewell.planner.estimate.Response;
 import tidewell.planner.estimate.Schedule;
 import tidewell.planner.estimate.Stagger;
@@ -96,6 +97,7 @@ final class RowWriter {
         table.putTraits(unit.slot, flags, Tier.classOf(unit), unit.response.tauClass());
         table.put(unit.slot, UnitTable.MAKER, unit.maker.number);
         table.put(unit.slot, UnitTable.METERED_WATTS, unit.watts());
+        table.put(unit.slot, UnitTable.READ_WATTS, readWatts(unit));
         table.put(unit.slot, UnitTable.COUNTED_OFF_WATTS, unit.countedOffWatts());
         table.put(unit.slot, UnitTable.BASELINE_WATTS, unit.charge.baselineWatts());
         table.put(unit.slot, UnitTable.MIN_WATTS, unit.minWatts());
@@ -107,6 +109,12 @@ final class RowWriter {
         table.putSeconds(unit.slot, UnitTable.HEARD, unit.link.heardSeconds());
         table.putSeconds(unit.slot, UnitTable.ANSWERS_UNTIL, unit.link.answersUntilSeconds());
         table.putSeconds(unit.slot, UnitTable.TRUSTED_FROM, unit.link.trustedFromSeconds());
+    }
+
+    /** Delivery counts from a baseline, which may be at the other limit. */
+    private static double readWatts(TrackedUnit unit) {
+        boolean possible = Math.abs(unit.meterWatts()) <= 2 * unit.nameplateWatts;
+        return possible && unit.meter.health() == Meter.Health.SOUND ? unit.meterWatts() : Double.NaN;
     }
 
     private void writeAbilities(TrackedUnit unit) {

@@ -73,7 +73,10 @@ public final class UnitTable {
 
     static final int DOWN_DOUBTED_WATTS = 26;
 
-    private static final int VALUES = 27;
+    /** What its meter last showed, with nothing predicted since. It is not a number if that cannot be true. */
+    static final int READ_WATTS = 27;
+
+    private static final int VALUES = 28;
 
     public static final int DEAF = 1;
     static final int CLOSED = 2;
