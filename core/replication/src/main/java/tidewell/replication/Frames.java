@@ -64,6 +64,11 @@ final class Frames {
         return bytes;
     }
 
+    /** The record that ends a log file which relies on no shared file any more. */
+    static ByteString wholeMark(long fileId) {
+        return frame(List.of(DiskRecord.newBuilder().setWhole(fileId).build().toByteString()));
+    }
+
     /** As its header has it, or 0 if that cannot be read. */
     static long fileId(ByteString file) throws InvalidProtocolBufferException {
         List<DiskRecord> first = scan(file.substring(0, Math.min(file.size(), SECTOR_BYTES))).records;

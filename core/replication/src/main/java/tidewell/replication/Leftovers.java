@@ -26,7 +26,7 @@ record Leftovers(List<Extent> extents, boolean incomplete) {
                 .sorted(Comparator.comparingLong(extent -> extent.place().offset()))
                 .toList();
         boolean endInDoubt = incomplete && fileId != 0;
-        if (mine.isEmpty() && !endInDoubt) {
+        if ((mine.isEmpty() && !endInDoubt) || own.endsWith(Frames.wholeMark(fileId))) {
             return own;
         }
         long confirmedBytes = mine.stream()

@@ -108,7 +108,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         var header = Store.header(group.name, group.self);
         SharedSyncs syncs = commons.syncs();
         Tail tail = syncs == null ? new Tail(group.name, disk, Leftovers.NONE) : syncs.tail(group.name);
-        Recovery.Found found = tail.recover(disk, header);
+        Recovery.Found found = tail.recover(disk, header, syncs == null ? Inventory.NONE : syncs.inventoryId());
         damage = found.damage();
         steps = new StepLoop(loop, this::beginStep, this::endStep);
         pulse = commons.pulse();

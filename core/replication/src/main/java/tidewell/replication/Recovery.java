@@ -27,6 +27,7 @@ final class Recovery {
     private final List<DiskJob> repairs = new ArrayList<>();
     private Optional<Snapshot> snapshot = Optional.empty();
     private Optional<String> damage = Optional.empty();
+    private long reliedOn = Inventory.NONE;
     private int term;
     private long committedIndex;
     private Ballot ballot = Ballot.getDefaultInstance();
@@ -44,17 +45,34 @@ final class Recovery {
         this.header = header;
     }
 
-    static Found read(Disk disk, Leftovers leftovers, FileHeader header) throws IOException {
-        return new Recovery(disk, leftovers, header).read(StoredFile.among(disk.list()));
+    static Found read(Disk disk, Leftovers leftovers, FileHeader header, long inventoryId) throws IOException {
+        return new Recovery(disk, leftovers, header).read(StoredFile.among(disk.list()), inventoryId);
     }
 
-    private Found read(List<StoredFile> files) throws IOException {
+    /** Its header and first ballot are there. Until then the file before it is the one that may lack something. */
+    static boolean hasBegun(Frames.Scan log) {
+        return log.records().size() >= 2;
+    }
+
+    /** The inventory of the shared files that may hold the rest of a log which has begun. */
+    static long reliedOn(Frames.Scan log) {
+        return log.records().getLast().hasWhole()
+                ? Inventory.NONE
+                : log.records().getFirst().getHeader().getInventory();
+    }
+
+    private Found read(List<StoredFile> files, long inventoryId) throws IOException {
         List<StoredFile> snapshots = ofKind(files, Kind.SNAPSHOT, 0);
         long from = snapshots.isEmpty() ? 0 : snapshots.getLast().generation();
         if (snapshots.isEmpty() || readSnapshot(snapshots.getLast())) {
             readLogs(ofKind(files, Kind.LOG, from));
         } else {
             setAside(files);
+        }
+        if (damage.isEmpty() && reliedOn != Inventory.NONE && reliedOn != inventoryId) {
+            report(
+                    files.getLast(),
+                    "is damaged: its last entries were in the node's folder syncs, where files are missing");
         }
         var stored = new Stored(term, snapshot, List.copyOf(entries), committedIndex);
         ballot = ballot.toBuilder()
@@ -87,6 +105,7 @@ final class Recovery {
             ByteString own = disk.read(file.name());
             ByteString bytes = last ? leftovers.layOver(own) : own;
             Frames.Scan scan = scan(file, bytes);
+            reliedOn = hasBegun(scan) ? reliedOn(scan) : reliedOn;
             if (!scan.records().stream().allMatch(this::replay)) {
                 report(file, "does not follow on from the files before it");
                 setAside(logs.subList(i, logs.size()));
@@ -143,6 +162,7 @@ final class Recovery {
                 || !found.toBuilder()
                         .setVersion(header.getVersion())
                         .clearId()
+                        .clearInventory()
                         .build()
                         .equals(header)) {
             throw new IOException("%s in %s holds %s, but this is %s. Use that node's own folder and release"

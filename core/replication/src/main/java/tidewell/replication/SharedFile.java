@@ -22,6 +22,9 @@ final class SharedFile {
     final String name;
     final boolean damaged;
     final Set<Tail> tails = new LinkedHashSet<>();
+    /** Under the lock of the {@link Inventory}. */
+    boolean struckOff;
+
     private int usedBytes;
     private int blankUntilBytes;
 
@@ -30,12 +33,10 @@ final class SharedFile {
         this.damaged = damaged;
     }
 
-    /** Of those that were set aside too, so that no name is used twice. */
-    static long highestNumber(List<String> names) {
-        return names.stream()
-                .flatMap(name -> NUMBERED.matcher(name).results())
-                .mapToLong(name -> Long.parseLong(name.group(1)))
-                .reduce(0, Math::max);
+    /** Of one that was set aside too, so that no name is used twice. Any other file has 0. */
+    static long number(String name) {
+        var numbered = NUMBERED.matcher(name);
+        return numbered.find() ? Long.parseLong(numbered.group(1)) : 0;
     }
 
     /** Zeros are written ahead, since a sync that changes a file's length must commit the file system's own journal too. */
@@ -49,6 +50,10 @@ final class SharedFile {
         disk.overwrite(name, usedBytes, batch);
         disk.sync(name);
         usedBytes = end;
+    }
+
+    boolean isEmpty() {
+        return usedBytes == 0;
     }
 
     boolean isFull(int shareBytes) {

@@ -56,6 +56,7 @@ public final class SharedSyncs implements AutoCloseable {
     private final Loop timer;
     private final int shareBytes;
     private final Disk disk;
+    private final Inventory inventory;
     private final Sweeper sweeper;
     private final Map<String, Tail> tails = new HashMap<>();
     private final Queue<Append> waiting = new ConcurrentLinkedQueue<>();
@@ -93,7 +94,8 @@ public final class SharedSyncs implements AutoCloseable {
         this.timer = timer;
         this.shareBytes = shareBytes;
         this.disk = disk;
-        sweeper = new Sweeper(disk, timer);
+        inventory = new Inventory(disk);
+        sweeper = new Sweeper(disk, inventory, timer);
         pacedMillis = clock.nowMillis();
         pausedUntilMillis = pacedMillis;
     }
@@ -102,7 +104,7 @@ public final class SharedSyncs implements AutoCloseable {
     public void release(String log) throws IOException {
         Tail tail = tail(log);
         try {
-            tail.settle();
+            tail.end(inventory.id());
         } finally {
             tail.abandon();
             synchronized (this) {
@@ -117,6 +119,11 @@ public final class SharedSyncs implements AutoCloseable {
             recovered = true;
         }
         return tails.computeIfAbsent(log, _ -> new Tail(log, folders.apply(log), Leftovers.NONE));
+    }
+
+    /** For the header of a log's new file, which may share syncs only if this is not {@link Inventory#NONE}. */
+    long inventoryId() {
+        return inventory.id();
     }
 
     /** A larger append is worth a sync of its own, and is then written only once. */
@@ -135,18 +142,27 @@ public final class SharedSyncs implements AutoCloseable {
     /** Call it once the logs are closed. It leaves each log whole in its own folder, if the disk allows. */
     @Override
     public void close() {
+        List<Tail> all;
         synchronized (this) {
             closed = true;
             idleFiles.forEach(file -> sweeper.add(file, 0));
             idleFiles.clear();
+            all = List.copyOf(tails.values());
         }
+        disk.inBackground(() -> {
+            boolean whole = true;
+            for (Tail tail : all) {
+                whole &= succeeds(_ -> tail.end(inventory.id()));
+            }
+            var _ = whole && succeeds(_ -> inventory.end());
+        });
         sweeper.close();
         disk.close();
     }
 
     private void recover() throws IOException {
         List<String> names = disk.list();
-        fileNumber = SharedFile.highestNumber(names);
+        fileNumber = names.stream().mapToLong(SharedFile::number).reduce(0, Math::max);
         var scans = new TreeMap<String, Batches.Scan>();
         var extentsByLog = new HashMap<String, List<Extent>>();
         for (String name : names) {
@@ -159,6 +175,8 @@ public final class SharedSyncs implements AutoCloseable {
                                 .add(extent));
             }
         }
+        inventory.take(names, clock.wallMicros());
+        storeInventory();
         boolean incomplete = scans.values().stream().anyMatch(Batches.Scan::lostBatch);
         var found = new ArrayList<Tail>();
         for (String log : storedLogs) {
@@ -174,6 +192,28 @@ public final class SharedSyncs implements AutoCloseable {
             file.tails.addAll(found);
             sweeper.add(file, FIRST_SWEEP_MILLIS);
         });
+    }
+
+    private void storeInventory() {
+        if (!succeeds(_ -> inventory.store())) {
+            timer.schedule(this::storeInventoryAgain, PAUSE_AFTER_FAILURE_MILLIS);
+        }
+    }
+
+    private synchronized void storeInventoryAgain() {
+        if (!closed) {
+            disk.inBackground(this::storeInventory);
+        }
+    }
+
+    private boolean succeeds(DiskJob job) {
+        try {
+            job.run(disk);
+            return true;
+        } catch (IOException | UncheckedIOException problem) {
+            report(problem);
+            return false;
+        }
     }
 
     private Batches.Scan scan(String name) throws IOException {
@@ -254,18 +294,18 @@ public final class SharedSyncs implements AutoCloseable {
             file.tails.add(append.tail);
             runs.add(append.run);
         }
+        boolean first = file.isEmpty();
         boolean durable = false;
         try {
-            file.append(disk, runs, shareBytes);
-            durable = true;
-        } catch (IOException | UncheckedIOException problem) {
-            report(problem);
+            durable = succeeds(_ -> file.append(disk, runs, shareBytes));
         } finally {
             boolean open = ended(file, durable);
             pump();
             for (Append append : batch) {
                 append.then.accept(durable);
             }
+            // The appends do not wait for this, since new files are begun just when syncs are slow.
+            var _ = first && durable && succeeds(_ -> inventory.add(file));
             if (!open) {
                 sweeper.sweep(file);
             }
@@ -276,6 +316,7 @@ public final class SharedSyncs implements AutoCloseable {
         if (!failing) {
             LOG.warn("cannot write to {}: {}. Each log syncs by itself meanwhile", disk, problem.getMessage());
         }
+        failing = true;
     }
 
     /** A file is never written again after a failure, so only its last batch can be torn. False once closed. */

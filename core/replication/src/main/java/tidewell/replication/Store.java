@@ -39,6 +39,7 @@ final class Store {
     /** Of the file that is being written. */
     private long fileId;
 
+    private boolean fileMayShare;
     private long startedBytes;
     private long confirmedBytes;
 
@@ -78,7 +79,7 @@ final class Store {
         }
 
         boolean mayShare(SharedSyncs with) {
-            return bytes <= with.largestBytes() && !tail.stuck();
+            return fileMayShare && bytes <= with.largestBytes() && !tail.stuck();
         }
 
         void share(SharedSyncs with) {
@@ -109,10 +110,12 @@ final class Store {
     private final class NewFile extends Append {
         final StoredFile file = new StoredFile(Kind.LOG, generation);
         final long id = syncs == null ? 0 : header.getId() + generation;
+        final long inventoryId = syncs == null ? Inventory.NONE : syncs.inventoryId();
 
         @Override
         void write(Runnable done) {
             fileId = id;
+            fileMayShare = inventoryId != Inventory.NONE;
             startedBytes = bytes;
             confirmedBytes = 0;
             worker.run(_ -> tail.begin(file, id, records), done);
@@ -132,7 +135,7 @@ final class Store {
         tail = files.tail;
         syncs = files.syncs;
         worker = new DiskWorker(files.disk, loop);
-        snapshots = new SnapshotWriter(new DiskWorker(files.disk, loop), headerRecord(0));
+        snapshots = new SnapshotWriter(new DiskWorker(files.disk, loop), headerRecord(0, Inventory.NONE));
         generation = found.generation();
         ballot = found.ballot().toBuilder()
                 .setTerm(found.stored().term())
@@ -281,14 +284,14 @@ final class Store {
         generation++;
         var opening = new NewFile();
         steps.add(opening);
-        add(headerRecord(opening.id));
+        add(headerRecord(opening.id, opening.inventoryId));
         write(ballot.toBuilder());
         return generation;
     }
 
-    private ByteString headerRecord(long id) {
+    private ByteString headerRecord(long id, long inventoryId) {
         return DiskRecord.newBuilder()
-                .setHeader(header.toBuilder().setId(id))
+                .setHeader(header.toBuilder().setId(id).setInventory(inventoryId))
                 .build()
                 .toByteString();
     }

@@ -14,13 +14,15 @@ final class Sweeper {
     private static final long RETRY_MILLIS = 1_000;
 
     private final Disk disk;
+    private final Inventory inventory;
     private final Loop timer;
     private final List<SharedFile> waiting = new ArrayList<>();
     private boolean sweeping;
     private boolean closed;
     private volatile boolean failing;
 
-    Sweeper(Disk disk, Loop timer) {
+    Sweeper(Disk disk, Inventory inventory, Loop timer) {
+        this.inventory = inventory;
         this.disk = disk;
         this.timer = timer;
     }
@@ -62,6 +64,7 @@ final class Sweeper {
     boolean sweep(SharedFile file) {
         file.tails.removeIf(tail -> succeeds(_ -> tail.settle()));
         return file.tails.isEmpty()
+                && succeeds(_ -> inventory.strikeOff(file))
                 && succeeds(file.damaged ? Recovery.setAside(file.name) : _ -> disk.delete(file.name));
     }
 

@@ -23,6 +23,7 @@ final class Tail {
     private String file = "";
     private long fileId;
     private long fileBytes;
+    private boolean ended;
     private volatile boolean stuck;
 
     Tail(String log, Disk disk, Leftovers leftovers) {
@@ -32,14 +33,16 @@ final class Tail {
     }
 
     /** For a new replica, once the one before is closed. */
-    synchronized Recovery.Found recover(Disk reopened, FileHeader header) throws IOException {
+    synchronized Recovery.Found recover(Disk reopened, FileHeader header, long inventoryId) throws IOException {
         disk = reopened;
         leave();
-        return Recovery.read(disk, leftovers, header);
+        file = "";
+        return Recovery.read(disk, leftovers, header, inventoryId);
     }
 
     /** The repairs write the last log anew, leftovers included. A file that they set aside must have them too. */
     synchronized void repair(List<DiskJob> repairs, boolean damaged) throws IOException {
+        requireOpen();
         if (damaged) {
             settleLeftovers();
         }
@@ -51,7 +54,9 @@ final class Tail {
 
     /** Ends the present file, and makes the next with its first records. So only the newest can lack anything. */
     synchronized void begin(StoredFile next, long id, List<ByteString> first) throws IOException {
+        requireOpen();
         settle();
+        file = "";
         append(next.name(), 0, first);
         file = next.name();
         fileId = id;
@@ -75,6 +80,48 @@ final class Tail {
             settled = true;
         } finally {
             stuck = !settled;
+        }
+    }
+
+    /** Settles it for the last time, and marks its file as one that is whole without the shared files. */
+    synchronized void end(long inventoryId) throws IOException {
+        ended = true;
+        if (file.isEmpty()) {
+            settle();
+            markUnopened(inventoryId);
+        } else if (disk.list().contains(file)) {
+            List<ByteString> due = unsettled();
+            ByteString rest = Frames.frame(due);
+            disk.write(file, fileBytes, rest.concat(Frames.wholeMark(fileId)));
+            disk.sync(file);
+            fileBytes += rest.size();
+            drop(due.size());
+        }
+    }
+
+    /** A file that is damaged, or whose shared files are lost, stays so. */
+    private void markUnopened(long inventoryId) throws IOException {
+        for (StoredFile found : newestFirst()) {
+            Frames.Scan scan = Frames.scan(disk.read(found.name()));
+            if (Recovery.hasBegun(scan)) {
+                long reliedOn = Recovery.reliedOn(scan);
+                if (reliedOn != Inventory.NONE && reliedOn == inventoryId && scan.ending() != Frames.Ending.DAMAGED) {
+                    new WholeFile(found, scan.sound().concat(Frames.wholeMark(Frames.fileId(scan.sound())))).run(disk);
+                }
+                return;
+            }
+        }
+    }
+
+    private List<StoredFile> newestFirst() throws IOException {
+        return StoredFile.among(disk.list()).reversed().stream()
+                .filter(found -> found.kind() == Kind.LOG)
+                .toList();
+    }
+
+    private void requireOpen() throws IOException {
+        if (ended) {
+            throw new IOException(log + " is closed");
         }
     }
 
@@ -112,9 +159,7 @@ final class Tail {
         if (leftovers.equals(Leftovers.NONE)) {
             return;
         }
-        Optional<StoredFile> newest = StoredFile.among(disk.list()).reversed().stream()
-                .filter(found -> found.kind() == Kind.LOG)
-                .findFirst();
+        Optional<StoredFile> newest = newestFirst().stream().findFirst();
         if (newest.isPresent()) {
             new WholeFile(newest.get(), leftovers.layOver(disk.read(newest.get().name()))).run(disk);
         }

@@ -110,6 +110,48 @@ class SharedSyncsTest {
         assertThat(rack.troubled()).hasSize(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"syncs/.*", ".*shared", ".*inventory"})
+    void whenSharedFilesAreDeletedAfterACrashEveryLogSaysSoHoweverOftenItStarts(String deleted) {
+        start(3);
+        commitToAll(30);
+        var image = volume.image();
+        assertThat(image.keySet().removeIf(file -> file.matches(deleted))).isTrue();
+
+        for (int lifeMillis = 0; lifeMillis < 40; lifeMillis++) {
+            rack = rack.restart(true, () -> volume.replaceWith(image));
+            assertThat(rack.troubled()).hasSize(3);
+            time.run(lifeMillis / 2);
+            if (lifeMillis % 2 == 0) {
+                rack.stop();
+                time.run(100);
+            }
+            rack = rack.restart(true, () -> {});
+            time.run(6_000);
+
+            assertThat(rack.logs).noneMatch(log -> log.raft.leads());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 5, 8, 1_000})
+    void afterAnOrderlyStopNoLogNeedsTheSharedFolder(int lifeMillis) {
+        start(3);
+        commitToAll(30);
+        var confirmed = rack.applied();
+        rack = rack.restart(true, () -> {});
+        time.run(lifeMillis);
+
+        rack.stop();
+        time.run(100);
+        assertThat(volume.image().keySet()).noneMatch(file -> file.startsWith("syncs/"));
+        rack = rack.restart(false, () -> {});
+
+        assertThat(rack.troubled()).isEmpty();
+        awaitLeaders();
+        assertThat(rack.applied()).isEqualTo(confirmed);
+    }
+
     @Test
     void aFolderThatWasEmptiedGetsNothingOfTheLogThatWasInIt() {
         start(2);
