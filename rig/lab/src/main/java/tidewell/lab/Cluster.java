@@ -208,6 +208,7 @@ final class Cluster {
                 time.schedule(() -> cuts[machine]--, forMillis);
             }
             case NodeFault.Lag lag -> lag(machine, Math.round(lag.delayMillis()), forMillis);
+            case NodeFault.SlowCpu slow -> lag(machine, Math.round(50 * Math.max(0, 1 - slow.share())), forMillis);
             case NodeFault.SlowDisk slow -> lag(machine, slow.syncMs() / 2, forMillis);
         }
     }

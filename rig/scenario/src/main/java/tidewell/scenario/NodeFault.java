@@ -38,6 +38,9 @@ public sealed interface NodeFault {
 
     record Pause() implements NodeFault {}
 
+    /** Each node gets only this share of the processor time that it used just before. */
+    record SlowCpu(@Range(min = 0.01, max = 10) double share) implements NodeFault {}
+
     /** Every sync takes this much longer. */
     record SlowDisk(@Range(min = 1, max = 60_000) long syncMs) implements NodeFault {}
 

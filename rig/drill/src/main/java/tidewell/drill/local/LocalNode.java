@@ -25,6 +25,7 @@ public final class LocalNode {
     private final List<Child> incarnations = new ArrayList<>();
     private final AtomicInteger kills = new AtomicInteger();
     private final AtomicInteger pauses = new AtomicInteger();
+    private int freezes;
     private int fillings;
 
     /** Apart from the node's own lock, so that no other fault waits while a JVM is attached to. */
@@ -51,7 +52,7 @@ public final class LocalNode {
 
     private synchronized void launch() throws IOException {
         incarnations.add(children.start("node " + id, builder, log));
-        if (pauses.get() > 0) {
+        if (freezes > 0) {
             incarnations.getLast().signal(Child.Signal.STOP);
         }
         if (fillings > 0) {
@@ -89,11 +90,22 @@ public final class LocalNode {
 
     synchronized void pause() throws IOException {
         pauses.incrementAndGet();
-        incarnations.getLast().signal(Child.Signal.STOP);
+        freeze();
     }
 
     synchronized void resume() throws IOException {
-        if (pauses.decrementAndGet() == 0) {
+        pauses.decrementAndGet();
+        thaw();
+    }
+
+    /** For a moment, in which it still counts as running. */
+    synchronized void freeze() throws IOException {
+        freezes++;
+        incarnations.getLast().signal(Child.Signal.STOP);
+    }
+
+    synchronized void thaw() throws IOException {
+        if (--freezes == 0) {
             incarnations.getLast().signal(Child.Signal.CONT);
         }
     }
@@ -151,7 +163,7 @@ public final class LocalNode {
         try {
             image.take(data);
         } finally {
-            if (pauses.get() == 0) {
+            if (freezes == 0) {
                 incarnations.getLast().signal(Child.Signal.CONT);
             }
         }

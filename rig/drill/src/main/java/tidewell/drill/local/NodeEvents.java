@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -28,6 +29,8 @@ import tidewell.scenario.Seeds;
 public final class NodeEvents {
     /** Ahead by this much, a slow disk starts on time even on a busy machine. */
     private static final double SLOW_DISK_LEAD_SECONDS = 4;
+    /** What a node needs of the processor is what it used for this long before it is held. */
+    private static final double NEED_SECONDS = 10;
 
     private final LocalCluster cluster;
     private final ClusterWatch watch;
@@ -51,6 +54,7 @@ public final class NodeEvents {
         times.scenario().nodeEvents().forEach(event -> strikes.add(new Strike(strikes.size(), event)));
         strikes.forEach(strike -> tasks.start(strike::copyDisks));
         strikes.forEach(strike -> tasks.start(() -> strike.prepareSlowDisks(tasks)));
+        strikes.forEach(strike -> tasks.start(strike::measureNeed));
         Map<Double, List<Strike>> byTime =
                 strikes.stream().collect(Collectors.groupingBy(strike -> strike.event.atSeconds()));
         byTime.forEach((seconds, together) -> tasks.start(() -> fire(seconds, together, tasks)));
@@ -65,7 +69,7 @@ public final class NodeEvents {
             aim.survey(pools);
         }
         together.forEach(Strike::takeAim);
-        together.forEach(strike -> tasks.start(strike::run));
+        together.forEach(strike -> tasks.start(() -> strike.run(tasks)));
     }
 
     /** One event, from its preparation to its end. */
@@ -74,6 +78,7 @@ public final class NodeEvents {
         private final Event.OnNodes event;
         private final CountDownLatch disksCopied = new CountDownLatch(1);
         private final List<String> notes = new ArrayList<>();
+        private final CompletableFuture<List<Throttle>> throttles = new CompletableFuture<>();
         private List<Integer> hit = List.of();
 
         Strike(int index, Event.OnNodes event) {
@@ -109,6 +114,13 @@ public final class NodeEvents {
             }
         }
 
+        void measureNeed() throws InterruptedException {
+            if (event.fault() instanceof NodeFault.SlowCpu) {
+                WallClock.sleepUntil(times.at(event.atSeconds() - NEED_SECONDS));
+                throttles.complete(cluster.nodes().stream().map(Throttle::new).toList());
+            }
+        }
+
         private List<Integer> candidates() {
             return switch (event.node()) {
                 case NodeSelector.Numbered numbered -> numbered.nodes();
@@ -131,7 +143,7 @@ public final class NodeEvents {
         }
 
         /** The logged span lies within the true one, since the checker takes the fault for certain during it. */
-        void run() throws IOException, InterruptedException {
+        void run(Tasks tasks) throws IOException, InterruptedException {
             begin();
             long startMicros = WallClock.nowMicros();
             progress.accept("%s node %s%s%s"
@@ -144,7 +156,12 @@ public final class NodeEvents {
                 if (event.fault() instanceof NodeFault.Kill kill) {
                     changeDisks(kill.disk());
                 }
-                WallClock.sleepUntil(times.endMicros(event, startMicros - times.startMicros(event)));
+                long untilMicros = times.endMicros(event, startMicros - times.startMicros(event));
+                if (event.fault() instanceof NodeFault.SlowCpu(double share)) {
+                    hit.forEach(
+                            node -> tasks.start(() -> throttles.join().get(node).hold(share, untilMicros)));
+                }
+                WallClock.sleepUntil(untilMicros);
             } finally {
                 long endMicros = WallClock.nowMicros();
                 end();
@@ -164,6 +181,8 @@ public final class NodeEvents {
                 case NodeFault.Kill _ -> forEachHit(LocalNode::kill);
                 case NodeFault.Pause _ -> forEachHit(LocalNode::pause);
                 case NodeFault.FullDisk _ -> forEachHit(LocalNode::fillDisk);
+                case NodeFault.SlowCpu _ ->
+                    hit.forEach(node -> notes.add(throttles.join().get(node).measure()));
                 case NodeFault.SlowDisk slow -> forEachHit(node -> node.slowDisk(slow.syncMs()));
             }
         }
@@ -175,6 +194,7 @@ public final class NodeEvents {
                 case NodeFault.Kill _ -> forEachHit(LocalNode::restart);
                 case NodeFault.Pause _ -> forEachHit(LocalNode::resume);
                 case NodeFault.FullDisk _ -> forEachHit(LocalNode::freeDisk);
+                case NodeFault.SlowCpu _ -> {} // Each throttle ends by itself.
                 case NodeFault.SlowDisk _ -> forEachHit(node -> node.slowDisk(0));
             }
         }

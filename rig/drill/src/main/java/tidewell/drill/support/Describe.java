@@ -34,6 +34,7 @@ public final class Describe {
             case NodeFault.Kill kill -> "disk " + Words.of(kill.disk());
             case NodeFault.Pause _, NodeFault.FullDisk _ -> "";
             case NodeFault.Lag lag -> Numbers.plain(lag.delayMillis()) + " ms each way";
+            case NodeFault.SlowCpu slow -> Math.round(100 * slow.share()) + "% of its processor time";
             case NodeFault.SlowDisk slow -> slow.syncMs() + " ms for each sync";
             case NodeFault.Partition partition ->
                 (partition.oneWay() ? "one way" : "both ways") + ", clients " + Words.of(partition.clients());
