@@ -49,6 +49,7 @@ final class PoolState {
     private final Reenrolments reenrolments = new Reenrolments();
     private final Retirements retirements = new Retirements();
     private final NavigableMap<Long, AcceptedTarget> recentBySeq = new TreeMap<>();
+    private final RunningSums recentWatts = new RunningSums(MAX_RECENT_TARGETS);
     private Allocation last = Allocation.getDefaultInstance();
     private Order order = Order.getDefaultInstance();
     /** Where the target ran out, until a notice of that follows. No snapshot has it, since the notice is only a commit behind. */
@@ -165,7 +166,9 @@ final class PoolState {
     }
 
     private void remember(AcceptedTarget target) {
-        recentBySeq.put(target.getSeq(), target);
+        if (recentBySeq.put(target.getSeq(), target) == null) {
+            recentWatts.add(target.getTargetW());
+        }
         if (recentBySeq.size() > MAX_RECENT_TARGETS) {
             recentBySeq.pollFirstEntry();
         }
@@ -265,11 +268,7 @@ final class PoolState {
     /** Over the last hour, if the operator has kept to its period. */
     long meanTargetWatts() {
         int count = Math.clamp(HOUR_MILLIS / Math.max(1, settings().getPeriodMs()), 1, MAX_RECENT_TARGETS);
-        return recentBySeq.reversed().values().stream()
-                        .limit(count)
-                        .mapToLong(AcceptedTarget::getTargetW)
-                        .sum()
-                / count;
+        return recentWatts.ofNewest(Math.min(count, recentBySeq.size())) / count;
     }
 
     /** The seq that a new target must be above, if there is one. */
