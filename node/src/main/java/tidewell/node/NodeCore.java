@@ -1,6 +1,7 @@
 package tidewell.node;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ import tidewell.node.oncall.SelfCheck;
 import tidewell.node.oncall.TroubleRoute;
 import tidewell.node.peer.Calls;
 import tidewell.node.peer.Peers;
+import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
 import tidewell.node.pool.KeptWarnings;
 import tidewell.node.pool.NoticeBoard;
@@ -145,7 +147,7 @@ public final class NodeCore implements AutoCloseable {
         new NoticeRoute(premises.notices(), pool -> catalog.directory().pool(pool), streams, informed).mount(router);
         Lookout.of(premises, () -> isRemoved() ? List.of() : catalog.directory().pools(), pools, calls)
                 .keepLooking(loop("looking for unwatched pools"));
-        new Timers(() -> watchdogs().values(), clock, parts.own(shell.machine().worker("timers"))).keepTicking();
+        new Timers(this::watchdogs, clock, parts.own(shell.machine().worker("timers"))).keepTicking();
         Loop warnings = parts.own(shell.machine().worker("warnings"));
         new WarningKeeper(KeptWarnings.of(premises), pools, clock).keepWriting(warnings);
         new WarningCourier(KeptWarnings.of(premises), pools, calls, this::replicasOf).keepOffering(warnings);
@@ -202,17 +204,19 @@ public final class NodeCore implements AutoCloseable {
         return catalog().directory().pool(pool).map(Placement::replicas).orElse(List.of());
     }
 
-    private Map<String, Watchdog> watchdogs() {
-        var byPool = new LinkedHashMap<String, Watchdog>();
-        pools.all()
-                .forEach(pool -> pool.watchdog()
-                        .ifPresent(it -> byPool.put(pool.placement().pool(), it)));
-        return byPool;
+    private List<Watchdog> watchdogs() {
+        var all = new ArrayList<Watchdog>(pools.all().size());
+        pools.all().forEach(pool -> pool.watchdog().ifPresent(all::add));
+        return all;
     }
 
     private Map<String, Alarm> alarms() {
         var byPool = new LinkedHashMap<String, Alarm>();
-        watchdogs().forEach((pool, watchdog) -> watchdog.episode().newest().ifPresent(it -> byPool.put(pool, it)));
+        for (HostedPool pool : pools.all()) {
+            pool.watchdog()
+                    .flatMap(watchdog -> watchdog.episode().newest())
+                    .ifPresent(alarm -> byPool.put(pool.placement().pool(), alarm));
+        }
         return byPool;
     }
 

@@ -37,6 +37,8 @@ public final class Directory {
     /** Each target asks for one, and the lookout for all. */
     private final Map<String, Placement> placements = new ConcurrentHashMap<>();
 
+    private volatile @Nullable List<Placement> allPlacements;
+
     /** The rows, newest first. Every node asks the leader for each change, and must not cost it a pass over all rows. */
     private record Recent(List<NodeRow> nodes, List<PoolRow> pools) {}
 
@@ -132,7 +134,10 @@ public final class Directory {
     }
 
     public Optional<Placement> pool(String name) {
-        return poolRow(name).filter(Directory::isPool).map(this::ownPlacement);
+        Placement known = placements.get(name);
+        return known != null
+                ? Optional.of(known)
+                : poolRow(name).filter(Directory::isPool).map(this::ownPlacement);
     }
 
     private Placement ownPlacement(PoolRow own) {
@@ -163,10 +168,14 @@ public final class Directory {
     }
 
     public List<Placement> pools() {
-        return pools.values().stream()
-                .filter(Directory::isPool)
-                .map(this::ownPlacement)
-                .toList();
+        List<Placement> all = allPlacements;
+        if (all == null) {
+            all = allPlacements = pools.values().stream()
+                    .filter(Directory::isPool)
+                    .map(this::ownPlacement)
+                    .toList();
+        }
+        return all;
     }
 
     /** Pools and shards. */

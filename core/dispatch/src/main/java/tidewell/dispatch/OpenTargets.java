@@ -190,9 +190,10 @@ final class OpenTargets {
      * which is longer ago than this, but not for all the time that a target stays open.
      */
     private void leaveThoseBeforeAHandover(long nowMillis) {
-        long owning = state.settings().getShardsList().stream()
-                .filter(shard -> shard.getStage() == Shard.Stage.OWNING)
-                .count();
+        long owning = 0;
+        for (Shard shard : state.settings().getShardsList()) {
+            owning += shard.getStage() == Shard.Stage.OWNING ? 1 : 0;
+        }
         if (owning != owningShards) {
             byEpoch.values()
                     .forEach(open -> open.left |= nowMillis - open.due.earliestMillis() > METERS_AWAITED_MILLIS);

@@ -1,10 +1,12 @@
 package tidewell.node.api;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import tidewell.dispatch.notices.Watchdog;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
@@ -14,7 +16,8 @@ import tidewell.protocol.Clock;
 final class Assurances {
     private record Question(List<String> pools) {}
 
-    private record Reply(Map<String, Long> leftMillisByPool) {}
+    /** In the order of the question, with 0 for each pool that has no timer there, or whose time has passed. */
+    private record Reply(List<Long> leftMillis) {}
 
     private static final Calls.Kind<Question, Reply> ASSURED = new Calls.Kind<>("assured", Question.class, Reply.class);
     private static final Duration PATIENCE = Duration.ofSeconds(2);
@@ -27,23 +30,35 @@ final class Assurances {
         this.clock = clock;
         this.pools = pools;
         this.calls = calls;
-        calls.answer(ASSURED, question -> CompletableFuture.completedFuture(new Reply(here(question.pools()))));
+        calls.answer(ASSURED, question -> CompletableFuture.completedFuture(new Reply(leftMillis(question.pools()))));
     }
 
     /** Leaves out each pool that has no timer here, or whose time has passed. */
     Map<String, Long> here(List<String> names) {
-        var leftMillisByPool = new HashMap<String, Long>();
+        return byPool(names, leftMillis(names));
+    }
+
+    private List<Long> leftMillis(List<String> names) {
+        var all = new ArrayList<Long>(names.size());
         for (String name : names) {
-            pools.find(name)
-                    .flatMap(HostedPool::watchdog)
-                    .map(watchdog -> watchdog.assuredUntilMillis() - clock.nowMillis())
-                    .filter(millis -> millis > 0)
-                    .ifPresent(millis -> leftMillisByPool.put(name, millis));
+            Watchdog timer = pools.find(name).flatMap(HostedPool::watchdog).orElse(null);
+            all.add(timer == null ? 0 : Math.max(0, timer.assuredUntilMillis() - clock.nowMillis()));
         }
-        return leftMillisByPool;
+        return all;
+    }
+
+    private static Map<String, Long> byPool(List<String> names, List<Long> leftMillis) {
+        Map<String, Long> byPool = HashMap.newHashMap(names.size());
+        for (int i = 0; i < names.size(); i++) {
+            if (leftMillis.get(i) > 0) {
+                byPool.put(names.get(i), leftMillis.get(i));
+            }
+        }
+        return byPool;
     }
 
     CompletableFuture<Map<String, Long>> ask(int node, List<String> names) {
-        return calls.ask(node, ASSURED, new Question(names), PATIENCE).thenApply(Reply::leftMillisByPool);
+        return calls.ask(node, ASSURED, new Question(names), PATIENCE)
+                .thenApply(reply -> byPool(names, reply.leftMillis()));
     }
 }

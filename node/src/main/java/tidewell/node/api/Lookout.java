@@ -1,6 +1,7 @@
 package tidewell.node.api;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -8,12 +9,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import tidewell.catalog.Placement;
 import tidewell.dispatch.notices.Repeats;
 import tidewell.node.peer.Calls;
@@ -34,8 +37,8 @@ public final class Lookout {
     /** Nodes are asked this often while no warning is near. */
     private static final int ASKED_EVERY_LOOKS = 5;
 
-    /** More than a round trip on the slowest links. From then on they are asked at each look. */
-    private static final int NEAR_LOOKS = 20;
+    /** They are asked at each look from two round trips before the last such round. This is enough on the slowest links. */
+    private static final int MOST_NEAR_LOOKS = 20;
 
     /** A replica that has been heard within so many looks will give its own warning. */
     private static final int UNHEARD_LOOKS = 2;
@@ -65,6 +68,9 @@ public final class Lookout {
 
     /** The counts of looks for one pool. */
     private static final class Post {
+        /** The latest that has been heard since the last look, on any thread. */
+        final AtomicLong assuredUntilMillis = new AtomicLong(UNKNOWN);
+
         /** Until the deadline by which a replica owes its next proof or warning. */
         long left = UNKNOWN;
 
@@ -77,12 +83,20 @@ public final class Lookout {
         }
     }
 
+    /** @param others the nodes of its replicas, but for this one */
+    private record Watched(String pool, int deadlineLooks, boolean own, List<Integer> others, Post post) {}
+
     private final View view;
     private final Clock clock;
     private final BiConsumer<String, Notice> board;
     private final Set<Integer> answered = ConcurrentHashMap.newKeySet();
-    private final Map<String, Long> assuredUntilMillis = new ConcurrentHashMap<>();
-    private final Map<String, Post> posts = new HashMap<>();
+    private final Map<String, Post> posts = new ConcurrentHashMap<>();
+
+    /** The longest that an answer has lately taken. */
+    private final AtomicLong roundTripMillis = new AtomicLong((long) MOST_NEAR_LOOKS * LOOK_EVERY_MILLIS);
+
+    private List<Placement> placements = List.of();
+    private List<Watched> watched = List.of();
     private long looks;
     private long lookedMillis;
     private long wokeAtLook = -SILENT_LOOKS;
@@ -119,73 +133,96 @@ public final class Lookout {
         lookedMillis = clock.nowMillis();
         Set<Integer> heard = Set.copyOf(answered);
         answered.removeAll(heard);
-        List<Placement> pools = view.pools().get();
-        List<String> names = pools.stream().map(Placement::pool).toList();
-        Set<String> listed = Set.copyOf(names);
-        posts.keySet().retainAll(listed);
-        assuredUntilMillis.keySet().retainAll(listed);
-        assured(view.assuredHere().apply(names));
-
+        watch(view.pools().get());
+        long tripMillis = roundTripMillis.updateAndGet(millis -> millis * 63 / 64);
+        long nearLooks = Math.min(MOST_NEAR_LOOKS, ASKED_EVERY_LOOKS + 2 * tripMillis / LOOK_EVERY_MILLIS);
+        Predicate<Watched> isAsked = pool -> asking || (pool.post().left >= 0 && pool.post().left <= nearLooks);
+        List<String> asked = watched.stream().filter(isAsked).map(Watched::pool).toList();
+        if (!asked.isEmpty()) {
+            assured(view.assuredHere().apply(asked));
+        }
         var relied = new HashSet<Integer>();
         var questions = new HashMap<Integer, List<String>>();
-        for (Placement pool : pools) {
-            Post post = posts.computeIfAbsent(pool.pool(), _ -> new Post());
+        for (Watched pool : watched) {
             if (view.runsHere().test(pool.pool())) {
-                count(pool, post, true);
+                count(pool, true);
                 continue;
             }
             // Others take a node that answers to speak for its own replicas.
-            boolean own = pool.replicas().contains(view.self());
-            List<Integer> speakers = own ? List.of() : pool.replicas();
-            relied.addAll(speakers);
-            count(pool, post, speakers.stream().anyMatch(heard::contains));
+            List<Integer> speakers = pool.own() ? List.of() : pool.others();
+            relied.addAll(asking ? speakers : List.of());
+            count(pool, !heard.isEmpty() && !Collections.disjoint(heard, speakers));
+            Post post = pool.post();
             if (post.silent >= SILENT_LOOKS || (post.isOverdue() && looks - wokeAtLook >= SILENT_LOOKS)) {
-                warnIfDue(pool, post, own ? "this node has no running replica" : "this node hears no replica");
+                warnIfDue(pool, pool.own() ? "this node has no running replica" : "this node hears no replica");
             }
-            boolean near = post.left >= 0 && post.left < NEAR_LOOKS;
-            if (near || asking) {
-                pool.replicas().stream()
-                        .filter(node -> node != view.self())
-                        .forEach(node -> questions
-                                .computeIfAbsent(node, _ -> new ArrayList<>())
-                                .add(pool.pool()));
+            for (int node : isAsked.test(pool) ? pool.others() : List.<Integer>of()) {
+                questions.computeIfAbsent(node, _ -> new ArrayList<>()).add(pool.pool());
             }
         }
         questions.forEach(this::ask);
-        for (int node : asking ? relied : Set.<Integer>of()) {
+        for (int node : relied) {
             var _ = view.ping().apply(node).thenRun(() -> answered.add(node));
         }
     }
 
-    private void count(Placement pool, Post post, boolean heard) {
-        Long untilMillis = assuredUntilMillis.remove(pool.pool());
+    /** The catalog gives the same list until it changes. */
+    @SuppressWarnings("ReferenceEquality")
+    private void watch(List<Placement> pools) {
+        if (pools != placements) {
+            placements = pools;
+            watched = pools.stream().map(this::watched).toList();
+            posts.keySet().retainAll(pools.stream().map(Placement::pool).collect(Collectors.toSet()));
+        }
+    }
+
+    private Watched watched(Placement pool) {
+        return new Watched(
+                pool.pool(),
+                pool.settings().getDeadlineMs() / LOOK_EVERY_MILLIS,
+                pool.replicas().contains(view.self()),
+                pool.replicas().stream().filter(node -> node != view.self()).toList(),
+                posts.computeIfAbsent(pool.pool(), _ -> new Post()));
+    }
+
+    private void count(Watched pool, boolean heard) {
+        Post post = pool.post();
+        long untilMillis = post.assuredUntilMillis.getAndSet(UNKNOWN);
         post.left -= post.left == UNKNOWN ? 0 : 1;
-        if (untilMillis != null) {
+        if (untilMillis != UNKNOWN) {
             // A replica that is behind takes back no other's word.
             post.left = Math.max(post.left, (untilMillis - clock.nowMillis()) / LOOK_EVERY_MILLIS);
         }
-        post.sinceAssured = untilMillis == null ? post.sinceAssured + 1 : 0;
+        post.sinceAssured = untilMillis == UNKNOWN ? post.sinceAssured + 1 : 0;
         post.silent = heard ? 0 : post.silent + 1;
         // The deadline may have been lowered since.
-        int deadlineLooks = pool.settings().getDeadlineMs() / LOOK_EVERY_MILLIS;
-        post.left = Math.min(post.left, deadlineLooks);
-        post.untilRepeat = Math.min(post.untilRepeat, deadlineLooks) - 1;
+        post.left = Math.min(post.left, pool.deadlineLooks());
+        post.untilRepeat = Math.min(post.untilRepeat, pool.deadlineLooks()) - 1;
     }
 
     private void ask(int node, List<String> pools) {
-        var _ = view.assuredThere().apply(node, pools).thenAccept(this::assured);
+        long askedMillis = clock.nowMillis();
+        var _ = view.assuredThere().apply(node, pools).thenAccept(answer -> {
+            roundTripMillis.accumulateAndGet(clock.nowMillis() - askedMillis, Math::max);
+            assured(answer);
+        });
     }
 
     /** On any thread. */
     private void assured(Map<String, Long> leftMillisByPool) {
         long nowMillis = clock.nowMillis();
-        leftMillisByPool.forEach((pool, millis) -> assuredUntilMillis.merge(pool, nowMillis + millis, Math::max));
+        leftMillisByPool.forEach((pool, millis) -> {
+            Post post = posts.get(pool);
+            if (post != null) {
+                post.assuredUntilMillis.accumulateAndGet(nowMillis + millis, Math::max);
+            }
+        });
     }
 
-    private void warnIfDue(Placement pool, Post post, String cause) {
+    private void warnIfDue(Watched pool, String cause) {
+        Post post = pool.post();
         if (post.untilRepeat <= 0) {
-            post.untilRepeat = Math.max(
-                    ASKED_EVERY_LOOKS, pool.settings().getDeadlineMs() / LOOK_EVERY_MILLIS - ASKED_EVERY_LOOKS);
+            post.untilRepeat = Math.max(ASKED_EVERY_LOOKS, pool.deadlineLooks() - ASKED_EVERY_LOOKS);
             board.accept(
                     pool.pool(),
                     Notice.newBuilder()

@@ -2,7 +2,6 @@ package tidewell.dispatch.notices;
 
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -22,12 +21,36 @@ public final class Outlet {
         }
     }
 
+    /** How far the notices of a target's verdict have come. */
+    private enum Stage {
+        UNSPOKEN,
+        AWAITS_METERS,
+        FINISHED,
+        CLOSED;
+
+        static Stage after(Notice notice) {
+            boolean first = notice.getRepeat() == Repeats.FIRST;
+            return switch (notice.getKind()) {
+                case MET, SHORT, UNPROVED -> first ? CLOSED : UNSPOKEN;
+                case UNCONFIRMED ->
+                    !Repeats.isVerdict(notice)
+                            ? UNSPOKEN
+                            : first && !NoticeKinds.isAlarm(notice) ? AWAITS_METERS : FINISHED;
+                case OPERATOR_SILENT, RESTORED, OVERRIDDEN, UNRECOGNIZED -> UNSPOKEN;
+            };
+        }
+    }
+
     private record Waiting(Notice notice, long tryMillis) {}
 
     private final int node;
     private final Clock clock;
     private final Consumer<Notice> stream;
-    private final SequencedMap<Key, Notice> told = new LinkedHashMap<>();
+
+    /** Whether each was only read back from the log. */
+    private final SequencedMap<Key, Boolean> told = new LinkedHashMap<>();
+
+    private final SequencedMap<Long, Stage> stageByEpoch = new LinkedHashMap<>();
     private final SequencedMap<Key, Waiting> unlogged = new LinkedHashMap<>();
     private final Restoration restoration = new Restoration();
 
@@ -66,17 +89,20 @@ public final class Outlet {
     }
 
     private boolean tell(Notice notice, long tryMillis, boolean news) {
-        Notice twin = told.get(Key.of(notice));
-        if (twin != null && !(news && twin.getReplayed())) {
+        Boolean twinWasReplayed = told.get(Key.of(notice));
+        if (twinWasReplayed != null && !(news && twinWasReplayed)) {
             return false;
         }
-        told.put(Key.of(notice), notice);
-        if (twin == null && !NoticeKinds.isGoodNews(notice.getKind()) && notice.getEpoch() > 0) {
+        told.put(Key.of(notice), notice.getReplayed());
+        if (!hasReached(notice.getEpoch(), Stage.after(notice))) {
+            stageByEpoch.put(notice.getEpoch(), Stage.after(notice));
+        }
+        if (twinWasReplayed == null && !NoticeKinds.isGoodNews(notice.getKind()) && notice.getEpoch() > 0) {
             unlogged.put(
                     Key.of(notice),
                     new Waiting(notice.toBuilder().clearReplayed().build(), tryMillis));
         }
-        for (SequencedMap<Key, ?> kept : List.<SequencedMap<Key, ?>>of(told, unlogged)) {
+        for (SequencedMap<?, ?> kept : List.<SequencedMap<?, ?>>of(told, stageByEpoch, unlogged)) {
             if (kept.size() > MAX_REMEMBERED) {
                 kept.pollFirstEntry();
             }
@@ -102,28 +128,21 @@ public final class Outlet {
 
     /** Whether a target has had any notice for its verdict. */
     public synchronized boolean hasSpokenOf(long epoch) {
-        return hasFinished(epoch) || verdict(epoch, Notice.Kind.UNCONFIRMED).isPresent();
+        return hasReached(epoch, Stage.AWAITS_METERS);
     }
 
     /** Whether a target has had a notice that may be its last: any but one that awaits meters. */
     public synchronized boolean hasFinished(long epoch) {
-        return hasClosed(epoch)
-                || told.containsKey(new Key(epoch, Notice.Kind.UNCONFIRMED, Repeats.FINAL))
-                || verdict(epoch, Notice.Kind.UNCONFIRMED)
-                        .filter(NoticeKinds::isAlarm)
-                        .isPresent();
+        return hasReached(epoch, Stage.FINISHED);
     }
 
     /** Whether a target has had a notice that no readings can change. */
     public synchronized boolean hasClosed(long epoch) {
-        return verdict(epoch, Notice.Kind.MET)
-                .or(() -> verdict(epoch, Notice.Kind.SHORT))
-                .or(() -> verdict(epoch, Notice.Kind.UNPROVED))
-                .isPresent();
+        return hasReached(epoch, Stage.CLOSED);
     }
 
-    private Optional<Notice> verdict(long epoch, Notice.Kind kind) {
-        return Optional.ofNullable(told.get(new Key(epoch, kind, Repeats.FIRST)));
+    private boolean hasReached(long epoch, Stage stage) {
+        return stageByEpoch.getOrDefault(epoch, Stage.UNSPOKEN).compareTo(stage) >= 0;
     }
 
     /**
@@ -133,6 +152,9 @@ public final class Outlet {
      * @param isVoid true for one whose epoch did
      */
     public synchronized List<Notice> dueForLog(long committedEpoch, Predicate<Notice> isVoid) {
+        if (unlogged.isEmpty()) {
+            return List.of();
+        }
         long nowMillis = clock.nowMillis();
         List<Notice> due = unlogged.values().stream()
                 .filter(waiting -> waiting.notice().getEpoch() <= committedEpoch && waiting.tryMillis() <= nowMillis)

@@ -1,7 +1,5 @@
 package tidewell.dispatch.notices;
 
-import java.util.Arrays;
-
 /** How late a timer's ticks have been running. A process that is starved will be as late with its notices. */
 public final class Tardiness {
     private static final int TICKS_REMEMBERED = 30;
@@ -25,9 +23,13 @@ public final class Tardiness {
      * left out.
      */
     public long allowanceMillis() {
-        long[] sorted = lateMillis.clone();
-        Arrays.sort(sorted);
-        return allowanceFor(sorted[TICKS_REMEMBERED - 2]);
+        long worst = 0;
+        long second = 0;
+        for (long late : lateMillis) {
+            second = Math.max(second, Math.min(worst, late));
+            worst = Math.max(worst, late);
+        }
+        return allowanceFor(second);
     }
 
     static long allowanceFor(long lateMillis) {

@@ -71,6 +71,14 @@ public final class Watchdog {
     private final long startedMillis;
     private Subject newest = new Subject(0, OptionalLong.empty(), 0, OptionalLong.empty());
     private List<Owed> owed = List.of();
+
+    // A target stays owed for half a minute, and is looked at 20 times a second. These spare nearly every look the
+    // list.
+    /** Of the targets that may still be owed a first notice in time: the one whose deadline can be the earliest. */
+    private @Nullable Owed nextCalled;
+
+    private long nextCallMillis = Long.MAX_VALUE;
+    private long nextCloseMillis = Long.MAX_VALUE;
     private int deadlineMillis = Pools.defaults("", 0).getDeadlineMs();
     private Assurance word = Assurance.getDefaultInstance();
     private long untakenWatts;
@@ -142,6 +150,23 @@ public final class Watchdog {
         if (!spoken.isEmpty()) {
             spoken.keySet().retainAll(targets.stream().map(Watchdog::key).collect(Collectors.toSet()));
         }
+        findWhatIsNext(clock.nowMillis());
+    }
+
+    private void findWhatIsNext(long nowMillis) {
+        nextCalled = null;
+        nextCallMillis = nextCloseMillis = Long.MAX_VALUE;
+        for (Owed each : owed) {
+            nextCloseMillis = Math.min(nextCloseMillis, each.closesMillis());
+            if (each.firstMillis() < nextCallMillis && awaitsCall(each, nowMillis)) {
+                nextCalled = each;
+                nextCallMillis = each.firstMillis();
+            }
+        }
+    }
+
+    private boolean awaitsCall(Owed each, long nowMillis) {
+        return nowMillis <= each.lastMillis() && !hasSpokenOf(each);
     }
 
     /** An epoch can go to another target. */
@@ -180,10 +205,11 @@ public final class Watchdog {
 
     /** When the operator is owed the next verdict, proof or warning at the latest. A new process's grace is not counted. */
     public synchronized long assuredUntilMillis() {
-        return owed.stream()
-                .filter(each -> clock.nowMillis() <= each.lastMillis() && !hasSpokenOf(each))
-                .mapToLong(each -> each.firstMillis() - LEAD_MILLIS)
-                .reduce(powerAssuredUntilMillis(), Math::min);
+        long nowMillis = clock.nowMillis();
+        if (nextCalled != null && !awaitsCall(nextCalled, nowMillis)) {
+            findWhatIsNext(nowMillis);
+        }
+        return Math.min(nextCallMillis - LEAD_MILLIS, powerAssuredUntilMillis());
     }
 
     private long powerAssuredUntilMillis() {
@@ -234,16 +260,23 @@ public final class Watchdog {
         boolean heard = nowMillis - wordMillis < TRUSTED_MILLIS;
         long leadMillis = LEAD_MILLIS
                 + Math.max(ownAllowanceMillis, heard ? Math.min(poolsMillis, SLOW_WAY_OUT_MILLIS) : poolsMillis);
+        // However starved a node is, it says no more than two things in a deadline.
+        long lastCallMillis = nowMillis + Math.min(leadMillis - DEFERRED_MILLIS, deadlineMillis / 2);
+        if (nowMillis + leadMillis < nextCallMillis
+                && nowMillis <= nextCloseMillis
+                && lastCallMillis < Math.max(graceMillis, unalarmedUntilMillis())) {
+            tickedMillis = nowMillis;
+            return;
+        }
         boolean trusted = heard && episode.open().isEmpty();
         owed.forEach(target -> watch(target, trusted, nowMillis, leadMillis));
+        findWhatIsNext(nowMillis);
 
         long untilMillis = Math.max(graceMillis, unalarmedUntilMillis());
         if (tickedMillis <= untilMillis && untilMillis < nowMillis && markedMillis + deadlineMillis < nowMillis) {
             quietUntilMillis = nowMillis + CATCHING_UP_MILLIS;
         }
         tickedMillis = nowMillis;
-        // However starved a node is, it says no more than two things in a deadline.
-        long lastCallMillis = nowMillis + Math.min(leadMillis - DEFERRED_MILLIS, deadlineMillis / 2);
         if (lastCallMillis >= untilMillis
                 && nowMillis >= quietUntilMillis
                 && !(trusted && lastCallMillis < markedMillis + deadlineMillis)) {
@@ -258,7 +291,7 @@ public final class Watchdog {
     }
 
     private boolean hasSpokenOf(Owed each) {
-        return spoken.containsKey(key(each))
+        return (!spoken.isEmpty() && spoken.containsKey(key(each)))
                 || (each.committed() && outlet.hasSpokenOf(each.target().epoch()));
     }
 
