@@ -18,9 +18,19 @@ public record CutRule(long lagMillis, long maxAgeMillis, long logBytes) {
     /** Bounds the memory for building a segment after sealing has fallen behind. */
     private static final int MAX_OVERSIZE = 4;
 
+    /** False only if {@link #throughStamp}, which reads every entry, would find none due. */
+    boolean mayBeDue(LedgerBook book, long nowMillis) {
+        return book.unsealedBytes() >= fullBytes(book.roster().size())
+                || book.oldestAgeMillis(nowMillis) >= maxAgeMillis;
+    }
+
+    private long fullBytes(int units) {
+        return Math.max(logBytes, (long) LOG_BYTES_PER_UNIT * units);
+    }
+
     /** The last stamp of the next segment, if one is due. {@code urgent} ends the waiting. */
     OptionalLong throughStamp(Tail tail, long nowMillis, boolean urgent) {
-        long fullBytes = Math.max(logBytes, (long) LOG_BYTES_PER_UNIT * tail.roster.size());
+        long fullBytes = fullBytes(tail.roster.size());
         long ripeBytes = 0;
         long throughStamp = tail.head.throughStamp();
         List<Unsealed> entries = tail.entries.stream()

@@ -103,7 +103,8 @@ final class LedgerBook {
         if (entry.hasAllocation()) {
             place.setProposedUs(entry.getAllocation().getProposedUs());
         }
-        entries.add(new Unsealed(place.build(), bytes, nowMillis, Unsealed.Gist.of(entry)));
+        var gist = bytes.size() < Unsealed.SMALL_BYTES ? null : Unsealed.Gist.of(entry);
+        entries.add(new Unsealed(place.build(), bytes, nowMillis, gist));
         unsealedBytes += bytes.size();
     }
 
@@ -183,6 +184,11 @@ final class LedgerBook {
 
     long unsealedBytes() {
         return unsealedBytes + margins.rollCallBytes();
+    }
+
+    /** For how long this replica has had its oldest unsealed entry. */
+    long oldestAgeMillis(long nowMillis) {
+        return entries.isEmpty() ? 0 : nowMillis - entries.getFirst().seenMillis();
     }
 
     Margins margins() {

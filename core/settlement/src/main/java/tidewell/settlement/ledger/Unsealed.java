@@ -14,6 +14,9 @@ import tidewell.settlement.wire.UnsealedEntry;
  * free of copying. Any thread may read it.
  */
 final class Unsealed {
+    /** A smaller entry is quickly parsed, so it has no gist until one is needed. */
+    static final int SMALL_BYTES = 8 << 10;
+
     /**
      * What lets a query pass over an entry without parsing it.
      *
