@@ -17,6 +17,7 @@ public record Result(
         Map<String, Double> deliveryRateByPool,
         @Nullable Double deliveryRateInFaults,
         @Nullable Double deliveryRatePossible,
+        List<FaultCost> nodeFaults,
         long impossibleTargets,
         long impossibleWithoutShortNotice,
         @Nullable Double energyError,
@@ -53,6 +54,15 @@ public record Result(
     static final int VERSION = 1;
 
     public record Verdict(boolean ok, long violations, List<String> examples) {}
+
+    /** What one fault of nodes cost the pools, in targets that were not delivered, whatever the cause. */
+    public record FaultCost(
+            String action,
+            @JsonProperty("at_s") double atSeconds,
+            int pools,
+            int poolsWithNone,
+            int poolsWithOne,
+            long mostOfAPool) {}
 
     /** What the simulators said of themselves: the worst lag of any, and the records that all still held at the end. */
     public record Simulators(int count, long worstLagMs, long recordsWithoutReceipt) {

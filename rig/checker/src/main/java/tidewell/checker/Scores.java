@@ -1,5 +1,6 @@
 package tidewell.checker;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 import tidewell.checker.Judged.Outcome;
+import tidewell.scenario.Event;
 import tidewell.scenario.SimulatorRun;
 
 /** Adds the pools' outcomes up into the scores of the whole drill. */
@@ -40,6 +42,10 @@ final class Scores {
                 byPool,
                 deliveryRate(Outcome::inFault),
                 deliveryRate(target -> !target.verdict().impossible()),
+                drill.scenario.events().stream()
+                        .filter(Event.OnNodes.class::isInstance)
+                        .map(this::cost)
+                        .toList(),
                 count(target -> target.verdict().impossible()),
                 count(target -> target.verdict().impossible()
                         && target.offered().accepted()
@@ -87,6 +93,22 @@ final class Scores {
                 drill.clocks.simulators().offsets(),
                 scored.stream().map(Scores::describe).toList(),
                 summary.findings.sanity());
+    }
+
+    private Result.FaultCost cost(Event fault) {
+        List<Long> missed = pools.stream()
+                .map(pool -> pool.scored().stream()
+                        .filter(target ->
+                                !target.delivered() && target.suspects().contains(fault))
+                        .count())
+                .toList();
+        return new Result.FaultCost(
+                fault.action(),
+                fault.atSeconds(),
+                missed.size(),
+                Collections.frequency(missed, 0L),
+                Collections.frequency(missed, 1L),
+                missed.stream().reduce(0L, Math::max));
     }
 
     private static Result.ScoredTarget describe(Outcome outcome) {

@@ -1,6 +1,7 @@
 package tidewell.checker;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +18,15 @@ record Wording(Result result) {
         figures.put("Delivery rate in faults", percent(result.deliveryRateInFaults()));
         figures.put("Delivery rate, worst pool", percent(result.deliveryRateWorstPool()));
         figures.put("Delivery rate, possible targets", percent(result.deliveryRatePossible()));
+        result.nodeFaults().stream()
+                .max(Comparator.comparingLong(Result.FaultCost::mostOfAPool))
+                .ifPresent(worst ->
+                        figures.put("Pool's misses in a node fault", "up to " + worst.mostOfAPool() + named(worst)));
+        result.nodeFaults().stream()
+                .min(Comparator.comparingInt(Result.FaultCost::poolsWithNone))
+                .ifPresent(worst -> figures.put(
+                        "Pools with none in one",
+                        "at least " + worst.poolsWithNone() + " of " + worst.pools() + named(worst)));
         figures.put("Silent misses", Long.toString(result.silentMisses()));
         figures.put("False alarms", percent(result.falseAlarmShare()));
         figures.put("Unalarmed misses", result.unalarmedMisses() + " of " + result.plainMisses());
@@ -90,6 +100,10 @@ record Wording(Result result) {
                 .forEach(doubt -> text.append("Doubt      ").append(doubt).append('\n'));
         notes().forEach(note -> text.append("Note       ").append(note).append('\n'));
         return text.toString();
+    }
+
+    private static String named(Result.FaultCost fault) {
+        return " (" + fault.action() + figure(" at %.1f s)", fault.atSeconds());
     }
 
     private static String words(Result.Offsets offsets) {

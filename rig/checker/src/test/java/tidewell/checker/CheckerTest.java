@@ -457,6 +457,7 @@ class CheckerTest {
         assertThat(result.noticeShare()).isEqualTo(1.0 / 6);
         assertThat(result.commandsPerUnitSecond()).isEqualTo(15.0 / 28);
         assertThat(result.deliveryRateInFaults()).isEqualTo(0.75);
+        assertThat(result.nodeFaults()).containsExactly(new Result.FaultCost("partition", 21, 1, 0, 1, 1));
         assertThat(result.dispatchP99Ms()).isInfinite();
         assertThat(result.dispatchP99MsByPool()).containsValue(Double.POSITIVE_INFINITY);
         assertThat(result.targets()).allMatch(target -> target.accepted() == Double.isFinite(target.dispatchMs()));
