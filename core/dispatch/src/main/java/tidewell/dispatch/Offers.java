@@ -26,25 +26,45 @@ final class Offers {
 
     private record Heard(Summary summary, long atMillis) {}
 
-    private record Kept(Batch batch, long atMillis) {}
+    /** Those of some batches that are kept for the peer. Their offers are numbered on from the first. */
+    private record Kept(Batches batches, int[] which, long firstOffer, long atMillis) {
+        long endOffer() {
+            return firstOffer + which.length;
+        }
 
-    private final List<Kept> kept = new ArrayList<>();
-    private final List<Batch> wanted = new ArrayList<>();
+        int batchOf(long offer) {
+            return which[(int) (offer - firstOffer)];
+        }
+    }
+
+    private record Wanted(Batches batches, int batch) {}
+
+    private final Deque<Kept> kept = new ArrayDeque<>();
+    private final List<Wanted> wanted = new ArrayList<>();
     private final Deque<Heard> unanswered = new ArrayDeque<>();
     private List<Integer> servedBuckets = List.of();
-    private long firstKept;
+    private long keptSoFar;
     private long nextOffer;
 
-    /** Says false for a batch that must be relayed, since the peer has no other way to get it. */
-    boolean keep(Batch batch, long nowMillis) {
-        return !batch.empty() && servedBuckets.contains(batch.bucket()) && kept.add(new Kept(batch, nowMillis));
+    /** False for a batch that must be relayed, since the peer has no other way to get it. */
+    boolean mayKeep(Batches batches, int batch) {
+        return !batches.isHeartbeat(batch) && servedBuckets.contains(batches.bucket(batch));
+    }
+
+    void keep(Batches batches, int[] which, long nowMillis) {
+        if (which.length > 0) {
+            kept.add(new Kept(batches, which, keptSoFar, nowMillis));
+            keptSoFar += which.length;
+        }
     }
 
     void heard(Summary summary, long nowMillis) {
         servedBuckets = summary.getServedBucketsList();
         for (long number : summary.getWantedOffersList()) {
-            if (number >= firstKept && number < nextOffer) {
-                wanted.add(kept.get((int) (number - firstKept)).batch());
+            for (Kept some : kept) {
+                if (number >= some.firstOffer() && number < Math.min(nextOffer, some.endOffer())) {
+                    wanted.add(new Wanted(some.batches(), some.batchOf(number)));
+                }
             }
         }
         if (summary.getOffersCount() > 0 && unanswered.size() < MAX_UNANSWERED) {
@@ -54,28 +74,21 @@ final class Offers {
 
     /** Adds the batches that the peer has asked for, and new offers. */
     void offer(Summary.Builder summary, long nowMillis) {
-        wanted.forEach(batch -> summary.addRelayed(batch.relayed(nowMillis)));
+        wanted.forEach(each -> summary.addRelayed(each.batches().relayed(each.batch(), nowMillis)));
         wanted.clear();
-        forgetBefore(nowMillis - KEPT_MILLIS);
+        while (!kept.isEmpty() && kept.getFirst().atMillis() < nowMillis - KEPT_MILLIS) {
+            nextOffer = Math.max(nextOffer, kept.removeFirst().endOffer());
+        }
         summary.setFirstOffer(nextOffer);
-        for (Kept next : kept.subList((int) (nextOffer - firstKept), kept.size())) {
-            Batch batch = next.batch();
-            if (batch.readMillis() > nowMillis - OFFERED_AFTER_MILLIS) {
-                break;
+        for (Kept some : kept) {
+            for (; nextOffer < some.endOffer(); nextOffer++) {
+                int batch = some.batchOf(nextOffer);
+                if (some.batches().readMillis(batch) > nowMillis - OFFERED_AFTER_MILLIS) {
+                    return;
+                }
+                summary.addOffers(some.batches().fingerprint(batch));
             }
-            summary.addOffers(batch.fingerprint());
-            nextOffer++;
         }
-    }
-
-    private void forgetBefore(long oldestMillis) {
-        int old = 0;
-        while (old < kept.size() && kept.get(old).atMillis() < oldestMillis) {
-            old++;
-        }
-        kept.subList(0, old).clear();
-        firstKept += old;
-        nextOffer = Math.max(nextOffer, firstKept);
     }
 
     /** Asks for what the peer had offered by that time, and this replica still lacks. */
