@@ -7,7 +7,6 @@ import io.netty.util.concurrent.AbstractEventExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Background;
 
@@ -18,11 +17,6 @@ import tidewell.protocol.Background;
 final class Outbox {
     static final long ANY_TIME = Long.MAX_VALUE;
 
-    /** A client of this many pools gets small packets all the time, so its writes wait for a round. */
-    static final int MANY_POOLS = 32;
-
-    static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
     private record Packet(byte[] bytes, long byMillis) {}
 
     private final Server server;
@@ -30,15 +24,10 @@ final class Outbox {
     private @Nullable List<Packet> waiting;
     private volatile long waitingBytes;
     private boolean threadCalled;
-    private volatile boolean inRounds;
 
     Outbox(Server server, Channel channel) {
         this.server = server;
         this.channel = channel;
-    }
-
-    void serves(int pools) {
-        inRounds = pools >= MANY_POOLS;
     }
 
     boolean congested() {
@@ -76,10 +65,8 @@ final class Outbox {
     }
 
     private void call(EventLoop thread) {
-        if (inRounds) {
-            // All clients' rounds fall together, so that they share a wake-up.
-            long delayNanos = ROUND_NANOS - Math.floorMod(thread.ticker().nanoTime(), ROUND_NANOS);
-            var _ = thread.schedule(flushing(), delayNanos, TimeUnit.NANOSECONDS);
+        if (server.writesInRounds()) {
+            server.roundOf(thread).join(flushing());
         } else if (thread.inEventLoop()) {
             flush();
         } else {

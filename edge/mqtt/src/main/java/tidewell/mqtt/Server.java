@@ -2,11 +2,13 @@ package tidewell.mqtt;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import tidewell.web.identity.Identity;
 
@@ -17,6 +19,9 @@ public final class Server {
 
     private static final int HEAP_PER_BUFFER_BYTE = 16;
 
+    /** A client of this many pools is sent small packets all the time. While there is one, all writes wait for a round. */
+    static final int MANY_POOLS = 32;
+
     /** A client id is its identity's own, so that no client can push another's session out. */
     record ClientId(Identity identity, String id) {}
 
@@ -24,6 +29,8 @@ public final class Server {
     final LongSupplier clockMillis;
     final Map<ClientId, Session> sessions = new ConcurrentHashMap<>();
     final Buffers buffers;
+    final AtomicInteger clientsOfManyPools = new AtomicInteger();
+    private final Map<EventLoop, Round> rounds = new ConcurrentHashMap<>();
 
     /** The clock must be monotonic. */
     public Server(Host host, LongSupplier clockMillis) {
@@ -48,6 +55,14 @@ public final class Server {
                         MqttEncoder.INSTANCE,
                         decoder,
                         new Handshake(this, packets));
+    }
+
+    boolean writesInRounds() {
+        return clientsOfManyPools.get() > 0;
+    }
+
+    Round roundOf(EventLoop thread) {
+        return rounds.computeIfAbsent(thread, Round::new);
     }
 
     /** Past the TLS handler, whose goodbye would keep the memory until the client reads it. */

@@ -56,6 +56,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     private @Nullable Future<?> aliveCheck;
     private long heardMillis;
     private boolean over;
+    private boolean ofManyPools;
     private volatile boolean bridge;
 
     Session(
@@ -186,7 +187,11 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
             return null;
         }
         Inlet inlet = inletsByPool.computeIfAbsent(topic.pool(), pool -> server.host.open(new PoolOutlet(pool)));
-        writer.outbox.serves(inletsByPool.size());
+        if (!ofManyPools && inletsByPool.size() >= Server.MANY_POOLS) {
+            ofManyPools = true;
+            server.clientsOfManyPools.incrementAndGet();
+            var _ = writer.channel().closeFuture().addListener(_ -> server.clientsOfManyPools.decrementAndGet());
+        }
         return new Route(Topic.variableHeader(name), inlet, topic.hello());
     }
 

@@ -6,32 +6,32 @@ import org.junit.jupiter.api.Test;
 
 class OutboxTest {
     private final Bench bench = Bench.connected("");
-    private final Outbox outbox = new Outbox(new Server(bench, bench::nowMillis), bench.channel);
+    private final Server server = new Server(bench, bench::nowMillis);
+    private final Outbox outbox = new Outbox(server, bench.channel);
 
     @Test
     void aClientOfFewPoolsWaitsForNoRound() {
-        outbox.serves(Outbox.MANY_POOLS - 1);
         outbox.sendBy(new byte[] {1}, Outbox.ANY_TIME);
         assertThat(bench.received()).containsExactly("01");
     }
 
     @Test
     void aClientOfManyPoolsGetsOneWriteForARoundWithoutWhatHasComeToBeLate() {
-        outbox.serves(Outbox.MANY_POOLS);
+        server.clientsOfManyPools.set(1);
         outbox.sendBy(new byte[] {1}, Outbox.ANY_TIME);
-        outbox.sendBy(new byte[] {2}, bench.nowMillis() + 10);
-        outbox.sendBy(new byte[] {3}, bench.nowMillis() + 11);
+        outbox.sendBy(new byte[] {2}, bench.nowMillis() + Round.MILLIS);
+        outbox.sendBy(new byte[] {3}, bench.nowMillis() + Round.MILLIS + 1);
         assertThat(bench.received()).isEmpty();
-        bench.run(10);
+        bench.run(Round.MILLIS);
         assertThat(bench.received()).containsExactly("0103");
     }
 
     @Test
     void whatWaitsForARoundCountsTowardCongestion() {
-        outbox.serves(Outbox.MANY_POOLS);
+        server.clientsOfManyPools.set(1);
         outbox.sendBy(new byte[5 << 20], bench.nowMillis());
         assertThat(outbox.congested()).isTrue();
-        bench.run(10);
+        bench.run(Round.MILLIS);
         assertThat(outbox.congested()).isFalse();
     }
 }
