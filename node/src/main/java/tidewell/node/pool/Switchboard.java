@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Directory;
 import tidewell.node.mqtt.ClientLink;
 import tidewell.node.mqtt.Uplink;
@@ -116,7 +117,12 @@ public final class Switchboard implements Uplink {
 
     @Override
     public void reports(ClientLink link, ByteString payload, long readMillis) {
+        ClientLink.Shortcut known = link.shortcut(directory.get().version());
+        if (known != null && known.took(link, payload, readMillis)) {
+            return;
+        }
         Routes routes = routes(link.pool());
+        link.shortcut(routes.version(), routes.sharded() ? null : inboxOf(link.pool()));
         String group = routes.sharded() ? routes.groupOfReports(payload) : link.pool();
         if (!pass(group, new Inbox.Reported(link.toward(group), payload, readMillis))) {
             send(link, routes.directions());
@@ -131,11 +137,15 @@ public final class Switchboard implements Uplink {
 
     /** False if no replica of that log runs here. */
     private boolean pass(String group, Inbox.Item item) {
-        Life life = pools.find(group).flatMap(HostedPool::life).orElse(null);
-        if (life != null && !life.take(item)) {
+        Inbox inbox = inboxOf(group);
+        if (inbox != null && !inbox.offer(item)) {
             tally.add(Tally.Count.REPORT_MESSAGES_SHED);
         }
-        return life != null;
+        return inbox != null;
+    }
+
+    private @Nullable Inbox inboxOf(String group) {
+        return pools.find(group).flatMap(HostedPool::life).map(Life::inbox).orElse(null);
     }
 
     private Routes routes(String pool) {
