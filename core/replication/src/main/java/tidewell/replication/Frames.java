@@ -2,6 +2,7 @@ package tidewell.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,9 @@ final class Frames {
 
     static final int SECTOR_BYTES = 512;
 
+    private static final int SMALL_RECORD_BYTES = 8 << 10;
+    private static final int MOST_COPIED_BYTES = 1 << 20;
+
     enum Ending {
         CLEAN,
         TORN,
@@ -28,8 +32,15 @@ final class Frames {
 
     private Frames() {}
 
-    /** The result shares the records' memory. */
+    /** The result shares the memory of large records. Small ones cost less to copy than to point at. */
     static ByteString frame(List<ByteString> records) {
+        long bytes = bytes(records);
+        if (bytes < Math.min((long) SMALL_RECORD_BYTES * records.size(), MOST_COPIED_BYTES)) {
+            byte[] flat = new byte[(int) bytes];
+            var buffer = ByteBuffer.wrap(flat);
+            records.forEach(record -> put(buffer, record));
+            return UnsafeByteOperations.unsafeWrap(flat);
+        }
         var parts = new ArrayList<ByteString>(2 * records.size());
         for (ByteString record : records) {
             var head = ByteBuffer.allocate(HEAD_BYTES);
