@@ -34,6 +34,11 @@ public interface ReplicatedLog {
      */
     boolean propose(ByteString entry);
 
+    /** The small entries that are proposed meanwhile share one write and one request, which leave when this returns. */
+    default void together(Runnable proposals) {
+        proposals.run();
+    }
+
     /** Says true once this replica has applied all that was committed before the call, or false if it cannot tell. */
     void whenCurrent(Consumer<Boolean> then);
 

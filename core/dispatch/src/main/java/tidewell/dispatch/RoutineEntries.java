@@ -14,6 +14,8 @@ final class RoutineEntries {
 
     private final PoolState state;
     private final Ledger ledger;
+    private final Peers peers;
+    private final int node;
     private final Clock clock;
     private final Proposer proposer;
     private final RecordQueue records;
@@ -25,6 +27,8 @@ final class RoutineEntries {
         this.state = parts.state();
         this.ledger = parts.ledger();
         this.proposer = proposer;
+        peers = parts.peers();
+        node = parts.world().node();
         clock = parts.world().clock();
         this.records = new RecordQueue(state);
         router = new RecordRouter(parts, records);
@@ -53,7 +57,10 @@ final class RoutineEntries {
                     .stepToward(wanted, clock.wallMicros())
                     .ifPresent(step -> proposer.propose(Entry.newBuilder().setEnrolment(step)));
         }
-        if (proposer.idle(Entry.KindCase.DELIVERIES) && (nowMillis >= recordsDueMillis || records.hasFullEntry())) {
+        // Where ticks are long, records wait a while for a revision, whose request and sync they then share.
+        long waitMillis = proposer.idle(Entry.KindCase.ALLOCATION) ? 2L * peers.stretchMillis(node) : 0;
+        if (proposer.idle(Entry.KindCase.DELIVERIES)
+                && (nowMillis >= recordsDueMillis + waitMillis || records.hasFullEntry())) {
             recordsDueMillis = nowMillis + RECORDS_EVERY_MILLIS;
             records.drainOne(deliveries -> proposer.propose(Entry.newBuilder().setDeliveries(deliveries)));
         }

@@ -307,6 +307,10 @@ final class Engine implements RaftNodeExecutor, Transport {
         return roster;
     }
 
+    Followers followers() {
+        return followers;
+    }
+
     Elections elections() {
         return elections;
     }

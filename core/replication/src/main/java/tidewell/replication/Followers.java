@@ -5,6 +5,7 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +30,20 @@ final class Followers {
 
     private static final long MAX_AHEAD_BYTES = 2 << 20;
 
+    /** More would hold up the first entry for longer than a request of their own costs. */
+    private static final long MAX_GATHERED_BYTES = 32 << 10;
+
+    /** @param lastIndex where the log ended when the request was made */
+    private record Held(RaftEndpoint peer, Envelope request, long lastIndex) {}
+
     private final RaftNodeImpl node;
     private final RaftState state;
     private final RaftTime time;
     private final RoundTrip roundTrip;
     private final Post post;
     private final Map<RaftEndpoint, FollowerProgress> progressByPeer = new HashMap<>();
+    private final List<Held> held = new ArrayList<>();
+    private boolean gathering;
 
     Followers(RaftNodeImpl node, RaftTime time, RoundTrip roundTrip, Post post) {
         this.roundTrip = roundTrip;
@@ -49,12 +58,42 @@ final class Followers {
      * flow number is empty, and is left to {@link #keepInTouch}.
      */
     void send(RaftEndpoint peer, Envelope request) {
+        if (gathering) {
+            held.add(new Held(peer, request, state.log().lastLogOrSnapshotIndex()));
+            return;
+        }
         FollowerProgress progress = progressOf(peer);
         if (progress != null && request.getFlow() != 0) {
             Envelope rest = progress.withoutWhatWentAhead(request);
             progress.opened(rest);
             send(peer, progress, rest);
         }
+    }
+
+    /** MicroRaft sends the first entry at once, and the rest only after its answer. Here they all go in the first request. */
+    void gather(Runnable proposals) {
+        gathering = true;
+        proposals.run();
+        gathering = false;
+        held.forEach(each -> send(each.peer(), withLaterEntries(each)));
+        held.clear();
+    }
+
+    private Envelope withLaterEntries(Held early) {
+        var log = state.log();
+        Envelope request = early.request();
+        boolean hadAll =
+                !request.hasSnapshot() && request.getLogIndex() + request.getEntriesCount() == early.lastIndex();
+        if (!hadAll || !log.containsLogEntry(early.lastIndex() + 1)) {
+            return request;
+        }
+        var later = log.getLogEntriesBetween(early.lastIndex() + 1, log.lastLogOrSnapshotIndex());
+        if (later.stream().mapToLong(Codec::bytes).sum() > MAX_GATHERED_BYTES) {
+            return request;
+        }
+        Envelope.Builder longer = request.toBuilder();
+        later.forEach(entry -> longer.addEntries(Codec.item(entry)));
+        return longer.build();
     }
 
     /** Ends a step. Followers learn of a commit at once, since it is they who send the commands. */

@@ -91,6 +91,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private long newestLineup;
     private boolean appliedFloor;
     private boolean floorDurable;
+    private boolean gathering;
+    private boolean proposed;
 
     private RaftLog(
             Group group,
@@ -368,10 +370,33 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
             return false;
         }
         boolean appended = engine.propose(entry);
-        store.flush();
-        // Also after a refusal, which may be a failure that no tick would come to find.
-        steps.endSoon();
+        proposed = true;
+        if (!gathering) {
+            endProposals();
+        }
         return appended;
+    }
+
+    @Override
+    public void together(Runnable proposals) {
+        Engine engine = rollCall.engine();
+        if (engine == null) {
+            proposals.run();
+            return;
+        }
+        gathering = true;
+        engine.followers().gather(proposals);
+        gathering = false;
+        endProposals();
+    }
+
+    private void endProposals() {
+        if (proposed) {
+            proposed = false;
+            store.flush();
+            // Also after a refusal, which may be a failure that no tick would come to find.
+            steps.endSoon();
+        }
     }
 
     @Override

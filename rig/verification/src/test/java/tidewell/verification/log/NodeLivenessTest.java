@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tidewell.verification.log.ManyGroups.GROUPS;
 import static tidewell.verification.log.ManyGroups.NODES;
 
+import com.google.protobuf.ByteString;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +35,19 @@ class NodeLivenessTest {
         world.time.run(10 * 730 + 100);
 
         assertThat(world.messages).isEqualTo(GROUPS * 10 * 6);
+    }
+
+    @Test
+    void entriesThatAreProposedTogetherCostTheMessagesOfOne() {
+        var world = new ManyGroups(0);
+        var leader = world.leader(0, 1).orElseThrow();
+        long before = leader.log.status().appliedIndex();
+        world.countFromNow();
+        leader.execute(() -> leader.log.together(() -> Stream.of("revision", "notice", "records")
+                .forEach(entry -> leader.log.propose(ByteString.copyFromUtf8(entry)))));
+        world.time.run(100);
+        assertThat(world.replicas(0)).allMatch(replica -> replica.log.status().appliedIndex() == before + 3);
+        assertThat(world.messages).isEqualTo(6);
     }
 
     @Test
