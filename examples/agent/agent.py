@@ -21,7 +21,7 @@ import sys
 import threading
 import time
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import paho.mqtt.client as mqtt
@@ -32,6 +32,7 @@ HELLO_PERIOD_S, TICK_S, LOST_AFTER_S, BROKER_HELLO_PERIOD_S = 1.0, 0.02, 5.0, 60
 RETRY_SAVE_MS, LINGER_S, COUNT_PERIOD_MS, NOTE_AFTER_MS, FALL_MS = 500, 3.0, 250, 400, 10_000
 MAX_HOLD_MS, MAX_RECORDS_PER_REPORT, MAX_RECORDS_KEPT = 10_000, 64, 65_536
 NOTE_WAIT_S = 0.02
+LOOK_PERIOD_MS, OUT_OF_TURN_PERIOD_MS, LEAST_LOSS_W = 100, 1_000, 200
 
 
 def clock_ms() -> int:
@@ -71,6 +72,19 @@ class Battery:
         """Leave out whatever is not known. Add meter_age_ms and meter_span_ms unless the meter is always current."""
         return pb.Report(delivered_w=self.watts, baseline_w=0, charge_pct=50,
                          discharge_limit_w=self.limit_w, charge_limit_w=self.limit_w)
+
+
+class Trippable(Battery):
+    """The stand-in on a test bench, which keeps it tripped while a file exists."""
+
+    def __init__(self, limit_w: int, file: Path) -> None:
+        super().__init__(limit_w)
+        self.rated_w, self.file = limit_w, file
+
+    def readings(self) -> pb.Report:
+        self.limit_w = 0 if self.file.exists() else self.rated_w
+        self.steer(self.watts)
+        return super().readings()
 
 
 class Absent(Battery):
@@ -477,6 +491,16 @@ class Journal:
             os.fdatasync(file.fileno())
 
 
+def is_loss(before: pb.Report, now: pb.Report, setpoint_w: int) -> bool:
+    """Whether the inverter went out between two looks, or a limit or its power fell all at once."""
+    limits = ([(before.discharge_limit_w, now.discharge_limit_w)] * now.HasField("discharge_limit_w")
+              + [(before.charge_limit_w, now.charge_limit_w)] * now.HasField("charge_limit_w"))
+    return (now.withdrawn > before.withdrawn
+            or any(to_w < 0.8 * from_w and from_w - to_w >= LEAST_LOSS_W for from_w, to_w in limits)
+            or (abs(setpoint_w) >= LEAST_LOSS_W and now.HasField("delivered_w")
+                and before.delivered_w / setpoint_w >= 0.75 and now.delivered_w / setpoint_w < 0.5))
+
+
 class Agent:
     """The fence, the hold, the records and the pace of reports."""
 
@@ -492,6 +516,7 @@ class Agent:
         self.hold_ends_ms: int | None = None
         self.command_gap_ms, self.gap_ends_ms = command_gap_ms, 0
         self.turn, self.turns_per_report, self.report_owed = secrets.randbits(32), 1, False
+        self.seen, self.loss_untold, self.out_of_turn_from_ms = pb.Report(withdrawn=True), False, 0
 
     def steer(self, setpoint_w: int) -> bool:
         """After a failed write the inverter may be following either setpoint, until `expire` has made it good."""
@@ -506,10 +531,14 @@ class Agent:
             return float(self.battery.delivered_joules())
         return math.nan
 
-    def readings(self, now_ms: int) -> pb.Report:
+    def read(self) -> pb.Report:
         readings = pb.Report()
         with going_on("read the inverter"):
             readings.MergeFrom(self.battery.readings())
+        return readings
+
+    def readings(self, now_ms: int) -> pb.Report:
+        readings = self.read()
         self.tally.metered(readings, now_ms)
         return readings
 
@@ -582,8 +611,17 @@ class Agent:
         self.turn += 1
         return due
 
-    def report(self, slot: int) -> pb.Report:
+    def take_turn_for_loss(self) -> bool:
+        """Called at each look. Says whether to report now, out of turn."""
         now_ms = clock_ms()
+        before, self.seen = self.seen, self.read()
+        self.loss_untold |= is_loss(before, self.seen, self.setpoint_w)
+        if due := self.loss_untold and now_ms >= self.out_of_turn_from_ms:
+            self.out_of_turn_from_ms = now_ms + OUT_OF_TURN_PERIOD_MS
+        return due
+
+    def report(self, slot: int) -> pb.Report:
+        now_ms, self.loss_untold = clock_ms(), False
         self.expire(now_ms)
         self.count(now_ms)
         self.note(now_ms, 1)  # a reboot hands in the note, so that should have all that the pool may have heard
@@ -607,7 +645,7 @@ class Unit:
         self.topic = f"tidewell/v1/{self.pool}/"
         # A second connection to a node would push the first out if it had the same id.
         self.client_id = options.unit if self.pool == options.pool else f"{options.unit}@{self.pool}"
-        self.report_at_s = self.hello_at_s = 0.0
+        self.report_at_s = self.look_at_s = self.hello_at_s = 0.0
         self.links: dict[str, mqtt.Client] = {}
         self.layout = pb.Welcome()
         self.slot: int | None = None
@@ -701,13 +739,13 @@ class Unit:
         for address in wanted - self.links.keys():
             self.links[address] = self.link(address)
 
-    def report(self) -> bool:
+    def report(self, take_turn: Callable[[], bool]) -> bool:
         """Says whether any holder is in reach."""
         with self.lock:
             if self.slot is None or not self.layout.shards:
                 return False
             batch = pb.Reports(shard=self.slot % len(self.layout.shards), slots_version=self.admitted_version,
-                               reports=[self.agent.report(self.slot)] if self.agent.take_turn() else [])
+                               reports=[self.agent.report(self.slot)] if take_turn() else [])
         up = [link for address, link in self.links.items() if address in self.holders() and link.is_connected()]
         for link in up if batch.reports else []:
             link.publish(self.topic + "reports", batch.SerializeToString())
@@ -729,12 +767,15 @@ class Unit:
             self.agent.expire(clock_ms())
         if now_s >= self.report_at_s:
             self.report_at_s = now_s + LEAST_PERIOD_MS / 1000
-            if self.report():
+            if self.report(self.agent.take_turn):
                 # Behind a broker a unit cannot see its holders come and go, so it keeps saying Hello.
                 self.hello_at_s = self.hello_at_s if self.options.broker else now_s + LOST_AFTER_S
                 self.keep_links(self.holders())
             else:
                 self.keep_links(self.holders() | set(self.options.nodes))
+        if now_s >= self.look_at_s:
+            self.look_at_s = now_s + LOOK_PERIOD_MS / 1000
+            self.report(self.agent.take_turn_for_loss)
         if self.slot_in_doubt():
             self.hello_at_s = min(self.hello_at_s, now_s + HELLO_PERIOD_S)
         if now_s >= self.hello_at_s:
@@ -784,10 +825,12 @@ def main() -> None:
     # Encrypts the link, and proves who the unit is. Off by default, since it needs a folder from `tidewell pki`. Turn
     # it on whenever the nodes have `tls`, which cost them about a fifth more CPU. See journal/decisions/identities.md.
     parser.add_argument("--tls", type=Path, help="the unit's folder from `tidewell pki`")
+    parser.add_argument("--trip", type=Path, help="as for `tidewell conformance`: this file trips the stand-in")
     options = parser.parse_args()
     if not re.fullmatch(r"[\w.-]+", options.pool, re.ASCII):
         parser.error(f"{options.pool!r} is no pool's name")
-    unit = Unit(Agent(Battery(options.limit_w), options.journal, options.command_gap_ms, options.pool), options)
+    battery = Trippable(options.limit_w, options.trip) if options.trip else Battery(options.limit_w)
+    unit = Unit(Agent(battery, options.journal, options.command_gap_ms, options.pool), options)
     for journal in unit.agent.journal.owed():
         threading.Thread(target=hand_in, args=(journal, options), daemon=True).start()
     # A signal only raises a flag, since an exception could part a write to the inverter from its record.

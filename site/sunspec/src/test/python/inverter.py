@@ -2,9 +2,11 @@
 
 Its owner draws 300 W. Its meter is in tens of watts, and its setpoint in tenths. With `percent` it has no WSet.
 With `124` it has the older models, and any request restarts its timer.
+It is tripped while the file exists that the variable TRIP names.
 The unit identifier 2 is the meter at the grid connection, with model 213 and the import positive.
 """
 import asyncio
+import os
 import struct
 import sys
 import time
@@ -90,7 +92,12 @@ async def main() -> None:
     print(server.server.sockets[0].getsockname()[1], flush=True)
     while not serving.done():
         await asyncio.sleep(0.05)
-        given_w = keep_in_window() if OLDER else follow_setpoint()
+        tripped = os.path.exists(os.environ.get("TRIP", ""))
+        given_w = 0 if tripped else keep_in_window() if OLDER else follow_setpoint()
+        if OLDER:
+            store(starts[103] + 38, [7 if tripped else 4])
+        else:
+            store(starts[701] + 5, [0 if tripped else 1])
         store(starts[103] + 14 if OLDER else starts[701] + 10, [round(given_w / 10) & 0xFFFF])
         site_meter.setValues(BASE + 30, list(struct.unpack(">HH", struct.pack(">f", BASELINE_W - given_w))))
 

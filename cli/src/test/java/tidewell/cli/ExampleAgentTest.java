@@ -46,19 +46,22 @@ class ExampleAgentTest {
     void theExampleKeepsEveryRule() throws IOException {
         Path agent = Files.copy(Path.of("../examples/agent/agent.py"), folder.resolve("agent.py"));
 
+        String trip = "--trip=" + folder.resolve("tripped");
         var output = new StringWriter();
         int status = new CommandLine(new ConformanceCommand())
                 .setOut(new PrintWriter(output))
                 .execute(
+                        trip,
                         "--",
                         PYTHON,
                         agent.toString(),
                         "--nodes={node}",
                         "--pool=p01",
+                        trip,
                         "--unit=garage",
                         "--journal={dir}/journal.db");
 
-        assertThat(output.toString()).contains("All 20 rules kept.", "kept      pace", "kept      counters");
+        assertThat(output.toString()).contains("All 21 rules kept.", "kept      pace", "kept      counters");
         assertThat(status).isZero();
     }
 

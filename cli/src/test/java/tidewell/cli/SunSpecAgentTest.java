@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
@@ -14,11 +15,13 @@ import tidewell.simulator.conformance.ConformanceCommand;
 class SunSpecAgentTest {
     @ParameterizedTest
     @ValueSource(strings = {"watts", "124"})
-    void itKeepsEveryRuleOnAModbusServer(String kind) throws Exception {
-        Process inverter = new ProcessBuilder(
+    void itKeepsEveryRuleOnAModbusServer(String kind, @TempDir Path folder) throws Exception {
+        Path trip = folder.resolve("tripped");
+        var server = new ProcessBuilder(
                         "sh", "-c", "exec /usr/bin/python3 ../site/sunspec/src/test/python/inverter.py " + kind)
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
+                .redirectError(ProcessBuilder.Redirect.DISCARD);
+        server.environment().put("TRIP", trip.toString());
+        Process inverter = server.start();
         try {
             String port = inverter.inputReader().readLine();
             assumeTrue(port != null, "needs Debian's python3-pymodbus and python3-serial-asyncio");
@@ -26,6 +29,7 @@ class SunSpecAgentTest {
             int status = new CommandLine(new ConformanceCommand())
                     .setOut(new PrintWriter(output))
                     .execute(
+                            "--trip=" + trip,
                             "--",
                             Path.of(System.getProperty("java.home"), "bin", "java")
                                     .toString(),
@@ -40,7 +44,7 @@ class SunSpecAgentTest {
                             "--pool=p01",
                             "--unit=garage",
                             "--journal={dir}/journal");
-            assertThat(output.toString()).containsPattern("All \\d+ rules kept");
+            assertThat(output.toString()).containsPattern("All \\d+ rules kept").contains("kept      trip");
             assertThat(status).isZero();
         } finally {
             inverter.destroy();

@@ -145,10 +145,7 @@ final class PhysicsCheck {
     /** A unit that loses its power, its limit or its charge does not ramp. */
     private boolean mayJump(String pool, long micros) {
         return drill.scenario.unitEvents().stream()
-                .anyMatch(event -> (event.fault() instanceof UnitFault.Trip
-                                || event.fault() instanceof UnitFault.Derate
-                                || event.fault() instanceof UnitFault.Drain
-                                || event.fault() instanceof UnitFault.Backup)
+                .anyMatch(event -> (event.fault().cutsPower() || event.fault() instanceof UnitFault.Backup)
                         && event.units().coversPool(pool)
                         && Math.abs(micros - Rules.micros(event.atSeconds()))
                                 <= Rules.micros(EventCheck.SLACK_SECONDS) + 2 * TICK_MICROS);

@@ -2,7 +2,6 @@ package tidewell.lab;
 
 import tidewell.checker.PoolScore;
 import tidewell.scenario.Event;
-import tidewell.scenario.UnitFault;
 
 /** Why a target was not delivered. The first cause that fits is the one given. */
 enum Miss {
@@ -41,7 +40,7 @@ enum Miss {
             boolean ended = event.endSeconds() < nextSeconds && dueSeconds < event.endSeconds() + AFTERMATH_SECONDS;
             Miss cause = miss;
             if (event instanceof Event.OnUnits onUnits) {
-                if (began && isSuddenLoss(onUnits.fault())) {
+                if (began && onUnits.fault().cutsPower()) {
                     cause = dueSeconds < event.atSeconds() + SUBSTITUTE_SECONDS ? SUDDEN_LOSS : SLOW_COVER;
                 } else if (began || ended) {
                     cause = LINK_OR_REPORTS;
@@ -52,9 +51,5 @@ enum Miss {
             miss = cause.compareTo(miss) < 0 ? cause : miss;
         }
         return miss;
-    }
-
-    private static boolean isSuddenLoss(UnitFault fault) {
-        return fault instanceof UnitFault.Trip || fault instanceof UnitFault.Drain || fault instanceof UnitFault.Derate;
     }
 }

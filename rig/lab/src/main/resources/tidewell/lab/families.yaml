@@ -349,3 +349,47 @@ loss-of-coordinators:
 slow-commits:
   shape: sharp
   events: [{at_s: 5, do: lag, node: [0, 1, 2], delay_ms: 100, for_s: 115}]
+loss-of-makers:
+  nameplate_ratio: 1.5
+  quick_makers: 2
+  duration_s: 150
+  activations: [{from_s: 10, to_s: 150, level: 0.9}]
+  events:
+    - {at_s: 30.3, do: trip, units: {maker: m1}, for_s: 12}
+    - {at_s: 55.1, do: trip, units: {maker: m3}, for_s: 12}
+    - {at_s: 80.9, do: silence, units: {maker: m2}, for_s: 12}
+    - {at_s: 105.5, do: trip, units: {maker: m4}, for_s: 12}
+    - {at_s: 130.2, do: trip, units: {maker: m2}, for_s: 12}
+loss-of-makers-told:
+  nameplate_ratio: 1.5
+  quick_makers: 2
+  duration_s: 150
+  activations: [{from_s: 10, to_s: 150, level: 0.9}]
+  events:
+    - {at_s: 30.3, do: inverter_trip, units: {maker: m1}, for_s: 12}
+    - {at_s: 55.1, do: inverter_trip, units: {maker: m3}, for_s: 12}
+    - {at_s: 80.9, do: silence, units: {maker: m2}, for_s: 12}
+    - {at_s: 105.5, do: inverter_trip, units: {maker: m4}, for_s: 12}
+    - {at_s: 130.2, do: inverter_trip, units: {maker: m2}, for_s: 12}
+real-losses:
+  hardware: real
+  duration_s: 180
+  activations: [{from_s: 15, to_s: 180, level: 0.92}]
+  events:
+    - {at_s: 30.3, do: trip, units: {share: 0.08, draw: 1}, for_s: 10}
+    - {at_s: 55.1, do: silence, units: {maker: m2}, for_s: 12}
+    - {at_s: 80.9, do: trip, units: {maker: m3}, for_s: 10}
+    - {at_s: 105.5, do: derate, to_pct: 40, units: {share: 0.15, draw: 4}, for_s: 10}
+    - {at_s: 130.2, do: disconnect, units: {maker: m1}, for_s: 10}
+    - {at_s: 155.7, do: trip, units: {share: 0.12, draw: 6}, for_s: 10}
+real-losses-told:
+  hardware: real
+  duration_s: 180
+  activations: [{from_s: 15, to_s: 180, level: 0.92}]
+  events:
+    - {at_s: 30.3, do: inverter_trip, units: {share: 0.08, draw: 1}, for_s: 10}
+    - {at_s: 55.1, do: silence, units: {maker: m2}, for_s: 12}
+    - {at_s: 80.9, do: inverter_trip, units: {maker: m3}, for_s: 10}
+    - {at_s: 105.5, do: derate, to_pct: 40, units: {share: 0.15, draw: 4}, for_s: 10}
+    - {at_s: 130.2, do: disconnect, units: {maker: m1}, for_s: 10}
+    - {at_s: 155.7, do: inverter_trip, units: {share: 0.12, draw: 6}, for_s: 10}

@@ -13,6 +13,11 @@ public sealed interface UnitFault {
         return this instanceof Drain || this instanceof Replay;
     }
 
+    /** Whether a unit's power may fall at once as it begins, with no ramp. */
+    default boolean cutsPower() {
+        return this instanceof Trip || this instanceof InverterTrip || this instanceof Derate || this instanceof Drain;
+    }
+
     /** Up is from the unit to the dispatcher. */
     enum Direction {
         BOTH,
@@ -36,6 +41,9 @@ public sealed interface UnitFault {
 
     /** The units lose power, and reboot with what they had saved. */
     record Trip() implements UnitFault {}
+
+    /** The inverters stop and forget their setpoints. Their agents run on, and see it after so long. */
+    record InverterTrip(@Default("0.3") @Range double seenAfterSeconds) implements UnitFault {}
 
     record Delay(
             @Range double delaySeconds, @Default("both") Direction direction) implements UnitFault {}

@@ -58,7 +58,9 @@ final class Battery {
     }
 
     void steer(int watts) {
-        path.add(watts, nowMicros);
+        if (!condition.inverterOff) {
+            path.add(watts, nowMicros);
+        }
     }
 
     void advanceTo(long micros) {
@@ -71,7 +73,7 @@ final class Battery {
 
     void suffer(Condition next) {
         condition = next;
-        if (next.tripped) {
+        if (next.inverterOff) {
             path.cutPower();
             setpointWatts = 0;
         }

@@ -12,6 +12,7 @@ final class Condition {
     private final List<UnitFault> faults;
 
     boolean tripped;
+    boolean inverterOff;
     boolean disconnected;
     boolean speaks = true;
     boolean hears = true;
@@ -58,9 +59,13 @@ final class Condition {
                 cut(UnitFault.Direction.BOTH);
             }
             case UnitFault.Trip _ -> {
-                tripped = true;
+                tripped = inverterOff = true;
                 powerShare = 0;
                 cut(UnitFault.Direction.BOTH);
+            }
+            case UnitFault.InverterTrip _ -> {
+                inverterOff = true;
+                powerShare = 0;
             }
             case UnitFault.Delay delay -> {
                 upDelayMicros += delay.direction().up() ? Timeline.micros(delay.delaySeconds()) : 0;

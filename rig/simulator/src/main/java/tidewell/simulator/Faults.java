@@ -12,6 +12,9 @@ import tidewell.scenario.UnitFault;
 /** Starts and ends a scenario's unit events, and the random silences. */
 final class Faults {
     private static final UnitFault SILENCE = new UnitFault.Silence(UnitFault.Direction.BOTH);
+    /** An agent that has yet to see a trip gives the limits from before. */
+    private static final UnitFault UNSEEN = new UnitFault.Freeze();
+
     private static final long REPLAY_WINDOW_MICROS = 2 * Timeline.SECOND;
     private static final double SECONDS_PER_HOUR = 3600;
     /** Far beyond any scenario, and small enough to add to a time. */
@@ -44,12 +47,21 @@ final class Faults {
                 case UnitFault.Replay replay -> tape(event, startMicros, replay);
                 case UnitFault.Flap flap ->
                     at(startMicros, () -> hit(event).forEach(site -> flap(site, flap, endMicros)));
-                default -> {
-                    at(startMicros, () -> change(event, condition -> condition.with(event.fault())));
-                    at(endMicros, () -> change(event, condition -> condition.without(event.fault())));
+                case UnitFault.InverterTrip trip -> {
+                    long seenMicros = Math.min(later(startMicros, trip.seenAfterSeconds()), endMicros);
+                    at(startMicros, () -> hit(event).forEach(Site::lookForLoss));
+                    during(event, UNSEEN, startMicros, seenMicros);
+                    during(event, trip, startMicros, endMicros);
+                    at(seenMicros, () -> hit(event).forEach(Site::lookForLoss));
                 }
+                default -> during(event, event.fault(), startMicros, endMicros);
             }
         }
+    }
+
+    private void during(Event.OnUnits event, UnitFault fault, long startMicros, long endMicros) {
+        at(startMicros, () -> change(event, condition -> condition.with(fault)));
+        at(endMicros, () -> change(event, condition -> condition.without(fault)));
     }
 
     void sent(Site site, History.Arrival arrival, Command command) {

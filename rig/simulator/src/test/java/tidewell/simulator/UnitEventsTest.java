@@ -134,6 +134,23 @@ class UnitEventsTest {
     }
 
     @Test
+    void aTrippedInverterIsReportedOnlyOnceItIsSeenAndForgetsItsSetpoint() {
+        Rig rig = rig(Link.CLOUD, new Event.OnUnits(5, 3, Rig.ALL, new UnitFault.InverterTrip(1.2)));
+        assertThat(rig.until(2).command(3_000, 10_000).until(5.2).truth().deliveredWatts())
+                .isZero();
+
+        assertThat(rig.until(11).truth().deliveredWatts()).isZero();
+        assertThat(rig.reports(5, 6.2)).extracting(Report::getDischargeLimitW).containsOnly(5_000);
+        assertThat(rig.reports(6.7, 8)).extracting(Report::getDischargeLimitW).containsOnly(0);
+        assertThat(rig.reports(4, 10))
+                .as("twelve turns, and one report out of turn")
+                .hasSize(13);
+        assertThat(rig.lastReport().getDischargeLimitW()).isEqualTo(5_000);
+        assertThat(rig.lastReport().getBootId())
+                .isEqualTo(rig.reports(0, 5).getFirst().getBootId());
+    }
+
+    @Test
     void aReplayHandsBackOnlyItsTwoSeconds() {
         Rig rig = rig(Link.CLOUD, new Event.OnUnits(10, 0, Rig.ALL, new UnitFault.Replay(5)));
         rig.until(2).command(1, 9_000).until(4).command(2, 9_000).until(6).command(3, 9_000);

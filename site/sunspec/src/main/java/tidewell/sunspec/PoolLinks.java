@@ -46,6 +46,10 @@ final class PoolLinks {
         unit.report().ifPresent(reports -> links.report(unit.holders(), reports));
     }
 
+    void reportLoss() {
+        unit.reportLoss().ifPresent(reports -> links.report(unit.holders(), reports));
+    }
+
     /** Call it again and again. */
     void keep(long nowMillis) {
         List<String> holders = unit.holders();

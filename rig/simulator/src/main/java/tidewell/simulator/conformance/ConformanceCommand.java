@@ -6,6 +6,8 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -58,6 +60,15 @@ public final class ConformanceCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--watts", defaultValue = "1000", description = "The setpoint to use (default: ${DEFAULT-VALUE}).")
     private int watts;
 
+    // Tests the rule `trip`, whose evidence gains up to 11 points in trips. Off by default, since only the maker's
+    // bench
+    // can trip an inverter. Turn it on for an agent that outlives its inverter. See journal/decisions/trip-evidence.md.
+    @Option(
+            names = "--trip",
+            paramLabel = "FILE",
+            description = "The test makes this file, and your bench keeps the inverter tripped while it exists.")
+    private @Nullable Path tripFile;
+
     @Option(names = "--only", split = ",", paramLabel = "RULE", description = "Test just these rules.")
     private List<String> only = List.of();
 
@@ -72,6 +83,7 @@ public final class ConformanceCommand implements Subcommand, Callable<Integer> {
             Subject subject = program == null
                     ? new Device(new BufferedReader(new InputStreamReader(System.in, UTF_8)), out)
                     : program;
+            subject = tripFile == null ? subject : new TrippedByFile(subject, tripFile);
             var probe = new Probe(ports, ports.listen(host, port), subject, watts);
             verdicts = Examination.run(probe, rules, verdict -> {
                 out.printf("%-9s %-13s %s%n", Words.of(verdict.result()), verdict.rule(), verdict.detail());
@@ -106,6 +118,9 @@ public final class ConformanceCommand implements Subcommand, Callable<Integer> {
     private void checkOptions() {
         if (port < 0 || port > MAX_FIRST_PORT) {
             throw new InputException("--port " + port + " is out of range. Give 1 to " + MAX_FIRST_PORT + ".");
+        }
+        if (tripFile != null && Files.exists(tripFile, LinkOption.NOFOLLOW_LINKS)) {
+            throw new InputException("--trip " + tripFile + " exists. Name a file that the test may make and remove.");
         }
         if (watts < MIN_WATTS || watts > MAX_WATTS) {
             throw new InputException(

@@ -29,8 +29,8 @@ final class Probe {
     final Ports ports;
     final StandIn nodes;
     final int watts;
+    final Subject subject;
 
-    private final Subject subject;
     private final String firstNode;
     private long token = 10;
     private long epoch = 100;

@@ -25,6 +25,7 @@ record Rule(String name, String statement, Test test) {
             new Rule(
                     "keep-alive", "lets only a good keep-alive extend a lease, within the hold", LeaseRules::keepAlive),
             new Rule("standby", "keeps a link quiet only while every holder allows it", AbilityRules::standby),
+            new Rule("trip", "reports at once that its inverter has stopped", TripRule::trip),
             new Rule("records", "makes one record for each command, and repeats it", RecordRules::records),
             new Rule("counters", "counts each direction, and reports its open record", CounterRules::counters),
             new Rule("receipts", "forgets just the records that a receipt covers", RecordRules::receipts),

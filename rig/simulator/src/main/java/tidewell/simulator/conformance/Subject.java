@@ -8,6 +8,11 @@ interface Subject {
     /** Stops it with no chance to tidy up, and returns once it is off. */
     void powerOff();
 
+    /** Stops its inverter and not the agent, or lets the inverter run again. */
+    default void trip(boolean tripped) {
+        throw Finding.skipped("nothing can trip its inverter: see --trip");
+    }
+
     /** How long it may take from being switched on to its first report. */
     long bootMillis();
 

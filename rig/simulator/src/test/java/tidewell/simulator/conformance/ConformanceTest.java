@@ -78,6 +78,8 @@ class ConformanceTest {
                     unit -> unit.marking = reports -> reports.toBuilder()
                             .setSpread(Spread.SPREAD_EVERY_HOLDER)
                             .build()),
+            new Flaw("trip", "at once", unit -> unit.tellsLosses = false),
+            saying("trip", "at once", Report.Builder::clearWithdrawn),
             saying("records", "three records", Report.Builder::clearRecords),
             saying("counters", "open_record is not", Report.Builder::clearOpenRecord),
             saying("counters", "records_held", Report.Builder::clearRecordsHeld),

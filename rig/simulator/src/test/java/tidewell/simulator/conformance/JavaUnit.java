@@ -12,12 +12,14 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tidewell.agent.Agent;
@@ -41,6 +43,7 @@ final class JavaUnit implements Subject, Inverter {
     DataSheet sheet = DataSheet.PLAIN;
     boolean keepsJournal = true;
     boolean needsLinkToEndHold;
+    boolean tellsLosses = true;
 
     private final Path journal;
     private final Map<String, Mqtt5AsyncClient> links = new HashMap<>();
@@ -49,6 +52,7 @@ final class JavaUnit implements Subject, Inverter {
     private int watts;
     private double joules;
     private long steeredMillis;
+    private volatile boolean tripped;
 
     JavaUnit(Path journal) {
         this.journal = journal;
@@ -69,7 +73,21 @@ final class JavaUnit implements Subject, Inverter {
                 20,
                 TimeUnit.MILLISECONDS);
         var _ = running.scheduleAtFixedRate(
-                () -> report(unit, node, running), 0, reportPeriodMillis, TimeUnit.MILLISECONDS);
+                () -> report(unit, unit::report, node, running), 0, reportPeriodMillis, TimeUnit.MILLISECONDS);
+        var _ = running.scheduleWithFixedDelay(
+                () -> {
+                    if (tellsLosses) {
+                        unit.reportLoss().ifPresent(loss -> report(unit, () -> Optional.of(loss), node, running));
+                    }
+                },
+                0,
+                Agent.LOOK_PERIOD_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void trip(boolean now) {
+        tripped = now;
     }
 
     @Override
@@ -101,7 +119,7 @@ final class JavaUnit implements Subject, Inverter {
 
     @Override
     public void read(Report.Builder report) {
-        report.setDeliveredW(watts).setChargePct(50);
+        report.setDeliveredW(watts).setChargePct(50).setWithdrawn(tripped);
     }
 
     @Override
@@ -132,7 +150,8 @@ final class JavaUnit implements Subject, Inverter {
         }
     }
 
-    private void report(DirectUnit unit, String node, ScheduledExecutorService running) {
+    private void report(
+            DirectUnit unit, Supplier<Optional<Reports>> source, String node, ScheduledExecutorService running) {
         links.values().removeIf(link -> !link.getState().isConnected());
         List<Mqtt5AsyncClient> up = (unit.holders().isEmpty() ? List.of(node) : choosing.apply(unit.holders()))
                 .stream()
@@ -140,7 +159,7 @@ final class JavaUnit implements Subject, Inverter {
                         .filter(link -> link.getState().isConnected())
                         .toList();
         if (!up.isEmpty()) {
-            unit.report().map(Reports::toBuilder).ifPresent(reports -> {
+            source.get().map(Reports::toBuilder).ifPresent(reports -> {
                 saying.accept(reports.getReportsBuilder(0));
                 batching.accept(reports);
                 var posting = standby.post(reports.build(), up, StandIn.nowMillis());
