@@ -10,8 +10,10 @@ import tidewell.protocol.unit.Report;
 /** A {@link Report} as a flat {@link Row}, with the names that unit.proto gives its fields. */
 public final class ReportRow extends Row {
     static final int OPEN_RECORD = Report.DOUBT_W_FIELD_NUMBER + 1;
+    /** Where its encoding begins, and its size. */
+    static final int SPAN = OPEN_RECORD + RecordRow.CELLS;
     /** Without the listed records, which follow. The cell of their field counts them. */
-    static final int CELLS = OPEN_RECORD + RecordRow.CELLS;
+    static final int CELLS = SPAN + 1;
 
     private final RecordRow record;
 
@@ -67,8 +69,14 @@ public final class ReportRow extends Row {
         set(Report.SLOT_FIELD_NUMBER, slot);
     }
 
-    public void setPeriodMs(int millis) {
-        set(Report.PERIOD_MS_FIELD_NUMBER, millis);
+    /** Like the next, only of a row that is no copy, and until its rows decode another array. */
+    public int encodedSize() {
+        return (int) cell(SPAN);
+    }
+
+    /** As it came, with no change that was made to the row. */
+    public void copyEncoded(byte[] into, int offset) {
+        System.arraycopy(rows.encoded, (int) (cell(SPAN) >> Integer.SIZE), into, offset, encodedSize());
     }
 
     public int getRecordsCount() {

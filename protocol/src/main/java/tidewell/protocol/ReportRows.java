@@ -19,6 +19,8 @@ public final class ReportRows {
     /** Each row is followed by those of its records. */
     long[] cells = {};
 
+    byte[] encoded = {};
+
     private final ReportDecoder decoder = new ReportDecoder(this);
     private final ReportRow cursor = new ReportRow(this);
     private int[] starts = {};
@@ -45,7 +47,13 @@ public final class ReportRows {
     /** Adds an encoded {@code Report}. If it is malformed, its row is left unfinished. */
     public ReportRow decode(byte[] padded, int from, int to) throws InvalidProtocolBufferException {
         decoder.decode(padded, from, to, begin(addZeros(ReportRow.CELLS)));
-        return row(count - 1);
+        // Storing a reference costs the collector a scan, even if it is the same.
+        if (encoded != padded) {
+            encoded = padded;
+        }
+        ReportRow row = row(count - 1);
+        row.set(ReportRow.SPAN, (long) from << Integer.SIZE | (to - from));
+        return row;
     }
 
     /** Adds a copy. */

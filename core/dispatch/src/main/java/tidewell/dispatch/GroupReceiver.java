@@ -30,7 +30,7 @@ final class GroupReceiver {
                 });
             case LATE_RECORDS -> leadership.records().ifPresent(records -> records.take(message.getLateRecords()));
             case HERITAGE_QUERY -> {
-                if (leadership.isHeld()) {
+                if (leadership.isHeld() && parts.estimating().isReady()) {
                     inheritance.answer(message.getHeritageQuery());
                 }
             }

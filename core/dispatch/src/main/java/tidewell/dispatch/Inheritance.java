@@ -10,7 +10,7 @@ import tidewell.protocol.log.Shard;
 
 /**
  * Hands a new shard's leader what its parent has learned of the units, while their last commands run out. Its followers
- * have it from their {@link ResponseTransfer}.
+ * have it from their {@link Checkpointing}.
  */
 final class Inheritance {
     private final Surroundings world;
@@ -37,13 +37,13 @@ final class Inheritance {
                 ? Math.min(state.roster().size(), Shards.slotsAmong(own, own.getInheritedSlots()))
                 : 0;
         if (nextSlot < slots && nowMillis >= askMillis) {
-            askMillis = nowMillis + ResponseTransfer.ASK_AGAIN_MILLIS;
+            askMillis = nowMillis + Checkpointing.ASK_AGAIN_MILLIS;
             var query = GroupMessage.newBuilder()
                     .setHeritageQuery(HeritageQuery.newBuilder()
                             .setHeir(own)
                             .setLeaderNode(world.node())
                             .setFromSlot(nextSlot)
-                            .setToSlot(Math.min(slots, nextSlot + ResponseTransfer.UNITS_AT_ONCE)));
+                            .setToSlot(Math.min(slots, nextSlot + Checkpointing.UNITS_AT_ONCE)));
             groups.poolReplicas().forEach(replica -> groups.send(replica.node(), Shards.NONE, query));
         }
     }

@@ -20,7 +20,8 @@ record Parts(
         Leases leases,
         Strain strain,
         ShownSeconds seconds,
-        LastZeros lastZeros) {
+        LastZeros lastZeros,
+        Estimating estimating) {
     /** Until a trial is over the log goes on making revisions, whatever has become of its target. */
     Trials.Stage trialStage() {
         var stage = Trials.stageAt(state.settings().getTrial(), world.clock().wallSeconds());

@@ -1,67 +1,96 @@
 package tidewell.dispatch;
 
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.dispatch.shares.Statuses;
 import tidewell.dispatch.wire.ShardStatus;
 import tidewell.planner.Figures;
 
-/** The figures for people. They take a walk over all units, so the leader works them out and its followers borrow them. */
+/** The figures for people. The leader works them out, and its followers show the last that they were told. */
 final class PoolFigures {
     private static final int EVERY_MILLIS = 950;
 
     /** A very large pool's last longer, so that they take the same small part of its thread. */
     private static final int UNITS_PER_MILLI = 60;
 
-    /** A follower works out its own once the leader's are this much overdue. */
-    private static final int PATIENCE_MILLIS = 350;
+    /** Figures stand for this much longer than they should, which bridges a change of leader. */
+    static final int PATIENCE_MILLIS = 2_000;
 
     private final PoolState state;
     private final PoolPlanner planner;
-    private @Nullable Figures figures;
-    private @Nullable Figures told;
-    private long goodUntilMillis;
+    private final Consumer<Figures> listener;
 
-    PoolFigures(PoolState state, PoolPlanner planner) {
+    private Figures figures = Figures.NONE;
+    private long enrolmentVersion = -1;
+    private boolean told;
+    private long dueMillis = Long.MIN_VALUE;
+    private long knownUntilMillis = Long.MIN_VALUE;
+
+    PoolFigures(PoolState state, PoolPlanner planner, Consumer<Figures> listener) {
+        this.listener = listener;
         this.state = state;
         this.planner = planner;
     }
 
-    Figures current(long nowMillis) {
-        if (figures == null || nowMillis >= goodUntilMillis) {
-            figures = planner.figures(nowMillis);
-            goodUntilMillis = nowMillis + lifeMillis();
+    /** Only on a leader with a planner. */
+    void workOutIfDue(long nowMillis) {
+        if (nowMillis >= dueMillis && state.roster().defined()) {
+            take(planner.figures(nowMillis), state.roster().version(), nowMillis);
+            dueMillis = nowMillis + lifeMillis();
+            told = false;
         }
-        return figures;
-    }
-
-    ShardStatus.Builder status(long nowMillis) {
-        return Statuses.of(current(nowMillis))
-                .setEnrolmentVersion(state.roster().version());
-    }
-
-    /** For the leader's summaries: the figures, if the followers have not had them yet. */
-    @SuppressWarnings("ReferenceEquality")
-    Optional<ShardStatus> news(long nowMillis) {
-        if (!state.roster().defined() || current(nowMillis) == told) {
-            return Optional.empty();
-        }
-        told = figures;
-        return Optional.of(status(nowMillis).build());
     }
 
     /** @param stretchMillis of the leader's ticks, for which it waits to work the next out and again to send them */
     void heard(ShardStatus leaders, long nowMillis, int stretchMillis) {
-        if (state.roster().defined()
-                && leaders.getEnrolmentVersion() == state.roster().version()) {
-            figures = planner.adopt(leaders, nowMillis);
-            goodUntilMillis = nowMillis + lifeMillis() + PATIENCE_MILLIS + 2L * stretchMillis;
+        take(planner.adopt(leaders, nowMillis), leaders.getEnrolmentVersion(), nowMillis + 2L * stretchMillis);
+    }
+
+    private void take(Figures newer, long version, long fromMillis) {
+        figures = newer;
+        listener.accept(newer);
+        enrolmentVersion = version;
+        knownUntilMillis = fromMillis + lifeMillis() + PATIENCE_MILLIS;
+    }
+
+    boolean areKnown(long nowMillis) {
+        return nowMillis < knownUntilMillis;
+    }
+
+    /** While they are not known, no unit counts as answering. */
+    Figures current(long nowMillis) {
+        return areKnown(nowMillis) ? figures : PoolPlanner.allSilent(figures);
+    }
+
+    /** Of the roster that they describe. */
+    long enrolmentVersion() {
+        return enrolmentVersion;
+    }
+
+    /** Like the next, only on a leader with a planner. */
+    ShardStatus.Builder status(long nowMillis) {
+        workOutIfDue(nowMillis);
+        return Statuses.of(figures).setEnrolmentVersion(enrolmentVersion);
+    }
+
+    /** For its summaries: the figures, if the followers have not had them yet. */
+    Optional<ShardStatus> news(long nowMillis) {
+        workOutIfDue(nowMillis);
+        if (told || !state.roster().defined()) {
+            return Optional.empty();
         }
+        told = true;
+        return Optional.of(status(nowMillis).build());
+    }
+
+    /** For a follower that may have just started. */
+    void tellAgain() {
+        told = false;
     }
 
     void outdate() {
-        figures = null;
+        dueMillis = Long.MIN_VALUE;
     }
 
     private int lifeMillis() {

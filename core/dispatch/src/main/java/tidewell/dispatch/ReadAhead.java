@@ -59,15 +59,4 @@ final class ReadAhead {
         }
         touched += sum;
     }
-
-    /** The lines that begin each row, and not one that only has its end. */
-    void fetch(byte[] rows, int rowBytes) {
-        int sum = 0;
-        for (int offset = 0; offset < rowBytes; offset += LINE_BYTES) {
-            for (int i = 0; i < count; i++) {
-                sum += rows[slots[i] * rowBytes + offset];
-            }
-        }
-        touched += sum;
-    }
 }

@@ -9,7 +9,7 @@ record Running(
         Reception reception,
         Leadership leadership,
         Commander commander,
-        Attention attention,
+        Estimating estimating,
         TargetRouter router,
         GroupReceiver groupReceiver,
         StatusReader statuses) {}

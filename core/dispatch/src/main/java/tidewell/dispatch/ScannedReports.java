@@ -6,7 +6,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -32,8 +31,6 @@ final class ScannedReports {
 
     private final ReportRows rows = new ReportRows();
     private byte[] bytes = {};
-    /** Where each report begins, and its size. */
-    private int[] spans = {};
 
     private Shard shard = Shard.getDefaultInstance();
     private ByteString payload = ByteString.EMPTY;
@@ -102,12 +99,6 @@ final class ScannedReports {
     }
 
     private void scanReport(int from, int size) throws InvalidProtocolBufferException {
-        int span = 2 * rows.count();
-        if (span == spans.length) {
-            spans = Arrays.copyOf(spans, 2 * span + 2);
-        }
-        spans[span] = from;
-        spans[span + 1] = size;
         ReportRow row = rows.decode(bytes, from, from + size);
         if (shard.getModulus() > 1) {
             int poolSlot = row.getSlot();
@@ -157,22 +148,17 @@ final class ScannedReports {
         return row(report).getSlot();
     }
 
-    /** In bytes. */
-    int size(int report) {
-        return spans[2 * report + 1];
-    }
-
-    void copy(int report, byte[] into, int offset) {
-        System.arraycopy(bytes, spans[2 * report], into, offset, size(report));
+    private ByteString encoded(int report) {
+        ReportRow row = row(report);
+        byte[] encoded = new byte[row.encodedSize()];
+        row.copyEncoded(encoded, 0);
+        return ByteString.copyFrom(encoded);
     }
 
     /** Leaves out the reports that are not wanted. */
     void retain(IntPredicate wanted) {
         var reports = UnknownFieldSet.Field.newBuilder();
-        IntStream.range(0, count())
-                .filter(wanted)
-                .forEach(report ->
-                        reports.addLengthDelimited(ByteString.copyFrom(bytes, spans[2 * report], size(report))));
+        IntStream.range(0, count()).filter(wanted).forEach(report -> reports.addLengthDelimited(encoded(report)));
         var rest = Reports.newBuilder().setShard(bucket).setCloud(cloud).setSpreadValue(spread);
         slotsVersion.ifPresent(rest::setSlotsVersion);
         // As unknown fields they are written just as they came.

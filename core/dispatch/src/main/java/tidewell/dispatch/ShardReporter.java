@@ -178,6 +178,13 @@ final class ShardReporter {
             return;
         }
         sumsDueMillis = nowMillis + SUMS_AFTER_MILLIS;
+        if (!parts.estimating().isReady()) {
+            // It could not steer yet anyway, so it is not lost unless its planner takes longer.
+            if (nowMillis < startedMillis + parts.state().settings().getFenceMs()) {
+                send(ShardNews.newBuilder());
+            }
+            return;
+        }
         if (isUnused()) {
             proof = Proof.atRest(nowMillis - AT_REST_TICKS * Proof.TICK_MILLIS, AT_REST_TICKS);
         } else if (nowMillis >= provingUntilMillis) {

@@ -36,7 +36,12 @@ final class StatusReader {
         TargetInForce target = parts.target();
         ReplicatedLog log = parts.log();
         long nowMillis = world.nowMillis();
+        if (parts.estimating().isReady()) {
+            figures.workOutIfDue(nowMillis);
+        }
         Allocation last = state.last();
+        boolean known = figures.areKnown(nowMillis);
+        long version = Math.min(state.roster().version(), known ? figures.enrolmentVersion() : Long.MAX_VALUE);
         long wallAgeMillis = last.getEpoch() == 0 ? 0 : (world.clock().wallMicros() - last.getDueUs()) / 1_000;
         long epochAgeMillis = nowMillis - target.dueMillis().orElse(nowMillis - wallAgeMillis);
         Order order = ControlRoom.order(parts);
@@ -44,11 +49,11 @@ final class StatusReader {
         boolean hadTarget = state.hasHadTarget() || overridden;
         return Optional.of(new PoolStatus(
                 state.settings(),
-                parts.planner().shards().enrolmentVersion(state.roster().version()),
+                parts.planner().shards().enrolmentVersion(version),
                 log.members(),
                 log.leader(),
                 parts.ledger().tokenBase() + log.term(),
-                isReady(),
+                isReady() && known,
                 last.getEpoch(),
                 last.getRevision(),
                 hadTarget,

@@ -6,8 +6,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.shares.PoolPlanner;
+import tidewell.dispatch.understudy.Checkpoint;
+import tidewell.dispatch.understudy.Understudy;
 import tidewell.planner.Aggregate;
 import tidewell.planner.Figures;
 import tidewell.planner.Outlook;
@@ -31,22 +34,39 @@ import tidewell.protocol.log.Unit;
  * With no trial, every call goes straight to the pool's planner.
  */
 final class TrialPlanner implements Planner {
-    private final Planner pool;
+    private final Understudy pool;
+    private final Checkpoint checkpoint;
     private final PoolState state;
     private final Roster roster;
     private final Clock clock;
     private BitSet tested = new BitSet();
     private Stage stage = Stage.OVER;
     private long trialFromSecond;
+    private boolean poolHasPlanner;
     private @Nullable TrialRun run;
     private Plan lastPlan = new Plan(Setpoints.getDefaultInstance(), 0, 0, 0);
 
     /** @param state has each enrolment before this planner does */
-    TrialPlanner(Planner pool, PoolState state, Clock clock) {
-        this.pool = pool;
+    TrialPlanner(Supplier<Planner> planners, Checkpoint checkpoint, PoolState state, Clock clock) {
+        pool = new Understudy(planners, checkpoint, clock);
+        this.checkpoint = checkpoint;
         this.state = state;
         this.roster = state.roster();
         this.clock = clock;
+    }
+
+    /** See {@link Understudy#lead}. */
+    boolean lead(long untilMillis) {
+        poolHasPlanner = pool.lead(untilMillis);
+        return poolHasPlanner && (run == null || run.planner.lead(untilMillis));
+    }
+
+    void follow(long nowMillis) {
+        poolHasPlanner = false;
+        pool.follow(nowMillis);
+        if (run != null) {
+            run.planner.follow(nowMillis);
+        }
     }
 
     /** Says whether a trial is under way. */
@@ -93,10 +113,13 @@ final class TrialPlanner implements Planner {
         }
         if (run == null || trialFromSecond != settings.getTrial().getFromS()) {
             trialFromSecond = settings.getTrial().getFromS();
-            run = new TrialRun();
+            run = new TrialRun(new Understudy(Planner::create, checkpoint, clock));
             run.enrol(settings, tested.stream().mapToObj(roster::unit).toList());
-            run.planner.learn(
-                    0, tested.length(), pool.lessons(0, tested.length(), 1, clock.nowMillis()), clock.nowMillis());
+            if (poolHasPlanner) {
+                run.planner.learn(
+                        0, tested.length(), pool.lessons(0, tested.length(), 1, clock.nowMillis()), clock.nowMillis());
+                run.planner.lead(Long.MAX_VALUE);
+            }
         } else {
             touched.and(tested);
             run.enrol(settings, touched.stream().mapToObj(roster::unit).toList());

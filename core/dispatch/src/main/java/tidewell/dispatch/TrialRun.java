@@ -2,8 +2,8 @@ package tidewell.dispatch;
 
 import java.util.List;
 import java.util.Optional;
+import tidewell.dispatch.understudy.Understudy;
 import tidewell.planner.Plan;
-import tidewell.planner.Planner;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Trials;
 import tidewell.protocol.log.PoolSettings;
@@ -15,12 +15,16 @@ final class TrialRun {
     /** Of the trial's largest power at every target, as tolerances are, and well within those. */
     private static final double BAND_PCT = 2;
 
-    final Planner planner = Planner.create();
+    final Understudy planner;
     private PoolSettings log = PoolSettings.getDefaultInstance();
     private long epoch;
     private long aimedWatts;
     private long aimedMillis;
     private boolean planned;
+
+    TrialRun(Understudy planner) {
+        this.planner = planner;
+    }
 
     void enrol(PoolSettings settings, List<Unit> changed) {
         log = settings;

@@ -176,7 +176,7 @@ final class Bench {
             this.id = id;
             replica = new PoolReplica(
                     new Surroundings(id, originMillis, this, this, this::send, this::tell),
-                    planner,
+                    planner::anew,
                     new NoLedger(() -> tokenBase));
         }
 
@@ -194,6 +194,16 @@ final class Bench {
             List<Answer> answers = new ArrayList<>();
             replica.offer(new Offer(seq, watts, ageMillis), answers::add);
             return answers;
+        }
+
+        /** It leads for no time at all, which shows what it would start from. */
+        ScriptedPlanner plannerIfElected() {
+            int trueLeader = leader;
+            for (int seeming : new int[] {id, trueLeader}) {
+                leader = seeming;
+                replica.receive(id, ByteString.EMPTY);
+            }
+            return planner;
         }
 
         PoolStatus status() {

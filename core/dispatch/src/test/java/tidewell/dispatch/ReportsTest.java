@@ -45,7 +45,7 @@ class ReportsTest {
         bench.run(200);
 
         assertThat(first.rejections).containsExactly("the payload is not a Reports message");
-        assertThat(bench.nodes).allMatch(node -> node.planner.heard.isEmpty());
+        assertThat(bench.nodes).allMatch(node -> node.plannerIfElected().heard.isEmpty());
     }
 
     @Test
@@ -53,7 +53,7 @@ class ReportsTest {
         first.report();
         second.report();
         bench.run(200);
-        assertThat(bench.nodes).allMatch(node -> node.planner.heard.size() == 1);
+        assertThat(bench.nodes).allMatch(node -> node.plannerIfElected().heard.size() == 1);
     }
 
     @Test
@@ -70,7 +70,7 @@ class ReportsTest {
     void aBatchThatOnlyTheSecondHolderHeardReachesEveryReplica() {
         second.report();
         bench.run(350);
-        assertThat(bench.nodes).allMatch(node -> node.planner.heard.size() == 1);
+        assertThat(bench.nodes).allMatch(node -> node.plannerIfElected().heard.size() == 1);
     }
 
     @Test
@@ -81,7 +81,7 @@ class ReportsTest {
                 .replica
                 .reports(second, batch.build().toByteString(), bench.node(1).nowMillis() - 900);
         bench.run(350);
-        assertThat(bench.nodes).allMatch(node -> node.planner.heard.size() == 1);
+        assertThat(bench.nodes).allMatch(node -> node.plannerIfElected().heard.size() == 1);
     }
 
     @Test
@@ -146,7 +146,7 @@ class ReportsTest {
         bench.run(400);
         second.report();
         bench.run(102);
-        assertThat(bench.node(2).planner.heard).hasSize(1);
+        assertThat(bench.node(2).plannerIfElected().heard).hasSize(1);
     }
 
     @Test
@@ -154,7 +154,7 @@ class ReportsTest {
         bench.elect(2);
         report(0, first, Spread.SPREAD_ONE_HOLDER);
         bench.run(102);
-        assertThat(bench.nodes).allMatch(node -> node.planner.heard.size() == 1);
+        assertThat(bench.nodes).allMatch(node -> node.plannerIfElected().heard.size() == 1);
     }
 
     @Test
@@ -244,7 +244,9 @@ class ReportsTest {
         follower.replica.receive(1, relayed(0, 2));
         follower.paused = false;
         bench.run(1);
-        assertThat(follower.planner.heard).extracting(Report::getClockMs).containsExactly(2L);
+        assertThat(follower.plannerIfElected().heard)
+                .extracting(Report::getClockMs)
+                .containsExactly(2L);
     }
 
     private static ByteString relayed(int slot, long clockMillis) {
@@ -270,9 +272,10 @@ class ReportsTest {
         var heartbeat = Reports.newBuilder().setCloud("acme").build().toByteString();
         for (int i = 0; i < 3; i++) {
             bench.node(0).replica.reports(first, heartbeat, bench.node(0).nowMillis());
+            long sentMillis = bench.node(2).nowMillis();
             bench.run(200);
+            assertThat(bench.node(2).plannerIfElected().cloudHeardMillis).isGreaterThanOrEqualTo(sentMillis);
         }
-        assertThat(bench.node(2).planner.cloudsHeard).isEqualTo(3);
     }
 
     @Test
@@ -347,7 +350,7 @@ class ReportsTest {
         bench.run(200);
 
         assertThat(other.rejections).hasSize(1);
-        assertThat(bench.nodes).allMatch(node -> node.planner.heard.isEmpty());
+        assertThat(bench.nodes).allMatch(node -> node.plannerIfElected().heard.isEmpty());
         assertThat(other.sent.getLast().getWelcome().getUnitsList())
                 .extracting(Admission::hasSlot)
                 .containsExactly(false, true);
@@ -365,7 +368,7 @@ class ReportsTest {
         bench.run(200);
 
         assertThat(bench.node(0).planner.heard).hasSize(1);
-        assertThat(bench.node(2).planner.heard).as("relayed").hasSize(1);
+        assertThat(bench.node(2).plannerIfElected().heard).as("relayed").hasSize(1);
         assertThat(first.rejections).isEmpty();
 
         bench.node(1)
@@ -382,11 +385,11 @@ class ReportsTest {
         second.report();
         bench.node(1).replica.closed(second);
         bench.run(200);
-        assertThat(bench.node(2).planner.closed).isEmpty();
+        assertThat(bench.node(2).plannerIfElected().closed).isEmpty();
 
         bench.node(0).replica.closed(first);
         bench.run(200);
-        assertThat(bench.node(2).planner.closed).containsExactly(0);
+        assertThat(bench.node(2).plannerIfElected().closed).containsExactly(0);
     }
 
     private List<Long> storedEpochs() {

@@ -37,7 +37,7 @@ class RestoredSlotsTest {
         bench.run(60_000);
         send(cloud().setSlotsVersion(OLD_VERSION), 0, 7);
         bench.run(200);
-        assertThat(bench.nodes).allMatch(node -> node.planner.heard.isEmpty());
+        assertThat(bench.nodes).allMatch(node -> node.plannerIfElected().heard.isEmpty());
 
         send(cloud().setSlotsVersion(version), 0, 7);
         assertThat(holder.planner.heard).hasSize(1);

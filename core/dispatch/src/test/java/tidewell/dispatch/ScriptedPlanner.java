@@ -48,7 +48,9 @@ final class ScriptedPlanner implements Planner {
 
     Figures figures = Figures.NONE;
     ByteString known = ByteString.EMPTY;
+    int timesMade;
     int cloudsHeard;
+    long cloudHeardMillis;
     int proofAgeMillis = 500;
     int fenceMillis;
     int slot;
@@ -57,6 +59,15 @@ final class ScriptedPlanner implements Planner {
     long shortWatts;
     Aim aim = Aim.REST;
     Runnable whileRevising = () -> {};
+    Runnable whileHearing = () -> {};
+
+    /** It forgets what it has heard, and keeps its script. */
+    ScriptedPlanner anew() {
+        timesMade++;
+        heard.clear();
+        closed.clear();
+        return this;
+    }
 
     @Override
     public void enrol(PoolSettings settings, List<Unit> changed) {}
@@ -64,11 +75,13 @@ final class ScriptedPlanner implements Planner {
     @Override
     public void heard(ReportRow report, long heardMillis) {
         heard.add(RowObjects.report(report));
+        whileHearing.run();
     }
 
     @Override
     public void cloudHeard(String maker, long heardMillis) {
         cloudsHeard++;
+        cloudHeardMillis = heardMillis;
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.Placement;
 import tidewell.input.InputException;
@@ -19,7 +20,7 @@ import tidewell.web.Request;
 import tidewell.web.Response;
 import tidewell.web.Router;
 
-/** {@code GET /v1/pools/POOL/troubles}, on any node: it asks a replica of the pool, and one of each shard. */
+/** {@code GET /v1/pools/POOL/troubles}, on any node: it asks the pool's coordinator, and each shard's leader. */
 public final class TroubleRoute {
     static final int MAX_LIMIT = 10_000;
 
@@ -29,8 +30,11 @@ public final class TroubleRoute {
 
     private record Question(String group, int offset, int limit) {}
 
-    private static final Calls.Kind<Question, Troubles> TROUBLES =
-            new Calls.Kind<>("troubles", Question.class, Troubles.class);
+    /** Only a leader that is ready has a page. */
+    private record Reply(@Nullable Troubles page) {}
+
+    private static final Calls.Kind<Question, Reply> TROUBLES =
+            new Calls.Kind<>("troubles", Question.class, Reply.class);
 
     private final Catalog catalog;
     private final Whereabouts whereabouts;
@@ -77,18 +81,19 @@ public final class TroubleRoute {
             var asked = node == calls.self()
                     ? here(question).orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
                     : calls.ask(node, TROUBLES, question, PATIENCE);
-            Troubles answer = asked.exceptionally(_ -> null).join();
+            Troubles answer =
+                    asked.thenApply(Reply::page).exceptionally(_ -> null).join();
             if (answer != null) {
                 return answer;
             }
         }
-        throw HttpException.unavailable("no replica of " + group.pool() + " is ready: `tidewell status` says why");
+        throw HttpException.unavailable("no leader of " + group.pool() + " is ready: `tidewell status` says why");
     }
 
-    /** A replica that is not ready gives no answer, since it would call every unit silent. */
-    private CompletableFuture<Troubles> here(Question question) {
+    private CompletableFuture<Reply> here(Question question) {
         return pools.find(question.group())
-                .map(pool -> pool.troubles(question.offset(), question.limit()))
+                .map(pool -> pool.troubles(question.offset(), question.limit())
+                        .thenApply(page -> new Reply(page.orElse(null))))
                 .orElseGet(CompletableFuture::new);
     }
 }

@@ -137,7 +137,7 @@ final class Cluster {
     }
 
     private void start(Group group, int machine) {
-        var node = new Node(machine, group.shard, ++processes, newPlanner.get(), this);
+        var node = new Node(machine, group.shard, ++processes, newPlanner, this);
         group.nodeByMachine.put(machine, node);
         inform(group, node);
         group.log.start(node);

@@ -2,6 +2,7 @@ package tidewell.lab;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Supplier;
 import tidewell.dispatch.PoolReplica;
 import tidewell.dispatch.Surroundings;
 import tidewell.planner.Planner;
@@ -20,17 +21,18 @@ final class Node implements Clock, Loop {
     private static final long CLOCK_ORIGINS_APART_MILLIS = 1_000_003;
 
     final int id;
-    final Planner planner;
     final PoolReplica replica;
 
     private final Cluster cluster;
     private final long originMillis;
     private final Queue<Runnable> waiting = new ArrayDeque<>();
+    /** The last that its replica made, or a blank one. */
+    Planner planner = Planner.create();
+
     private State state = State.RUNNING;
 
-    Node(int id, int shard, long processId, Planner planner, Cluster cluster) {
+    Node(int id, int shard, long processId, Supplier<Planner> planners, Cluster cluster) {
         this.id = id;
-        this.planner = planner;
         this.cluster = cluster;
         originMillis = processId * CLOCK_ORIGINS_APART_MILLIS;
         var world = new Surroundings(
@@ -42,7 +44,7 @@ final class Node implements Clock, Loop {
                 cluster::noticed);
         replica = new PoolReplica(
                 world,
-                planner,
+                () -> planner = planners.get(),
                 new NoLedger(),
                 shard,
                 (to, log, message) -> cluster.send(id, to, log, peer -> peer.receiveFromGroup(id, message)));

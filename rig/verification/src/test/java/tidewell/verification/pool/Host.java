@@ -61,7 +61,7 @@ final class Host implements Tenant {
         var world = new Surroundings(
                 node, processId, life, life, wire, notice -> audit.truth.told(notice, life.trueMicros()));
         replica = new PoolReplica(
-                world, Planner.create(), ledger.<Ledger>map(real -> real).orElseGet(NoLedger::new), shard, groups);
+                world, Planner::create, ledger.<Ledger>map(real -> real).orElseGet(NoLedger::new), shard, groups);
     }
 
     /** As a node's operator interfaces do. */

@@ -105,7 +105,7 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
         enrolAgain(1, false);
         var leader = new PoolReplica(
                 new Surroundings(0, 9, time, time, (_, _) -> {}, _ -> {}),
-                Planner.create(),
+                Planner::create,
                 new NoLedger(),
                 1,
                 (_, to, message) -> {
@@ -381,7 +381,7 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
     private void start(int shard) {
         var replica = new PoolReplica(
                 new Surroundings(0, shard + 2, time, time, (_, _) -> {}, _ -> {}),
-                Planner.create(),
+                Planner::create,
                 new NoLedger(),
                 shard,
                 (_, to, message) -> time.schedule(() -> replica(to).receiveFromGroup(0, message), to == 0 ? 200 : 1));

@@ -71,7 +71,7 @@ abstract class ShardsOnOneNode {
     void start(int log) {
         var replica = new PoolReplica(
                 new Surroundings(0, ++version, time, time, (_, _) -> {}, _ -> {}),
-                Planner.create(),
+                Planner::create,
                 new NoLedger(() -> leap),
                 log,
                 (_, to, message) -> time.schedule(

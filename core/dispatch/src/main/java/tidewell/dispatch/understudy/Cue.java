@@ -1,0 +1,38 @@
+package tidewell.dispatch.understudy;
+
+import java.util.List;
+import java.util.function.Consumer;
+import tidewell.planner.Planner;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Unit;
+
+/** Something that a planner is told, other than a report. They differ in what must outlast them. */
+sealed interface Cue {
+    record Enrolled(PoolSettings settings, List<Unit> changed) implements Cue {
+        /** One more than its highest. */
+        int slots() {
+            return changed.stream().mapToInt(Unit::getSlot).max().orElse(-1) + 1;
+        }
+    }
+
+    record Commanded(long stamp, Setpoints setpoints, long atMillis) implements Cue {}
+
+    /** Of commands that were not seen to leave. */
+    record Missed(Consumer<Planner> call) implements Cue {}
+
+    record Aimed(Consumer<Planner> call) implements Cue {}
+
+    /** Later reports make it needless. */
+    record Passing(Consumer<Planner> call) implements Cue {}
+
+    default void tell(Planner planner) {
+        switch (this) {
+            case Enrolled(var settings, var changed) -> planner.enrol(settings, changed);
+            case Commanded(long stamp, var setpoints, long atMillis) -> planner.commanded(stamp, setpoints, atMillis);
+            case Missed(var call) -> call.accept(planner);
+            case Aimed(var call) -> call.accept(planner);
+            case Passing(var call) -> call.accept(planner);
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package tidewell.dispatch.understudy;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import tidewell.dispatch.understudy.ReportRing.Cursor;
+import tidewell.protocol.ReportRow;
+
+/** All reports of the last seconds, and each unit's last few even if they are older. So each has an unbroken run of its newest. */
+final class RecentReports {
+    /** These prove the targets that are still open, and show what has happened since the checkpoint. */
+    static final int WHOLE_MILLIS = 8_000;
+
+    /** The first only dates the unit and anchors its power. */
+    static final int LAST_FEW = 3;
+
+    /** Over twice any unit's period. */
+    static final int KEPT_MILLIS = 25_000;
+
+    /** Twice what the quickest units need. Only backlogs of records take more, and then the oldest reports give way. */
+    private static final int MOST_BYTES_OF_A_UNIT = 4 << 10;
+
+    private static final int LEAST_ROOM_BYTES = 64 << 10;
+
+    private ReportRing newer = new ReportRing();
+    private ReportRing older = new ReportRing();
+    private byte[] newestSerials = {};
+    private long added;
+
+    void grow(int slots) {
+        newestSerials = Arrays.copyOf(newestSerials, Math.max(slots, newestSerials.length));
+    }
+
+    int slots() {
+        return newestSerials.length;
+    }
+
+    /** Reports are numbered from 0, as they are added. */
+    long nextNumber() {
+        return added;
+    }
+
+    void add(ReportRow report, long heardMillis) {
+        newer.add(report, ++newestSerials[report.getSlot()], added++, heardMillis);
+    }
+
+    /** It leaves as much room again for what comes while they are read. */
+    boolean isOverfull() {
+        return newer.heldBytes() > 2 * roomBytes();
+    }
+
+    private long roomBytes() {
+        return LEAST_ROOM_BYTES + (long) slots() * MOST_BYTES_OF_A_UNIT;
+    }
+
+    /** It voids every {@link Reader}. */
+    void dropOld(long nowMillis) {
+        while (!newer.isEmpty()
+                && (newer.oldest().heardMillis() < nowMillis - WHOLE_MILLIS || newer.heldBytes() > roomBytes())) {
+            if (isAmongLastFew(newer.oldest())) {
+                older.add(newer.oldest());
+            }
+            newer.removeOldest();
+        }
+        while (!older.isEmpty()
+                && (older.oldest().heardMillis() < nowMillis - KEPT_MILLIS || older.heldBytes() > roomBytes())) {
+            older.removeOldest();
+        }
+    }
+
+    private boolean isAmongLastFew(Cursor report) {
+        return Byte.toUnsignedInt((byte) (newestSerials[report.slot()] - report.serial())) < LAST_FEW;
+    }
+
+    void clear() {
+        newer = new ReportRing();
+        older = new ReportRing();
+    }
+
+    /** Reads them in the order of their coming, and then those that are added meanwhile. */
+    final class Reader {
+        private final Cursor first = older.fromOldest();
+        private final Cursor second = newer.fromOldest();
+
+        /** It stays the next until it is advanced. */
+        @Nullable
+        Cursor next() {
+            return first.hasReport() ? first : second.hasReport() ? second : null;
+        }
+    }
+
+    /** Leaves out the old ones that have been overtaken since they were kept, as their successors may have been dropped. */
+    void dropOvertaken() {
+        ReportRing all = older;
+        older = new ReportRing();
+        for (Cursor report = all.fromOldest(); report.hasReport(); report.advance()) {
+            if (isAmongLastFew(report)) {
+                older.add(report);
+            }
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package tidewell.dispatch.understudy;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Unit;
+
+/** The recent {@link Cue}s in their order, and the gist of all earlier ones. */
+final class Script {
+    /** A command that left before then has run out, and its power has faded, by the time of any target that is still due. */
+    static final int KEPT_MILLIS = 30_000;
+
+    /** Several for each unit of the largest log. */
+    private static final int MOST_LINES = 1 << 18;
+
+    /** A corridor reaches back to the targets before its own. */
+    private static final int EARLIER_AIMS = 8;
+
+    /** Some milliseconds' work. */
+    private static final int ENROLLED_AT_ONCE = 8_192;
+
+    private static final long NEVER = Long.MIN_VALUE;
+
+    /** @param beforeReport the number of the first report that came after it */
+    record Line(Cue cue, long atMillis, long beforeReport) {}
+
+    private final Deque<Line> lines = new ArrayDeque<>();
+    private final Deque<Cue> earlierAims = new ArrayDeque<>();
+    private final List<Unit> units = new ArrayList<>();
+    private PoolSettings settings = PoolSettings.getDefaultInstance();
+    private long forgottenStamp = Stamp.NONE;
+    private long forgottenMillis = NEVER;
+    private long firstHeardMillis = NEVER;
+
+    void heard(long heardMillis) {
+        if (firstHeardMillis == NEVER) {
+            firstHeardMillis = heardMillis;
+        }
+    }
+
+    void add(Line line) {
+        if (line.cue() instanceof Cue.Enrolled && firstHeardMillis == NEVER) {
+            keepGist(line);
+        } else {
+            lines.addLast(line);
+        }
+        tick(line.atMillis());
+    }
+
+    void tick(long nowMillis) {
+        while (lines.size() > MOST_LINES
+                || (!lines.isEmpty() && lines.getFirst().atMillis() < nowMillis - KEPT_MILLIS)) {
+            keepGist(lines.removeFirst());
+        }
+    }
+
+    private void keepGist(Line line) {
+        switch (line.cue()) {
+            case Cue.Enrolled(var next, var changed) -> {
+                settings = next;
+                changed.forEach(this::enrol);
+            }
+            case Cue.Commanded commanded -> {
+                forgottenStamp = commanded.stamp();
+                forgottenMillis = line.atMillis();
+            }
+            case Cue.Missed _ -> forgottenMillis = line.atMillis();
+            case Cue.Aimed aimed -> {
+                earlierAims.addLast(aimed);
+                if (earlierAims.size() > EARLIER_AIMS) {
+                    earlierAims.removeFirst();
+                }
+            }
+            case Cue.Passing _ -> {}
+        }
+    }
+
+    /** They are in the order of their slots, of which a trial has only some. */
+    private void enrol(Unit unit) {
+        int place = Collections.binarySearch(units, unit, Comparator.comparingInt(Unit::getSlot));
+        if (place >= 0) {
+            units.set(place, unit);
+        } else {
+            units.add(-place - 1, unit);
+        }
+    }
+
+    /** All that a new planner is to be told. It learns that commands were forgotten, and so proves nothing by their absence. */
+    List<Line> whole() {
+        var gist = new ArrayList<Cue>();
+        for (int from = 0; from <= units.size() && !settings.getName().isEmpty(); from += ENROLLED_AT_ONCE) {
+            gist.add(new Cue.Enrolled(
+                    settings, List.copyOf(units.subList(from, Math.min(units.size(), from + ENROLLED_AT_ONCE)))));
+        }
+        long unknownUntilMillis = forgottenMillis != NEVER ? forgottenMillis : firstHeardMillis;
+        if (unknownUntilMillis != NEVER) {
+            gist.add(new Cue.Missed(planner -> planner.commandsMissed(unknownUntilMillis)));
+        }
+        if (forgottenMillis != NEVER) {
+            gist.add(new Cue.Missed(planner -> planner.chargeInFull(unknownUntilMillis)));
+        }
+        if (forgottenStamp != Stamp.NONE) {
+            gist.add(new Cue.Commanded(forgottenStamp, Setpoints.getDefaultInstance(), forgottenMillis));
+        }
+        gist.addAll(earlierAims);
+        return Stream.concat(gist.stream().map(cue -> new Line(cue, NEVER, 0)), lines.stream())
+                .toList();
+    }
+}

@@ -1,0 +1,254 @@
+package tidewell.dispatch.understudy;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tidewell.planner.Aggregate;
+import tidewell.planner.Figures;
+import tidewell.planner.Outlook;
+import tidewell.planner.Plan;
+import tidewell.planner.Planner;
+import tidewell.planner.Proof;
+import tidewell.planner.Standing;
+import tidewell.planner.Troubles;
+import tidewell.protocol.Aim;
+import tidewell.protocol.Clock;
+import tidewell.protocol.ReportRow;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Unit;
+
+/**
+ * Stands in a planner's place. On a follower it only keeps what it is told, and answers no question. When its replica comes
+ * to lead, it makes a planner of that and of the {@link Checkpoint}. See journal/decisions/leader-only.md.
+ */
+public final class Understudy implements Planner {
+    /** Far more than a pool has makers. Without TLS a client may give any name. */
+    private static final int MOST_CLOUDS = 1_024;
+
+    /** Longer than any unit's period. */
+    private static final int LINGERS_MILLIS = 12_000;
+
+    private final Supplier<Planner> planners;
+    private final Checkpoint checkpoint;
+    private final Clock clock;
+    private final Script script = new Script();
+    private final RecentReports reports = new RecentReports();
+    private final Map<String, Long> heardMillisByCloud = new HashMap<>();
+
+    private boolean leading;
+    private long ledMillis;
+    private @Nullable Replay replay;
+
+    /** It has been told everything. */
+    private @Nullable Planner planner;
+
+    public Understudy(Supplier<Planner> planners, Checkpoint checkpoint, Clock clock) {
+        this.planners = planners;
+        this.checkpoint = checkpoint;
+        this.clock = clock;
+    }
+
+    /** Works toward a planner until about that time, and says whether there is one. Only then may it be asked anything. */
+    public boolean lead(long untilMillis) {
+        leading = true;
+        if (planner != null) {
+            reports.clear();
+            return true;
+        }
+        if (replay == null) {
+            replay = new Replay(planners.get(), checkpoint, script, reports, clock.nowMillis());
+        }
+        while (replay.step()) {
+            if (clock.nowMillis() >= untilMillis) {
+                return false;
+            }
+        }
+        planner = replay.planner();
+        replay = null;
+        heardMillisByCloud.forEach(planner::cloudHeard);
+        reports.clear();
+        return true;
+    }
+
+    /** At each tick while another leads, or none. A former leader keeps its planner until it has enough reports for another. */
+    public void follow(long nowMillis) {
+        ledMillis = leading ? nowMillis : ledMillis;
+        leading = false;
+        replay = null;
+        planner = nowMillis - ledMillis < LINGERS_MILLIS ? planner : null;
+        script.tick(nowMillis);
+        reports.dropOld(nowMillis);
+    }
+
+    // ---- What it is told ----
+
+    @Override
+    public void heard(ReportRow report, long heardMillis) {
+        script.heard(heardMillis);
+        if (planner == null || !leading) {
+            keep(report, heardMillis);
+        }
+        if (planner != null) {
+            planner.heard(report, heardMillis);
+        }
+    }
+
+    private void keep(ReportRow report, long heardMillis) {
+        if (replay == null && reports.isOverfull()) {
+            reports.dropOld(clock.nowMillis());
+        }
+        // A replay that cannot keep up loses reports, as any overloaded leader does.
+        if (!reports.isOverfull()) {
+            reports.add(report, heardMillis);
+        }
+    }
+
+    @Override
+    public void cloudHeard(String maker, long heardMillis) {
+        if (heardMillisByCloud.size() < MOST_CLOUDS || heardMillisByCloud.containsKey(maker)) {
+            heardMillisByCloud.merge(maker, heardMillis, Math::max);
+        }
+        if (planner != null) {
+            planner.cloudHeard(maker, heardMillis);
+        }
+    }
+
+    /** Each further report of the unit brings this again, so it is not kept. */
+    @Override
+    public void keepsStoredRecords(int slot, long heardMillis) {
+        if (planner != null) {
+            planner.keepsStoredRecords(slot, heardMillis);
+        }
+    }
+
+    @Override
+    public void enrol(PoolSettings settings, List<Unit> changed) {
+        var enrolled = new Cue.Enrolled(settings, changed);
+        reports.grow(enrolled.slots());
+        take(enrolled);
+    }
+
+    @Override
+    public void linkClosed(int slot, long nowMillis) {
+        take(new Cue.Passing(its -> its.linkClosed(slot, nowMillis)));
+    }
+
+    @Override
+    public void commanded(long stamp, Setpoints setpoints, long nowMillis) {
+        take(new Cue.Commanded(stamp, setpoints, nowMillis));
+    }
+
+    @Override
+    public void commandsMissed(long nowMillis) {
+        take(new Cue.Missed(its -> its.commandsMissed(nowMillis)));
+    }
+
+    @Override
+    public void charge(Setpoints setpoints, long leftByMillis) {
+        take(new Cue.Missed(its -> its.charge(setpoints, leftByMillis)));
+    }
+
+    @Override
+    public void chargeInFull(long leftByMillis) {
+        take(new Cue.Missed(its -> its.chargeInFull(leftByMillis)));
+    }
+
+    @Override
+    public void mayHaveCommanded(Setpoints setpoints, long leftMillis) {
+        take(new Cue.Missed(its -> its.mayHaveCommanded(setpoints, leftMillis)));
+    }
+
+    @Override
+    public void learn(int fromSlot, int toSlot, ByteString lessons, long takenMillis) {
+        take(new Cue.Passing(its -> its.learn(fromSlot, toSlot, lessons, takenMillis)));
+    }
+
+    @Override
+    public void metered(long watts, long nowMillis) {
+        take(new Cue.Passing(its -> its.metered(watts, nowMillis)));
+    }
+
+    @Override
+    public void aim(long epoch, Aim aim, long dueMillis) {
+        take(new Cue.Aimed(its -> its.aim(epoch, aim, dueMillis)));
+    }
+
+    @Override
+    public void giveUpEarlierAims() {
+        take(new Cue.Aimed(Planner::giveUpEarlierAims));
+    }
+
+    private void take(Cue cue) {
+        var line = new Script.Line(cue, clock.nowMillis(), reports.nextNumber());
+        script.add(line);
+        if (replay != null) {
+            replay.add(line);
+        } else if (planner != null) {
+            cue.tell(planner);
+        }
+    }
+
+    // ---- What it is asked ----
+
+    private Planner planner() {
+        if (planner == null) {
+            throw new IllegalStateException("a replica that has no planner was asked what only a leader knows");
+        }
+        return planner;
+    }
+
+    @Override
+    public ByteString lessons(int fromSlot, int toSlot, int step, long nowMillis) {
+        return planner().lessons(fromSlot, toSlot, step, nowMillis);
+    }
+
+    @Override
+    public Plan plan(long nowMillis) {
+        return planner().plan(nowMillis);
+    }
+
+    @Override
+    public Optional<Plan> revise(long nowMillis) {
+        return planner().revise(nowMillis);
+    }
+
+    @Override
+    public Outlook outlook(long epoch, long nowMillis, boolean lastCall) {
+        return planner().outlook(epoch, nowMillis, lastCall);
+    }
+
+    @Override
+    public Aggregate aggregate(long nowMillis) {
+        return planner().aggregate(nowMillis);
+    }
+
+    @Override
+    public double[] lingeringWatts(int stepMillis) {
+        return planner().lingeringWatts(stepMillis);
+    }
+
+    @Override
+    public Standing standing(long nowMillis) {
+        return planner().standing(nowMillis);
+    }
+
+    @Override
+    public Proof proof(long nowMillis) {
+        return planner().proof(nowMillis);
+    }
+
+    @Override
+    public Troubles troubles(long nowMillis, int offset, int limit) {
+        return planner().troubles(nowMillis, offset, limit);
+    }
+
+    @Override
+    public Figures figures(long nowMillis) {
+        return planner().figures(nowMillis);
+    }
+}
