@@ -39,6 +39,7 @@ The audit's runs were on 01682744, with a load of 40 to 60 on 32 cores.
 | D15 | 10003 | A unit that seemed to have reported was listed as silent. | [X10](X10-a-report-that-never-left.md) |
 | C9, C24, C50, C54 | 10007, 10016, 10017, 10019, 10020 | A size of the wrong target, a mark during an alarm, two ids, and bounds that missed. | [One judge](../decisions/one-judge.md#mended-later) |
 | none | a calm pool on busy cores | Followers' timers gave marked notices seconds early. | [One judge](../decisions/one-judge.md#mended-later) |
+| C4 | the market's world, seeds 384, 478 and 931 | Two misses had no alarm, and a lapse had no warning for 5 s. | [N34](N34-three-ways-to-stay-quiet.md) |
 | none | 8704, 8706, 8711 | The audit's checks `3o`, `restated` and `1h` failed. | [X8](X8-three-checks-of-the-audit.md) |
 
 ## Not traced
@@ -70,7 +71,6 @@ None of these has a fix or a test.
 | C17 | `local`, 11024 | The streams of notices and of verdicts differed in 21 notices. | The three that were printed are a starting node's warnings under epoch 0. |
 | C55 | `local`, 11024 | Seven warnings of a coordinator had no alarm in time. | The nodes were starved, and the audit stalled for up to 0.4 s. |
 | D80 | `rejoin`, 11029 | One `good` second had a live power of -379 kW, where the meters could show -413 to -594. | Nothing more. It may be issue I18. |
-| C4 | the market's world, seeds 384, 478 and 931 of about 1,500 | `NEVER_SILENT` broke. | Reported by the authors. No run of the audit had a silent miss. |
 | C53 | `thousand-pools` | Two misses in each run had no alarm, and pools overshot by 169 to 325%. | Reported by the authors. |
 | none | by hand | Deleting `syncs/` on all nodes after a crash loses accepted targets, with no warning. | Reported by the authors. The manual says never to delete it. |
 

@@ -52,6 +52,9 @@ final class OpenTargets {
         Allocation newest;
         /** No later proof would be of it: the pool has left it, as in a ramp down, or units have changed their log. */
         boolean left;
+
+        /** This process has had its last call, as coordinator. */
+        boolean judged;
         /** As the timer was last told. It changes no more once the target is committed and past its deadline. */
         Watchdog.@Nullable Owed owed;
 
@@ -220,6 +223,12 @@ final class OpenTargets {
         return byEpoch.containsKey(epoch);
     }
 
+    /** Whether a coordinator is known to have had its last call. A notice before that says nothing of how it turned out. */
+    boolean wasJudged(long epoch) {
+        Open open = byEpoch.get(epoch);
+        return epoch < state.last().getToldBelowEpoch() || (open != null && open.judged);
+    }
+
     void close(long epoch) {
         byEpoch.remove(epoch);
     }
@@ -255,7 +264,7 @@ final class OpenTargets {
     void listIn(Allocation.Builder revision) {
         List<Long> open = epochs();
         long firstUntold = Stream.concat(
-                        open.stream().filter(epoch -> !outlet.hasSpokenOf(epoch)),
+                        open.stream().filter(epoch -> !outlet.hasSpokenOf(epoch) || !wasJudged(epoch)),
                         outlet.unlogged().stream().map(Notice::getEpoch))
                 .reduce(state.last().getEpoch() + 1, Math::min);
         revision.clearOpenEpochs()

@@ -33,6 +33,11 @@ final class PowerVerdict {
     private long givenUntilMillis;
 
     private long provedMillis = -PeerClock.UNBOUNDED_MILLIS;
+
+    /** The newest proof that holds for the operator's own targets, and not only for the parts that were followed. */
+    private long wholeMillis = -PeerClock.UNBOUNDED_MILLIS;
+
+    private long cutMillis = -PeerClock.UNBOUNDED_MILLIS;
     private long lookMillis = Long.MIN_VALUE;
 
     private boolean onTrack = true;
@@ -60,7 +65,7 @@ final class PowerVerdict {
 
     /** When the next proof or warning is owed at the latest. */
     long assuredUntilMillis() {
-        long sinceMillis = Math.max(Math.min(provedMillis, schedule.takenUpMillis()), notices.warnedMillis());
+        long sinceMillis = Math.max(Math.min(wholeMillis, schedule.takenUpMillis()), notices.warnedMillis());
         return Math.max(givenUntilMillis, sinceMillis + state.settings().getDeadlineMs());
     }
 
@@ -86,6 +91,9 @@ final class PowerVerdict {
         lookMillis = nowMillis + LOOK_EVERY_MILLIS;
         Outlook own = look(sitting);
         Optional<Unfollowed> cut = unfollowed(nowMillis);
+        cutMillis = cut.isPresent() ? nowMillis + LOOK_EVERY_MILLIS : cutMillis;
+        boolean ofTheWhole = provedMillis > cutMillis + deadlineMillis || target.hasRunOut(nowMillis);
+        wholeMillis = ofTheWhole ? provedMillis : Math.min(wholeMillis, provedMillis);
         Outlook whole = cut.map(part -> part.with(own)).orElse(own);
         onTrack = TargetVerdicts.isOnTrack(whole);
         if (!onTrack) {

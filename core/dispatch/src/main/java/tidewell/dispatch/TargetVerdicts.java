@@ -100,6 +100,7 @@ final class TargetVerdicts {
             return false;
         }
         progress.called |= lastCall;
+        target.judged |= lastCall;
         Outlook outlook = outlook(target, sitting, progress.called);
         progress.onTrack = isOnTrack(outlook);
         // Any bad news of its own time has come by now. What fails later says nothing of it.
@@ -200,12 +201,17 @@ final class TargetVerdicts {
 
     /** The last word on a target of which no more will be known. */
     private void ownUp(long epoch) {
-        if (!outlet.hasSpokenOf(epoch) && epoch >= parts.state().last().getToldBelowEpoch()) {
-            notices.raise(
-                    notices.draft(epoch, Notice.Kind.UNCONFIRMED, 0, "no node was able to judge this target in time")
-                            .setRepeat(Repeats.FINAL));
-        } else if (!outlet.hasFinished(epoch)) {
-            notices.raise(notices.draft(epoch, Notice.Kind.UNPROVED, 0, "no readings have proved the target"));
+        if (outlet.hasFinished(epoch)) {
+            return;
         }
+        notices.raise(
+                open.wasJudged(epoch)
+                        ? notices.draft(epoch, Notice.Kind.UNPROVED, 0, "no readings have proved the target")
+                        : notices.draft(
+                                        epoch,
+                                        Notice.Kind.UNCONFIRMED,
+                                        0,
+                                        "no node was able to judge this target in time")
+                                .setRepeat(Repeats.FINAL));
     }
 }

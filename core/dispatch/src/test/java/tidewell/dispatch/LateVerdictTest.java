@@ -127,6 +127,24 @@ class LateVerdictTest {
                 .anyMatch(told -> told.getKind() == Notice.Kind.UNPROVED);
     }
 
+    /** The mark of setpoints that do not sum to a target comes at once, and says nothing of how it turns out. */
+    @Test
+    void butItRaisesOneIfNobodyHadItsLastCall() {
+        say(AWAITING);
+        bench.node(0).planner.heldWatts = 10_000;
+        bench.answer(0, 1, 50_000);
+        bench.run(500);
+        bench.node(0).planner.revisionsDue = 1;
+        bench.run(500);
+        bench.restartFromSnapshot(1);
+        bench.run(500);
+
+        bench.elect(1);
+        bench.run(2_000);
+
+        assertThatTheAlarmFollowedAmongOthers();
+    }
+
     @Test
     void aLossLongAfterItsDeadlineDoesNotMakeItShort() {
         awaitMeters();

@@ -46,6 +46,21 @@ class LimitToAwardTest {
         assertThat(bench.node(1).status().shortWatts()).isEqualTo(30_000);
     }
 
+    /** The proofs were of the part that was followed, and power has never been near what the operator asked. */
+    @Test
+    void aProofUnderACutDoesNotPutOffTheNextWarning() {
+        Bench bench = awarded(true);
+        bench.answer(0, 1, -30_000);
+        bench.run(3_000);
+        bench.node(0).planner.lapse = bench.node(0).planner.outlook = ScriptedPlanner.ON_TRACK;
+        bench.answer(0, 2, 30_000);
+        bench.heard.clear();
+
+        bench.run(950);
+
+        assertThat(bench.heard).extracting(Notice::getKind).contains(Notice.Kind.UNCONFIRMED);
+    }
+
     @Test
     void withoutTheLimitTheWholeTargetIsFollowed() {
         Bench bench = awarded(false);

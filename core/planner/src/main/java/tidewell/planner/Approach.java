@@ -35,6 +35,10 @@ final class Approach {
                     Math.max(sureHighWatts, other.sureHighWatts));
         }
 
+        Range less(double watts) {
+            return new Range(lowWatts - watts, highWatts - watts, sureLowWatts - watts, sureHighWatts - watts);
+        }
+
         boolean isEmpty() {
             return lowWatts > highWatts;
         }
@@ -75,6 +79,9 @@ final class Approach {
     /** At the end of the time that hindsight stands in for. */
     private double earlyDoubtWatts;
 
+    /** What units that had fallen silent by then were still counted with. */
+    private double earlySilentWatts;
+
     private long seenMillis;
     private boolean missed;
 
@@ -87,7 +94,10 @@ final class Approach {
 
     void see(long nowMillis, Estimate estimate) {
         doubtWatts = Math.max(estimate.doubtWatts(), LEAST_DOUBT_BANDS * target.bandWatts);
-        earlyDoubtWatts = nowMillis < hindsightEndMillis || !wasSeenThroughout() ? doubtWatts : earlyDoubtWatts;
+        if (nowMillis < hindsightEndMillis || !wasSeenThroughout()) {
+            earlyDoubtWatts = doubtWatts;
+            earlySilentWatts = estimate.watts()[0] - estimate.withoutSilentWatts()[0];
+        }
         boolean broken = Math.min(nowMillis, deadlineMillis) > seenMillis + LONGEST_UNSEEN_MILLIS;
         missed |= broken;
         if (nowMillis < deadlineMillis) {
@@ -130,7 +140,9 @@ final class Approach {
 
     private Range range(boolean withSilentUnits) {
         Path path = withSilentUnits ? withSilent : withoutSilent;
-        return counted.with(path.past).with(path.ahead);
+        return counted.less(withSilentUnits ? 0 : earlySilentWatts)
+                .with(path.past)
+                .with(path.ahead);
     }
 
     /** Of a target that readings rule out. Any error makes power seem to come nearer, so this is by the witness that is furthest. */

@@ -89,6 +89,20 @@ class VerdictsTest {
                 .isEqualTo(onTrack);
     }
 
+    /** Half of 60 kW trips just before the target is due, and the counters' last word on those units stands. */
+    @Test
+    void powerDoesNotPassThroughATargetByUnitsThatMayHaveTrippedBeforeIt() {
+        verdicts.aim(POOL, 1, new Aim(40_000, 0), 0);
+        standingThrough(0, 1_200, sums(60_000, 30_000, 0));
+        Aggregate late = sums(30_000, 0, 0);
+        standingThrough(1_300, 3_600, late);
+        Proof counted = Proof.atRest(-1_000, 20)
+                .withCounted(IntStream.range(0, 20).mapToDouble(_ -> 60_000).toArray());
+
+        assertThat(isOnTrack(verdicts.outlook(1, 3_650, true, counted, late, 0)))
+                .isFalse();
+    }
+
     /** Power turned at 32 kW, between two readings. */
     @Test
     void boundsAllowForAPeakThatNoReadingShows() {

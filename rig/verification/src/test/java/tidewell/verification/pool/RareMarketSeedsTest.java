@@ -16,7 +16,7 @@ class RareMarketSeedsTest {
 
     @Test
     void aPlainMissHasAnAlarm() {
-        assertKept(Check.NEVER_SILENT, 223, 400, 536);
+        assertKept(Check.NEVER_SILENT, 223, 384, 400, 478, 536, 931);
     }
 
     @Test
