@@ -60,13 +60,16 @@ class WalkthroughTest {
         assertThat(terminal.follow("README.md", WalkthroughTest::onLocal))
                 .contains("{\"answer\":\"accepted\",\"epoch\":1}", "\"kind\":\"short\"", "\"setpoint_w\"");
         String today = dayOfTheFirstEpoch();
-        assertThat(terminal.follow(
-                        "docs/reference/settlement-queries.md",
-                        command -> command.replace("2027-03-28", today)
-                                .replace("--epoch 7", "--epoch 1")
-                                .replace("examples/", "\"$CHECKOUT\"/examples/")
-                                .replace("u0000005", "u0000002")))
+        UnaryOperator<String> onRecord = command -> command.replace("2027-03-28", today)
+                .replace("--epoch 7", "--epoch 1")
+                .replace("examples/", "\"$CHECKOUT\"/examples/")
+                .replace("u0000005", "u0000002");
+        assertThat(terminal.follow("docs/reference/settlement-queries.md", onRecord))
                 .contains("your checkpoint vouches");
+        assertThat(terminal.follow(
+                        "docs/operating/disputes.md",
+                        command -> onRecord.apply(command).replace("Europe/Berlin", "UTC")))
+                .contains("delivered_up_kwh", "setpoint_w", "commands of \"u0000002\", under pool p01");
         assertThat(terminal.follow(
                         "docs/reference/http-api.md",
                         command -> onLocal(command).replace("p01", "p02")))
