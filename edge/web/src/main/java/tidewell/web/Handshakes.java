@@ -76,6 +76,10 @@ public final class Handshakes implements AutoCloseable {
         return new Handshake(connection, false);
     }
 
+    public int waiting() {
+        return threads.getQueue().size();
+    }
+
     /** Anyone may claim to be a cloud, which gains no more than being the newest does. */
     private final class Handshake extends ChannelInboundHandlerAdapter implements Executor {
         private final Channel connection;

@@ -18,6 +18,7 @@ import tidewell.node.runtime.QuietLog;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.Clock;
+import tidewell.web.identity.Credentials;
 import tidewell.web.identity.Identity;
 import tidewell.web.identity.Role;
 
@@ -26,7 +27,9 @@ public final class MqttServer implements Host {
     private static final int SPARE_DESCRIPTORS = 3_000;
     private static final int HEAP_PER_INBOX_BYTE = 8;
     private static final int ADMITTED_PER_SECOND = 10_000;
-    private static final int ADMITTED_PER_SECOND_WITH_TLS = 500;
+    private static final int ADMITTED_PER_SECOND_WITH_TLS = 5_000;
+    private static final int ADMITTED_PER_SECOND_WHEN_BEHIND = 500;
+    private static final int HANDSHAKES_BEHIND = 200;
     private static final int PLACES_PER_STRANGER = 4;
     private static final int HEAP_BYTES_PER_TLS_LINK = 9 << 10;
 
@@ -52,7 +55,6 @@ public final class MqttServer implements Host {
 
     /** Takes the port and returns its number. Nothing is read until {@link #serve}. */
     public int bind(InetSocketAddress address, int maxLinks) throws IOException {
-        int perSecond = sockets.secure() ? ADMITTED_PER_SECOND_WITH_TLS : ADMITTED_PER_SECOND;
         int places = places(
                 Math.min(maxLinks, linksThatFit()),
                 sockets.secure(),
@@ -65,11 +67,25 @@ public final class MqttServer implements Host {
                 strangers,
                 role -> Optional.of(new Door.Quota("links", places, role == Role.MAKER ? places : MAX_LINKS_OF_UNIT)),
                 clock);
-        listener = sockets.bind(address, new AcceptLimiter(sockets, mostOpen, perSecond, clock), channel -> {
-            door.receive(channel);
-            server.attach(channel);
-        });
+        listener = sockets.bind(
+                address,
+                new AcceptLimiter(sockets, mostOpen, this::admittedPerSecond, clock),
+                Credentials::linkServer,
+                channel -> {
+                    door.receive(channel);
+                    server.attach(channel);
+                });
         return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    /** A connection that is taken faster than hands can be shaken only pushes another out of the lobby. */
+    private int admittedPerSecond() {
+        if (!sockets.secure()) {
+            return ADMITTED_PER_SECOND;
+        }
+        return sockets.waitingHandshakes() < HANDSHAKES_BEHIND
+                ? ADMITTED_PER_SECOND_WITH_TLS
+                : ADMITTED_PER_SECOND_WHEN_BEHIND;
     }
 
     /** With TLS, links may take half of the heap, and so one maker's a quarter. */

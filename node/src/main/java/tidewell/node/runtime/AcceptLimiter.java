@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import tidewell.protocol.Background;
 import tidewell.protocol.Clock;
 
@@ -16,14 +17,19 @@ public final class AcceptLimiter extends ChannelInboundHandlerAdapter {
 
     private final Sockets sockets;
     private final int maxConnections;
-    private final int perSlice;
+    private final IntSupplier perSecond;
     private final QuietLog log;
     private int admitted;
+    private int perSlice;
 
     public AcceptLimiter(Sockets sockets, int maxConnections, int perSecond, Clock clock) {
+        this(sockets, maxConnections, () -> perSecond, clock);
+    }
+
+    public AcceptLimiter(Sockets sockets, int maxConnections, IntSupplier perSecond, Clock clock) {
         this.sockets = sockets;
         this.maxConnections = maxConnections;
-        this.perSlice = Math.max(1, perSecond / SLICES_PER_SECOND);
+        this.perSecond = perSecond;
         this.log = new QuietLog(AcceptLimiter.class, clock);
     }
 
@@ -37,6 +43,9 @@ public final class AcceptLimiter extends ChannelInboundHandlerAdapter {
             log.warn(
                     context.channel().localAddress() + " turned a connection away at its limit of " + maxConnections
                             + ". For MQTT, raise max_links, the limit on open files and the heap, or add nodes. Other ports have fixed limits");
+        }
+        if (admitted == 0) {
+            perSlice = Math.max(1, perSecond.getAsInt() / SLICES_PER_SECOND);
         }
         if (++admitted == perSlice) {
             context.channel().config().setAutoRead(false);

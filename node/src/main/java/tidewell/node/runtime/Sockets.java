@@ -2,6 +2,7 @@ package tidewell.node.runtime;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -22,9 +23,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import tidewell.web.Handshakes;
 import tidewell.web.Transport;
@@ -34,9 +34,18 @@ import tidewell.web.identity.Identity;
 /** The I/O threads and connections of one port, with mutual TLS on each if the node has credentials. */
 public final class Sockets implements AutoCloseable {
     private static final int ACCEPTS_AT_ONCE = 128;
+
+    /** A new link's arithmetic takes up to four times as long as all that its I/O thread does for it. */
+    private static final int HANDSHAKES_PER_THREAD = 2;
+
     private static final int BACKLOG = 16_384;
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
     private static final long HANDSHAKE_TIMEOUT_MILLIS = 5_000;
+
+    /** Makes a connection's handler of TLS, whose slow steps go to {@code steps}. */
+    public interface Tls {
+        SslHandler handler(Credentials credentials, ByteBufAllocator buffers, Executor steps);
+    }
 
     private final EventLoopGroup threads;
     /** Netty accepts one connection for each look at the sockets, so the listener cannot share a thread that rests. */
@@ -54,7 +63,7 @@ public final class Sockets implements AutoCloseable {
     /** What arrives may wait {@code readGap} to be read. What is sent never waits. */
     public Sockets(String name, int threadCount, @Nullable Credentials credentials, Duration readGap) {
         this.credentials = credentials;
-        handshakes = new Handshakes(name, threadCount);
+        handshakes = new Handshakes(name, HANDSHAKES_PER_THREAD * threadCount);
         threads = startThreads(name, threadCount, readGap);
         listening = readGap.isZero() ? threads : startThreads(name + "-door", 1, Duration.ZERO);
     }
@@ -76,8 +85,18 @@ public final class Sockets implements AutoCloseable {
         return connections.size();
     }
 
+    /** Those that wait for this node, and not for their clients. */
+    public int waitingHandshakes() {
+        return handshakes.waiting();
+    }
+
     /** Takes the port. Nothing is accepted until the returned channel is set to read. */
     public Channel bind(InetSocketAddress address, ChannelHandler limiter, Consumer<Channel> setUp) throws IOException {
+        return bind(address, limiter, (own, _, steps) -> new SslHandler(own.serverEngine(), steps), setUp);
+    }
+
+    public Channel bind(InetSocketAddress address, ChannelHandler limiter, Tls tls, Consumer<Channel> setUp)
+            throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(listening, threads)
                 .channel(Transport.listener())
@@ -88,7 +107,7 @@ public final class Sockets implements AutoCloseable {
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_AT_ONCE))
                 .handler(limiter)
-                .childHandler(initializer(Credentials::serverEngine, setUp))
+                .childHandler(initializer(tls, setUp))
                 .bind(address)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -105,17 +124,17 @@ public final class Sockets implements AutoCloseable {
                 .channel(Transport.connection())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .option(ChannelOption.SO_LINGER, 0)
-                .handler(initializer(Credentials::clientEngine, setUp))
+                .handler(initializer((own, _, steps) -> new SslHandler(own.clientEngine(), steps), setUp))
                 .connect(address);
     }
 
-    private ChannelHandler initializer(Function<Credentials, SSLEngine> engine, Consumer<Channel> setUp) {
+    private ChannelHandler initializer(Tls kind, Consumer<Channel> setUp) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
                 connections.add(channel);
                 if (credentials != null) {
-                    var tls = new SslHandler(engine.apply(credentials), handshakes.of(channel));
+                    SslHandler tls = kind.handler(credentials, channel.alloc(), handshakes.of(channel));
                     tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
                     channel.pipeline().addLast(tls);
                 }

@@ -1,5 +1,7 @@
 package tidewell.web.identity;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslHandler;
 import java.io.File;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -37,6 +40,7 @@ public final class Credentials {
     private final Map<String, X509Certificate> lastShown = new ConcurrentHashMap<>();
     private volatile KeySet keys;
     private volatile @Nullable String problem;
+    private volatile @Nullable LinkTls links;
     private List<String> versions;
 
     Credentials(KeySet first, @Nullable Path folder, List<String> versions) {
@@ -157,6 +161,18 @@ public final class Credentials {
         engine.setUseClientMode(false);
         engine.setSSLParameters(serverParameters());
         return engine;
+    }
+
+    /** Like {@link #serverEngine}, and several times as quick to shake hands. It must be added to a pipeline, which frees it. */
+    @SuppressWarnings("ReferenceEquality")
+    public SslHandler linkServer(ByteBufAllocator buffers, Executor steps) {
+        KeySet inUse = keys;
+        LinkTls tls = links;
+        if (tls == null || tls.keys() != inUse) {
+            tls = LinkTls.of(inUse);
+            links = tls;
+        }
+        return tls.context().newHandler(buffers, steps);
     }
 
     /** Only with the ciphers that have what TLS 1.3 demands: forward secrecy and authenticated encryption. */

@@ -1,0 +1,27 @@
+package tidewell.web.identity;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslCachingX509KeyManagerFactory;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.UncheckedIOException;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.X509ExtendedTrustManager;
+
+/** A key set's TLS for a port whose clients may come by the thousand: BoringSSL's, or the JDK's where Netty cannot load that. */
+record LinkTls(KeySet keys, SslContext context) {
+    static LinkTls of(KeySet keys) {
+        var checks = (X509ExtendedTrustManager) keys.trustManagers().getTrustManagers()[0];
+        try {
+            return new LinkTls(
+                    keys,
+                    SslContextBuilder.forServer(new OpenSslCachingX509KeyManagerFactory(keys.keyManagers()))
+                            .trustManager(new CheckedChains(checks))
+                            .clientAuth(ClientAuth.REQUIRE)
+                            .protocols("TLSv1.3")
+                            .build());
+        } catch (SSLException unusable) {
+            throw new UncheckedIOException(unusable);
+        }
+    }
+}

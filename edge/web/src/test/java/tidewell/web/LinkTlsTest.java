@@ -1,0 +1,133 @@
+package tidewell.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.web.identity.Authority;
+import tidewell.web.identity.Credentials;
+import tidewell.web.identity.Identity;
+import tidewell.web.identity.Role;
+
+class LinkTlsTest {
+    private static final Identity UNIT = new Identity(Role.UNIT, "u1", Set.of());
+
+    private record Link(Optional<Identity> client, Certificate node) {}
+
+    private final Authority authority;
+    private final Credentials node;
+
+    LinkTlsTest(@TempDir Path folder) {
+        authority = Authority.create(folder);
+        node = Credentials.load(authority.issue(Identity.node(0), List.of()));
+    }
+
+    /** A client that names its node tries to resume its last session. */
+    private static SSLEngine resuming(Credentials client) {
+        SSLEngine engine = client.sslContext().createSSLEngine("node", 1);
+        engine.setUseClientMode(true);
+        return engine;
+    }
+
+    private Link link(SSLEngine engine) throws SSLException {
+        SslHandler tls = node.linkServer(ByteBufAllocator.DEFAULT, Runnable::run);
+        var server = new EmbeddedChannel(tls);
+        var client = new EmbeddedChannel(new SslHandler(engine));
+        for (int flight = 0; flight < 4; flight++) {
+            pass(client, server);
+            pass(server, client);
+        }
+        tls.handshakeFuture().syncUninterruptibly();
+        server.writeOutbound(server.alloc().buffer().writeByte(1));
+        pass(server, client);
+        var link = new Link(
+                node.identify(tls.engine().getSession()), engine.getSession().getPeerCertificates()[0]);
+        server.finishAndReleaseAll();
+        return link;
+    }
+
+    private static void pass(EmbeddedChannel from, EmbeddedChannel to) {
+        for (Object bytes = from.readOutbound(); bytes != null; bytes = from.readOutbound()) {
+            to.writeInbound(bytes);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void itIsNative() {
+        SslHandler tls = node.linkServer(ByteBufAllocator.DEFAULT, Runnable::run);
+        assertThat(tls.engine()).isInstanceOf(ReferenceCountedOpenSslEngine.class);
+    }
+
+    @Test
+    void aUnitThatComesBackIsKnownUntilItIsRevoked() throws SSLException {
+        Credentials unit = Credentials.load(authority.issue(UNIT, List.of()));
+        for (int again = 0; again < 3; again++) {
+            assertThat(link(resuming(unit)).client()).contains(UNIT);
+            assertThat(link(unit.clientEngine()).client()).contains(UNIT);
+        }
+
+        authority.revoke(Role.UNIT, "u1", false);
+        node.refresh();
+        assertThat(link(resuming(unit)).client()).isEmpty();
+    }
+
+    @Test
+    void aCertificateThatOncePassedIsRefusedOnceItsNodeIsRevokedOrItHasExpired() throws Exception {
+        Credentials other = Credentials.load(authority.issue(Identity.node(1), List.of()));
+        assertThat(link(other.clientEngine()).client()).contains(Identity.node(1));
+        authority.revoke(Role.NODE, "1", false);
+        node.refresh();
+        assertThatThrownBy(() -> link(other.clientEngine())).hasStackTraceContaining("is revoked");
+
+        Credentials brief = Credentials.load(authority.issue(UNIT, List.of(), Duration.ofSeconds(4)));
+        assertThat(link(brief.clientEngine()).client()).contains(UNIT);
+        Thread.sleep(Duration.between(Instant.now(), brief.expiry().plusMillis(100)));
+        assertThatThrownBy(() -> link(brief.clientEngine())).hasStackTraceContaining("NotAfter");
+    }
+
+    @Test
+    void aNewCertificateOfTheNodeIsShownEvenToAClientThatResumes() throws SSLException {
+        Credentials unit = authority.credentials(UNIT);
+        Certificate first = link(resuming(unit)).node();
+
+        authority.issue(Identity.node(0), List.of("127.0.0.1"));
+        assertThat(node.refresh()).isTrue();
+        assertThat(link(resuming(unit)).node().getPublicKey()).isNotEqualTo(first.getPublicKey());
+    }
+
+    @Test
+    void anotherAuthoritysUnitAClientWithNoCertificateAndOlderTlsAreRefused(@TempDir Path elsewhere) throws Exception {
+        assertThat(link(authority.credentials(UNIT).clientEngine()).client()).contains(UNIT);
+        var strangers = SSLContext.getInstance("TLSv1.3");
+        for (var keys : Arrays.asList(
+                Authority.create(elsewhere).credentials(UNIT).keyManagers().getKeyManagers(), null)) {
+            strangers.init(keys, node.trustManagers().getTrustManagers(), null);
+            SSLEngine stranger = strangers.createSSLEngine();
+            stranger.setUseClientMode(true);
+            assertThatThrownBy(() -> link(stranger)).hasStackTraceContaining("HandshakeException");
+        }
+
+        SSLEngine older = authority.credentials(UNIT).clientEngine();
+        older.setEnabledProtocols(new String[] {"TLSv1.2"});
+        assertThatThrownBy(() -> link(older)).hasStackTraceContaining("HandshakeException");
+    }
+}
