@@ -80,7 +80,7 @@ class LauncherTest {
                 "-XX:TieredStopAtLevel=1",
                 "-cp",
                 System.getProperty("java.class.path"),
-                Rehearsal.class.getName(),
+                Stage.class.getName(),
                 folder.toString()));
 
         assertThat(rehearsal.status()).as(rehearsal.output()).isZero();

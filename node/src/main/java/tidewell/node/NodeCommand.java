@@ -22,9 +22,9 @@ public final class NodeCommand implements Subcommand, Callable<Integer> {
         Node node;
         try (var _ = StartWatch.ofThisProcess()) {
             config = NodeConfig.read(file);
-            WarmUp.start();
         }
         FirstStart.awaitOtherNodes(config, LoggerFactory.getLogger(Node.class)::warn);
+        WarmUp.before(config);
         try (var _ = StartWatch.ofThisProcess()) {
             node = Node.start(config);
         }

@@ -31,6 +31,7 @@ import tidewell.input.Yaml;
  * @param listen the address that its ports are bound to
  * @param routes peers that are dialled at another address than their own
  * @param witness a folder that does not go back with {@code data}
+ * @param warmUp empty if the fleet's size decides
  */
 public record NodeConfig(
         Path file,
@@ -45,6 +46,7 @@ public record NodeConfig(
         int replicas,
         int retentionDays,
         int maxLinks,
+        Optional<Boolean> warmUp,
         Optional<Integer> iec104Port,
         PointTable iec104Points) {
 
@@ -77,7 +79,11 @@ public record NodeConfig(
             @Default("0") @Range(max = 36_500) int retentionDays,
 
             @Default("100000") @Range(min = 1, max = 10_000_000)
-            int maxLinks) {}
+            int maxLinks,
+            // Has the first targets meet compiled code. Left out, it is on only once the disk knows a large fleet,
+            // since it delays the start. Turn it on for a new cluster that will take a large fleet at once. See
+            // journal/decisions/rehearsal.md.
+            @Nullable Boolean warmUp) {}
 
     private record Ports(
             String host,
@@ -115,6 +121,7 @@ public record NodeConfig(
                 replicas(yaml, keys, founders.size()),
                 keys.retentionDays(),
                 keys.maxLinks(),
+                Optional.ofNullable(keys.warmUp()),
                 Optional.ofNullable(keys.iec104Port()),
                 Optional.ofNullable(keys.iec104Points())
                         .map(table -> PointTable.read(place.resolveSibling(table)))

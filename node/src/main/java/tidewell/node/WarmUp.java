@@ -1,51 +1,102 @@
 package tidewell.node;
 
-import io.microraft.RaftNode;
-import java.io.File;
 import java.io.IOException;
-import java.net.URISyntaxException;
-import java.util.List;
-import java.util.jar.JarEntry;
-import java.util.jar.JarFile;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidewell.dispatch.PoolReplica;
-import tidewell.node.api.TargetRoute;
-import tidewell.planner.Planner;
-import tidewell.protocol.Loop;
-import tidewell.replication.RaftLog;
+import tidewell.catalog.Directory;
+import tidewell.catalog.StoredNodes;
+import tidewell.input.TextFiles;
 
-/**
- * Loads the classes of dispatch while the node is still starting. Left to the JVM, they would be loaded by the first
- * target, and by the first failover, which can least afford it.
- */
+/** Holds a node's start for a {@link Rehearsal}, where that is worth it, and only while no pool waits for the node. */
 final class WarmUp {
-    private static final List<Class<?>> LIBRARIES =
-            List.of(Loop.class, RaftLog.class, RaftNode.class, PoolReplica.class, Planner.class, Node.class);
+    /** Cold code keeps up with a smaller fleet. */
+    private static final int WORTHWHILE_UNITS = 30_000;
 
-    private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+    private static final Duration LONGEST = Duration.ofSeconds(60);
+    private static final Duration LONGEST_CLEARING = Duration.ofSeconds(2);
+    private static final Duration ASKING_GAP = Duration.ofMillis(200);
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
     private WarmUp() {}
 
-    static void start() {
-        Thread.ofPlatform().name("warm-up").daemon().start(() -> {
-            TargetRoute.rehearse();
-            LIBRARIES.forEach(WarmUp::loadAllBeside);
-        });
+    static void before(NodeConfig config) throws InterruptedException {
+        before(config, () -> ServiceLoader.load(Rehearsal.class).findFirst());
     }
 
-    private static void loadAllBeside(Class<?> member) {
-        try (var jar = new JarFile(new File(
-                member.getProtectionDomain().getCodeSource().getLocation().toURI()))) {
-            for (JarEntry entry :
-                    jar.stream().filter(it -> it.getName().endsWith(".class")).toList()) {
-                String name = entry.getName().replaceFirst("\\.class$", "").replace('/', '.');
-                // Asking for its constructors links a class.
-                // Initialising it from here could deadlock with another thread.
-                var _ = Class.forName(name, false, member.getClassLoader()).getDeclaredConstructors();
-            }
-        } catch (IOException | URISyntaxException | ClassNotFoundException | LinkageError notFromAJar) {
-            LOG.debug("the classes beside {} are left to load on first use", member, notFromAJar);
+    static void before(NodeConfig config, Supplier<Optional<Rehearsal>> source) throws InterruptedException {
+        Directory stored = StoredNodes.directoryIn(config.data().resolve("catalog"), config.founders());
+        if (!config.warmUp().orElse(units(stored) >= WORTHWHILE_UNITS)) {
+            return;
         }
+        // A start that will be refused its folder is refused now.
+        try (var _ = DataFolder.hold(config);
+                var partners = new Partners(config, stored)) {
+            Optional<Rehearsal> rehearsal = source.get();
+            if (rehearsal.isPresent() && partners.canDoWithout()) {
+                LOG.info(
+                        "node {} warms up for {} s at most, unless it is needed",
+                        config.self().id(),
+                        LONGEST.toSeconds());
+                LOG.info("the warm-up {}", play(rehearsal.get(), config, stored, partners));
+            }
+        } catch (IOException stuck) {
+            throw TextFiles.unwritable(config.data(), stuck);
+        }
+    }
+
+    private static long units(Directory stored) {
+        return stored.poolRows().stream()
+                .filter(Directory::isPool)
+                .mapToLong(pool -> pool.getUnits())
+                .sum();
+    }
+
+    /** Says how it ended. */
+    private static String play(Rehearsal rehearsal, NodeConfig config, Directory stored, Partners partners)
+            throws InterruptedException {
+        var end = new CompletableFuture<String>()
+                .completeOnTimeout("has used up its time", LONGEST.toMillis(), TimeUnit.MILLISECONDS);
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> watch(partners, end));
+        PrintStream log = System.err;
+        // What the throwaway nodes say would be taken for this one's words.
+        System.setErr(new PrintStream(OutputStream.nullOutputStream()));
+        Thread stage = Thread.ofPlatform().name("rehearsal").daemon().start(() -> {
+            try {
+                rehearsal.play(config.tls().isPresent(), port -> isInUse(port, config, stored), end);
+                end.complete("is done");
+            } catch (IOException | InterruptedException | RuntimeException | LinkageError failure) {
+                end.complete("failed, so the first targets may be slow: " + failure);
+            }
+        });
+        try {
+            String how = end.join();
+            return stage.join(LONGEST_CLEARING) ? how : how + ", and is slow to stop: the next lines may be its own";
+        } finally {
+            System.setErr(log);
+        }
+    }
+
+    private static void watch(Partners partners, CompletableFuture<String> end) {
+        while (!end.isDone() && partners.canDoWithout()) {
+            LockSupport.parkNanos(ASKING_GAP.toNanos());
+        }
+        end.complete("ends early, since another node is not ready");
+    }
+
+    private static boolean isInUse(int port, NodeConfig config, Directory stored) {
+        return config.iec104Port().equals(Optional.of(port))
+                || Stream.concat(Stream.of(config.self()), stored.nodes().stream())
+                        .anyMatch(
+                                node -> port == node.peerPort() || port == node.httpPort() || port == node.mqttPort());
     }
 }

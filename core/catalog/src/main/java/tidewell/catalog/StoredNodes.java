@@ -9,6 +9,11 @@ public final class StoredNodes {
 
     /** It only reads. With no copy of the directory in the folder, they are the founders. */
     public static List<NodeAddress> in(Path catalogFolder, List<NodeAddress> founders) {
-        return new DirectoryFile(catalogFolder).loadBeside(founders).nodes();
+        return directoryIn(catalogFolder, founders).nodes();
+    }
+
+    /** The same, with the pools that they hold. */
+    public static Directory directoryIn(Path catalogFolder, List<NodeAddress> founders) {
+        return new DirectoryFile(catalogFolder).loadBeside(founders);
     }
 }

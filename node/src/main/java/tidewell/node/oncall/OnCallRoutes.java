@@ -30,6 +30,7 @@ public final class OnCallRoutes {
 
     private final SelfCheck self;
     private final VouchRoute vouching;
+    private final HostedPools pools;
     private final Catalog catalog;
     private final Calls calls;
     private final Clock clock;
@@ -38,6 +39,7 @@ public final class OnCallRoutes {
 
     public OnCallRoutes(SelfCheck self, HostedPools pools, Catalog catalog, Calls calls, Clock clock) {
         this.self = self;
+        this.pools = pools;
         this.catalog = catalog;
         this.calls = calls;
         this.clock = clock;
@@ -68,7 +70,7 @@ public final class OnCallRoutes {
     }
 
     private Response ready() {
-        return self.status().ready()
+        return SelfCheck.ready(pools, catalog)
                 ? Response.json(Map.of("ready", true))
                 : Response.error(503, "this node is not ready: `tidewell status` says why");
     }

@@ -54,8 +54,11 @@ public final class TaskFailures implements Thread.UncaughtExceptionHandler, Auto
         return thread.getName().isEmpty() ? "a thread" : thread.getName().replaceFirst("(-\\d+)+$", "");
     }
 
+    /** A rehearsal's node that is slow to stop must not take the watch from the real one. */
     @Override
     public void close() {
-        Thread.setDefaultUncaughtExceptionHandler(earlier);
+        if (equals(Thread.getDefaultUncaughtExceptionHandler())) {
+            Thread.setDefaultUncaughtExceptionHandler(earlier);
+        }
     }
 }

@@ -36,7 +36,8 @@ public final class DemoCommand extends LongCommand {
     protected boolean run(Progress progress) throws IOException, InterruptedException {
         Recipe recipe = hardware.named("three-failures").with("units", units == null ? fittingFleet(progress) : units);
         Path file = recipe.writeTo(HistoryFolder.generated(out));
-        return Drill.run(file, out, Set.of(Drill.Extra.LIVE_POOLS), progress).ok();
+        return Drill.run(file, out, Set.of(Drill.Extra.LIVE_POOLS, Drill.Extra.QUICK_START), progress)
+                .ok();
     }
 
     private static long fittingFleet(Progress progress) {

@@ -44,6 +44,8 @@ final class Drill {
         KEEP_DATA,
         /** See {@link SecondOperator}. */
         SECOND_OPERATOR,
+        /** The nodes first start without a warm-up, whatever the fleet. */
+        QUICK_START,
         /** Prints the cost of each stage. */
         PROFILE
     }
@@ -73,7 +75,13 @@ final class Drill {
             Profiler profiler = extras.contains(Extra.PROFILE) ? new Profiler(folder.path()) : null;
             Jvms jvms = profiler == null ? new Jvms(sizing) : new Jvms(sizing, profiler::jvmOptions);
             var plan = new Rig.Plan(
-                    scenarioFile, scenario, jvms, folder.cluster(), _ -> Ports.anyFree(), simulatorOptions);
+                    scenarioFile,
+                    scenario,
+                    jvms,
+                    folder.cluster(),
+                    _ -> Ports.anyFree(),
+                    simulatorOptions,
+                    sizing.paysToWarmUp() && !extras.contains(Extra.QUICK_START));
             Timetable times;
             try (var rig = Rig.start(plan, progress)) {
                 var drill = new Drill(rig, scenario, progress);

@@ -73,7 +73,8 @@ public final class LocalCommand extends LongCommand {
                                 new Jvms(sizing),
                                 folder.cluster(),
                                 ports,
-                                List.of()),
+                                List.of(),
+                                false),
                         progress);
                 var _ = new Supervisor(rig.local(), new EventLog(), progress::warn)) {
             rig.remote().enrolment().keepTargetsFor(KEEP_TARGET);

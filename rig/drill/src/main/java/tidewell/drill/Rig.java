@@ -29,7 +29,8 @@ record Rig(LocalCluster local, RemoteCluster remote) implements AutoCloseable {
             Jvms jvms,
             Path folder,
             LocalCluster.PortSource ports,
-            List<String> simulatorOptions) {}
+            List<String> simulatorOptions,
+            boolean warmUp) {}
 
     /** Leaves nothing running if it fails. */
     static Rig start(Plan plan, Progress progress) throws IOException, InterruptedException {
@@ -39,7 +40,7 @@ record Rig(LocalCluster local, RemoteCluster remote) implements AutoCloseable {
         try {
             progress.say("Starting %d nodes. Their configs and logs are in %s"
                     .formatted(plan.scenario.nodes(), plan.folder));
-            local.startNodes(plan.ports);
+            local.startNodes(plan.ports, plan.warmUp);
             rig = new Rig(local, new RemoteCluster(plan.scenario, clients(local)));
             rig.bringUp(plan, progress);
             return rig;
@@ -66,9 +67,16 @@ record Rig(LocalCluster local, RemoteCluster remote) implements AutoCloseable {
         require(remote::lackOfEnrolment);
         progress.say("Starting the simulated fleet");
         local.startSimulators(plan.scenarioFile, plan.simulatorOptions);
-        require(local.simulators()::lackOfLinks);
+        require(this::lackOfLinks);
         WallClock.awaitNone(WallClock.after(ANSWERING_TIMEOUT), unlessCrashed(remote::lackOfAnsweringUnits))
                 .ifPresent(lack -> progress.warn("going on, although " + lack));
+    }
+
+    private Optional<String> lackOfLinks() {
+        local.lackOfRoom().ifPresent(lack -> {
+            throw new DrillFailure(lack);
+        });
+        return local.simulators().lackOfLinks();
     }
 
     private void require(Supplier<Optional<String>> lack) throws InterruptedException {

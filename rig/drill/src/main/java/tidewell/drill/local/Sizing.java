@@ -10,6 +10,12 @@ import tidewell.scenario.Scenario;
 public record Sizing(Machine machine, int units, int directUnits, int nodes, int replicas) {
     private static final int UNITS_PER_THREAD = 15_000;
     private static final int MAX_UNITS_PER_SIMULATOR = 100_000;
+    private static final int WARM_UP_UNITS = 30_000;
+    private static final int WARM_UP_CORES_PER_NODE = 2;
+
+    /** Of an even one: direct units fall into buckets by chance, and clouds have links too. */
+    private static final double BUSIEST_SHARE = 1.05;
+
     /** Jars, logs, and links to peers and clouds. */
     private static final int OTHER_OPEN_FILES = 3_000;
 
@@ -46,11 +52,11 @@ public record Sizing(Machine machine, int units, int directUnits, int nodes, int
     /** Refuses a scenario whose nodes would run out of open files. */
     public Sizing {
         long nodeLinks = directLinks(directUnits, replicas) / nodes;
-        if (nodeLinks > linkRoom(machine)) {
+        if (BUSIEST_SHARE * nodeLinks > linkRoom(machine)) {
             throw new InputException(
                     "%,d direct units need about %,d sockets on each node, but a process here may open only %,d files."
                                     .formatted(directUnits, nodeLinks, machine.openFiles)
-                            + " Raise `ulimit -n`, use more nodes, or put more units behind clouds.");
+                            + " A node needs some to spare. Raise `ulimit -n`, use more nodes, or put more units behind clouds.");
         }
     }
 
@@ -76,6 +82,11 @@ public record Sizing(Machine machine, int units, int directUnits, int nodes, int
         // A link that is being replaced may hold two sockets.
         int byFiles = (int) Math.ceilDiv(directLinks(directUnits, replicas), linkRoom(machine) * 3 / 4);
         return Math.max(bySize, byFiles);
+    }
+
+    /** A small fleet needs none, and nodes that rehearse on too few cores leave none to their compilers. */
+    public boolean paysToWarmUp() {
+        return units >= WARM_UP_UNITS && machine.cores >= WARM_UP_CORES_PER_NODE * nodes;
     }
 
     /** Cores are shared out by thread, and the nodes of a large fleet have ten times as many as its simulators. */

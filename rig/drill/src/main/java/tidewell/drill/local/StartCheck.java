@@ -3,18 +3,24 @@ package tidewell.drill.local;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
-/** Notices a node's process that runs and has never answered. It counts looks, and none while a fault holds the node. */
+/** Notices a node's process that runs and has never answered. It counts looks, and none while a fault holds the node or it warms up. */
 final class StartCheck {
     /** A second apart or more. A start takes two or three seconds. */
     static final int MOST_LOOKS = 10;
 
     private final LocalNode node;
     private final BooleanSupplier answers;
+    private final BooleanSupplier warmsUp;
     private long pid;
     private int looks;
     private boolean judged;
 
     StartCheck(LocalNode node, BooleanSupplier answers) {
+        this(node, answers, () -> false);
+    }
+
+    StartCheck(LocalNode node, BooleanSupplier answers, BooleanSupplier warmsUp) {
+        this.warmsUp = warmsUp;
         this.node = node;
         this.answers = answers;
     }
@@ -26,7 +32,7 @@ final class StartCheck {
             looks = 0;
             judged = false;
         }
-        if (judged || !node.isRunning()) {
+        if (judged || !node.isRunning() || warmsUp.getAsBoolean()) {
             return Optional.empty();
         }
         judged = answers.getAsBoolean();

@@ -17,8 +17,11 @@ public final class Supervisor implements AutoCloseable {
 
     public Supervisor(LocalCluster cluster, EventLog log, Consumer<String> warnings) {
         cluster.nodes()
-                .forEach(node -> tasks.start(() ->
-                        supervise(node, new StartCheck(node, () -> cluster.answers(node.id())), log, warnings)));
+                .forEach(node -> tasks.start(() -> supervise(
+                        node,
+                        new StartCheck(node, () -> cluster.answers(node.id()), () -> cluster.warmsUp(node.id())),
+                        log,
+                        warnings)));
     }
 
     private static void supervise(LocalNode node, StartCheck start, EventLog log, Consumer<String> warnings)

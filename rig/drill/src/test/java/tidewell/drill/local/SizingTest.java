@@ -21,6 +21,12 @@ class SizingTest {
     }
 
     @Test
+    void aFleetThatWouldFitOnlyIfSharedOutEvenlyIsRefused() {
+        assertThatThrownBy(() -> new Sizing(new Sizing.Machine(32, 128 << 10, 20_000), 500_000, 25_201, 3, 3))
+                .hasMessageContaining("ulimit -n");
+    }
+
+    @Test
     void aFleetWhoseLinksCannotFitOnTheNodesIsRefused() {
         assertThatThrownBy(() -> new Sizing(SMALL, 60_000, 60_000, 3, 3))
                 .isInstanceOf(InputException.class)

@@ -1,0 +1,123 @@
+package tidewell.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+import tidewell.catalog.StoredNodes;
+
+@Isolated
+class WarmUpTest {
+    private static final String ON = "warm_up: true";
+    private static final Rehearsal INSTANT = (_, _, _) -> {};
+
+    @TempDir
+    Path folder;
+
+    /** What node 0 logs of its warm-up, with this line in its config. */
+    private String warmUp(TestCluster cluster, String line, Rehearsal rehearsal) throws Exception {
+        Path config = cluster.config(0).resolveSibling("warm.yaml");
+        Files.writeString(config, line + "\n" + Files.readString(cluster.config(0)));
+        var log = new ByteArrayOutputStream();
+        PrintStream earlier = System.err;
+        System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
+        try {
+            WarmUp.before(NodeConfig.read(config), () -> Optional.of(rehearsal));
+        } finally {
+            System.setErr(earlier);
+        }
+        return log.toString(StandardCharsets.UTF_8)
+                .lines()
+                .filter(said -> said.contains("warm"))
+                .collect(Collectors.joining("\n"));
+    }
+
+    @Test
+    void aNewClusterWarmsUpOnlyIfAskedToAndKeepsItsPortsAndLogToItself() throws Exception {
+        try (var cluster = new TestCluster(folder, 3, null)) {
+            assertThat(warmUp(cluster, "", INSTANT)).isEmpty();
+
+            List<Boolean> own = new CopyOnWriteArrayList<>();
+            String said = warmUp(cluster, ON, (_, ownPort, _) -> {
+                System.err.println("a warm greeting from a throwaway node");
+                IntStream.of(cluster.peerPort(0), cluster.mqttPort(2), 1).forEach(port -> own.add(ownPort.test(port)));
+            });
+            assertThat(said).contains("is done").doesNotContain("greeting");
+            assertThat(own).containsExactly(true, true, false);
+        }
+    }
+
+    @Test
+    void aRehearsalThatFailsOnlyCostsSpeed() throws Exception {
+        try (var cluster = new TestCluster(folder, 3, null)) {
+            assertThat(warmUp(cluster, ON, (_, _, _) -> {
+                        throw new IOException("no space left");
+                    }))
+                    .contains("failed", "no space left");
+        }
+    }
+
+    @Test
+    void aNodeWithALargeFleetWarmsUpUntilAnotherIsLostEvenIfItsRehearsalHangs() throws Exception {
+        try (var cluster = new TestCluster(folder, 3, null)) {
+            cluster.start(0, 1, 2);
+            enrolLargeFleet(cluster);
+            cluster.stop(0);
+            Eventually.holds(
+                    "the others go on without it",
+                    () -> warmUp(cluster, "", INSTANT).contains("is done"));
+            assertThat(warmUp(cluster, "warm_up: false", INSTANT)).isEmpty();
+
+            Rehearsal hanging = (_, _, _) -> {
+                cluster.stop(1);
+                Thread.sleep(Long.MAX_VALUE);
+            };
+            Eventually.holds(
+                    "it is cut short", () -> warmUp(cluster, "", hanging).contains("ends early"));
+            assertThat(warmUp(cluster, ON, INSTANT)).isEmpty();
+
+            cluster.stop(2);
+            assertThat(warmUp(cluster, ON, INSTANT)).as("when all restart").isEmpty();
+        }
+    }
+
+    private static void enrolLargeFleet(TestCluster cluster) throws Exception {
+        cluster.enrol(null);
+        String units = IntStream.range(0, 30_000)
+                .mapToObj(number -> "n" + number + ",up,acme,cloud,5,5,10\n")
+                .collect(Collectors.joining("", "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh\n", ""));
+        Eventually.holds(
+                "they are enrolled",
+                () -> cluster.send(0, "POST", "/v1/units", "text/csv", units).statusCode() == 200);
+        NodeConfig config = NodeConfig.read(cluster.config(0));
+        Eventually.holds(
+                "its disk knows them",
+                () -> StoredNodes.directoryIn(config.data().resolve("catalog"), config.founders()).poolRows().stream()
+                        .anyMatch(pool -> pool.getUnits() > 30_000));
+    }
+
+    @Test
+    void aPoolsOnlyNodeNeverWarmsUpAndASecondProcessIsRefusedFirst() throws Exception {
+        try (var cluster = new TestCluster(folder, 1, null)) {
+            cluster.start(0);
+            cluster.enrol(null);
+            assertThatThrownBy(() -> warmUp(cluster, ON, INSTANT)).hasMessageContaining("held by another node");
+
+            cluster.stop(0);
+            assertThat(warmUp(cluster, ON, INSTANT)).isEmpty();
+        }
+    }
+}
