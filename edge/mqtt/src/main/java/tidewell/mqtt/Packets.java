@@ -35,6 +35,7 @@ final class Packets extends ByteToMessageDecoder implements Buffers.Holder {
     private volatile int heldBytes;
     private int maxPacketBytes = Allowance.MAX_CONNECT_BYTES;
     private @Nullable Session session;
+    private long readMillis;
     private boolean deaf;
     private boolean decoded;
 
@@ -45,6 +46,7 @@ final class Packets extends ByteToMessageDecoder implements Buffers.Holder {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+        readMillis = server.clockMillis.getAsLong();
         super.channelRead(context, bytes);
         if (actualReadableBytes() > 0 && channel.isOpen()) {
             heldBytes = internalBuffer().capacity();
@@ -72,6 +74,11 @@ final class Packets extends ByteToMessageDecoder implements Buffers.Holder {
     @Override
     public void evict() {
         server.evict(channel, "it has left a packet unfinished");
+    }
+
+    /** From just after the newest bytes left the socket. */
+    long readMillis() {
+        return readMillis;
     }
 
     /** Whoever reads behind Netty's decoder calls this for each message. */

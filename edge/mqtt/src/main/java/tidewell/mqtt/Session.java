@@ -72,7 +72,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
         this.client = client;
         this.allowance = allowance;
         maxSilenceMillis = keepAliveSeconds * 1_500L; // MQTT-3.1.2-22
-        heardMillis = server.clockMillis.getAsLong();
+        heardMillis = packets.readMillis();
         rate = new RateLimit(allowance.packetsPerSecond(), allowance.burstPackets(), heardMillis);
     }
 
@@ -131,7 +131,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
 
     /** Counts a packet. False if it was one too many. */
     private boolean heard() {
-        heardMillis = server.clockMillis.getAsLong();
+        heardMillis = packets.readMillis();
         if (!rate.allows(heardMillis)) {
             reject(Disconnect.MESSAGE_RATE_TOO_HIGH, "more than " + allowance.packetsPerSecond() + " packets a second");
         }

@@ -1,10 +1,7 @@
 package tidewell.node.runtime;
 
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -31,8 +28,7 @@ public final class SerialLoop implements OwnedLoop {
 
     private final String name;
     private final Consumer<Throwable> onFailure;
-    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean hasTurn = new AtomicBoolean();
+    private final TaskQueue tasks = new TaskQueue();
     private final AtomicLong waitingBytes = new AtomicLong();
     private final CountDownLatch finished = new CountDownLatch(1);
     private volatile boolean ended;
@@ -112,11 +108,7 @@ public final class SerialLoop implements OwnedLoop {
 
     /** Says whether the caller must see to it that the loop gets a turn. */
     private boolean add(Runnable task) {
-        return !ended && tasks.add(task) && claimTurn();
-    }
-
-    private boolean claimTurn() {
-        boolean claimed = hasTurn.compareAndSet(false, true);
+        boolean claimed = !ended && tasks.add(task);
         if (claimed) {
             waitingSinceNanos = System.nanoTime();
         }
@@ -134,8 +126,8 @@ public final class SerialLoop implements OwnedLoop {
             }
         }
         busySinceNanos = NOT_NOW;
-        hasTurn.set(false);
-        if (!tasks.isEmpty() && claimTurn()) {
+        if (!tasks.release()) {
+            waitingSinceNanos = System.nanoTime();
             THREADS.schedule(this::takeTurn, 0);
         }
     }
