@@ -3,6 +3,7 @@ package tidewell.dispatch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -251,13 +252,10 @@ final class OpenTargets {
 
     /** A target counts as open until the log has its warnings. */
     List<Long> epochs() {
-        return Stream.of(
-                        byEpoch.keySet().stream(),
-                        orphans.stream(),
-                        outlet.unlogged().stream().map(Notice::getEpoch))
-                .flatMap(epochs -> epochs)
-                .distinct()
-                .toList();
+        var epochs = new LinkedHashSet<>(byEpoch.keySet());
+        epochs.addAll(orphans);
+        outlet.unlogged().forEach(warning -> epochs.add(warning.getEpoch()));
+        return List.copyOf(epochs);
     }
 
     /** Lists them in a revision, so that they outlive every process that has seen them. */

@@ -9,12 +9,32 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadAhead {
     private static final int LINE_BYTES = 64;
+    private static final int GAIN = 10;
+
+    /** A smaller log's batches have too few reports to gain by that, but all of its rows fit the cache. */
+    private static final int FEW_UNITS = 1_000;
 
     private int[] slots = {};
     private int count;
     /** Means nothing. It keeps the compiler from leaving out the reads. */
     @SuppressWarnings("UnusedVariable")
     private long touched;
+
+    static boolean suitsEachBatch(Roster roster) {
+        return roster.size() > FEW_UNITS;
+    }
+
+    /** Whether it pays to fetch every unit's rows before so many batches. */
+    static boolean suitsAll(Roster roster, int batches) {
+        return !suitsEachBatch(roster) && batches * GAIN > roster.size();
+    }
+
+    void takeAll(Roster roster) {
+        clear();
+        for (int slot = 0, units = roster.size(); slot < units; slot++) {
+            add(slot);
+        }
+    }
 
     void clear() {
         count = 0;

@@ -88,7 +88,11 @@ final class ScannedReports {
                 case BUCKET_TAG -> bucket = in.readUInt32();
                 case SPREAD_TAG -> spread = in.readEnum();
                 case SLOTS_VERSION_TAG -> slotsVersion = OptionalLong.of(in.readUInt64());
-                case CLOUD_TAG -> cloud = in.readStringRequireUtf8();
+                case CLOUD_TAG -> {
+                    int size = in.readRawVarint32();
+                    in.skipRawBytes(size);
+                    cloud = CloudNames.of(bytes, in.getTotalBytesRead() - size, in.getTotalBytesRead());
+                }
                 default -> {
                     if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_START_GROUP || !in.skipField(tag)) {
                         throw new InvalidProtocolBufferException("no message of this protocol has a group");

@@ -166,6 +166,8 @@ public final class Outlet {
     }
 
     public synchronized List<Notice> unlogged() {
-        return unlogged.values().stream().map(Waiting::notice).toList();
+        return unlogged.isEmpty()
+                ? List.of()
+                : unlogged.values().stream().map(Waiting::notice).toList();
     }
 }

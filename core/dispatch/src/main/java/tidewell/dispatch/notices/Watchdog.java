@@ -61,12 +61,15 @@ public final class Watchdog {
      */
     public record Owed(Subject target, boolean committed, long firstMillis, long lastMillis, long closesMillis) {}
 
+    /** An epoch can go to another target. */
+    private record Key(long epoch, OptionalLong seq) {}
+
     private final Clock clock;
     private final Outlet outlet;
     private final Episode episode;
     private final AtomicReference<@Nullable String> refusal = new AtomicReference<>();
     /** For each target that this timer has spoken of: whether that was an alarm. */
-    private final Map<List<Object>, Boolean> spoken = new HashMap<>();
+    private final Map<Key, Boolean> spoken = new HashMap<>();
 
     private final long startedMillis;
     private Subject newest = new Subject(0, OptionalLong.empty(), 0, OptionalLong.empty());
@@ -169,9 +172,8 @@ public final class Watchdog {
         return nowMillis <= each.lastMillis() && !hasSpokenOf(each);
     }
 
-    /** An epoch can go to another target. */
-    private static List<Object> key(Owed each) {
-        return List.of(each.target().epoch(), each.target().seq());
+    private static Key key(Owed each) {
+        return new Key(each.target().epoch(), each.target().seq());
     }
 
     /** @param givenMillis the earliest that the coordinator, on this node or another, can have given it */
