@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,7 +31,7 @@ public final class WarningCourier {
     private final HostedPools pools;
     private final Calls calls;
     private final Function<String, List<Integer>> replicasOf;
-    private final Set<Path> delivered = ConcurrentHashMap.newKeySet();
+    private final Map<Path, Set<String>> deliveredPools = new HashMap<>();
     private final Set<Path> unreadable = new HashSet<>();
 
     public WarningCourier(
@@ -45,28 +47,23 @@ public final class WarningCourier {
         loop.schedule(
                 () -> {
                     keepOffering(loop);
-                    kept.files().stream()
-                            .filter(file -> !unreadable.contains(file))
-                            .forEach(this::offer);
+                    List<Path> files = kept.files();
+                    deliveredPools.keySet().retainAll(Set.copyOf(files));
+                    files.stream().filter(file -> !unreadable.contains(file)).forEach(this::offer);
                 },
                 EVERY.toMillis());
     }
 
     private void offer(Path file) {
         try {
-            if (delivered.remove(file)) {
+            Set<String> delivered = deliveredPools.computeIfAbsent(file, _ -> ConcurrentHashMap.newKeySet());
+            Map<String, List<Notice>> owed = KeptWarnings.parse(Files.readAllBytes(file));
+            owed.keySet().removeAll(delivered);
+            if (owed.isEmpty()) {
                 Files.delete(file);
-                return;
             }
-            var parcel = new Parcel(KeptWarnings.poolOf(file), Files.readAllBytes(file));
-            KeptWarnings.parse(parcel.file());
-            for (int node : replicasOf.apply(parcel.pool())) {
-                var logged = node == calls.self() ? take(parcel) : calls.ask(node, LOGGED, parcel, EVERY);
-                var _ = logged.thenAccept(all -> {
-                    if (all) {
-                        delivered.add(file);
-                    }
-                });
+            for (var pool : owed.entrySet()) {
+                offer(new Parcel(pool.getKey(), KeptWarnings.encode(Map.ofEntries(pool))), delivered);
             }
         } catch (IOException problem) {
             unreadable.add(file);
@@ -74,10 +71,21 @@ public final class WarningCourier {
         }
     }
 
+    private void offer(Parcel parcel, Set<String> delivered) {
+        for (int node : replicasOf.apply(parcel.pool())) {
+            var logged = node == calls.self() ? take(parcel) : calls.ask(node, LOGGED, parcel, EVERY);
+            var _ = logged.thenAccept(all -> {
+                if (all) {
+                    delivered.add(parcel.pool());
+                }
+            });
+        }
+    }
+
     private CompletableFuture<Boolean> take(Parcel parcel) {
         var logged = new CompletableFuture<Boolean>();
         try {
-            List<Notice> warnings = KeptWarnings.parse(parcel.file());
+            List<Notice> warnings = KeptWarnings.parse(parcel.file()).getOrDefault(parcel.pool(), List.of());
             pools.find(parcel.pool())
                     .ifPresent(pool -> pool.run(
                             replica -> logged.complete(replica.dispatch().log(warnings))));

@@ -3,11 +3,11 @@ package tidewell.node.pool;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.dispatch.notices.Watchdog;
@@ -17,23 +17,22 @@ import tidewell.protocol.log.Notice;
 
 /**
  * Writes the warnings that wait for their log to {@link KeptWarnings}, so that a crash loses those of a second at most.
- * No warning waits for that, and one that is logged promptly is never written.
+ * No warning waits for that, and one that is logged promptly is never written. All pools share one file, since
+ * warnings wait most when the node has no time for a sync for each.
  */
 public final class WarningKeeper {
     private static final int EVERY_MILLIS = 500;
     private static final Logger LOG = LoggerFactory.getLogger(WarningKeeper.class);
 
-    /** Of one running replica. */
-    private static final class Shelf {
-        Set<Notice> waiting = Set.of();
-        Set<Notice> written = Set.of();
-        Optional<Path> file = Optional.empty();
-    }
+    /** No pool has this name. */
+    private static final String NAME = "running.all";
 
     private final KeptWarnings kept;
     private final HostedPools pools;
     private final Clock clock;
-    private Map<Watchdog, Shelf> shelves = Map.of();
+    private Map<String, List<Notice>> waiting = Map.of();
+    private Map<String, List<Notice>> written = Map.of();
+    private Optional<Path> file = Optional.empty();
 
     public WarningKeeper(KeptWarnings kept, HostedPools pools, Clock clock) {
         this.kept = kept;
@@ -45,28 +44,33 @@ public final class WarningKeeper {
         loop.schedule(
                 () -> {
                     keepWriting(loop);
-                    var running = new HashMap<Watchdog, Shelf>();
-                    pools.all()
-                            .forEach(pool -> pool.watchdog().ifPresent(watchdog -> {
-                                Shelf shelf = shelves.getOrDefault(watchdog, new Shelf());
-                                running.put(watchdog, shelf);
-                                look(pool.placement().pool(), watchdog.unlogged(), shelf);
-                            }));
-                    shelves = running;
+                    look();
                 },
                 EVERY_MILLIS);
     }
 
-    private void look(String pool, List<Notice> unlogged, Shelf shelf) {
-        if (unlogged.stream()
-                .anyMatch(warning -> shelf.waiting.contains(warning) && !shelf.written.contains(warning))) {
-            shelf.written = Set.copyOf(unlogged);
-            kept.keep(pool, unlogged, clock.wallMicros()).ifPresent(file -> {
-                shelf.file.filter(former -> !former.equals(file)).ifPresent(WarningKeeper::delete);
-                shelf.file = Optional.of(file);
+    private void look() {
+        var unlogged = new LinkedHashMap<String, List<Notice>>();
+        for (HostedPool pool : pools.all()) {
+            pool.watchdog()
+                    .map(Watchdog::unlogged)
+                    .filter(warnings -> !warnings.isEmpty())
+                    .ifPresent(warnings -> unlogged.put(pool.placement().pool(), warnings));
+        }
+        if (unlogged.entrySet().stream().anyMatch(pool -> hasOverdue(pool.getKey(), pool.getValue()))) {
+            written = unlogged;
+            kept.keep(unlogged, NAME, clock.wallMicros()).ifPresent(newer -> {
+                file.filter(former -> !former.equals(newer)).ifPresent(WarningKeeper::delete);
+                file = Optional.of(newer);
             });
         }
-        shelf.waiting = Set.copyOf(unlogged);
+        waiting = unlogged;
+    }
+
+    private boolean hasOverdue(String pool, List<Notice> unlogged) {
+        var overdue = new HashSet<>(waiting.getOrDefault(pool, List.of()));
+        written.getOrDefault(pool, List.of()).forEach(overdue::remove);
+        return !overdue.isEmpty() && unlogged.stream().anyMatch(overdue::contains);
     }
 
     private static void delete(Path outdated) {

@@ -151,7 +151,8 @@ class HostedPoolsTest {
                 "it waits", () -> pool.watchdog().orElseThrow().unlogged().contains(warning));
         pools.close();
         var kept = KeptWarnings.of(premises);
-        assertThat(KeptWarnings.parse(Files.readAllBytes(kept.files().getFirst())))
+        assertThat(KeptWarnings.parse(Files.readAllBytes(kept.files().getFirst()))
+                        .getOrDefault("a", List.of()))
                 .contains(warning);
 
         try (var restarted = new HostedPools(premises, _ -> {})) {
@@ -190,6 +191,7 @@ class HostedPoolsTest {
             Eventually.holds("one file has them all", () -> {
                 var read = new FutureTask<>(() -> kept.files().size() == 1
                         && KeptWarnings.parse(Files.readAllBytes(kept.files().getFirst()))
+                                .getOrDefault("a", List.of())
                                 .containsAll(waiting));
                 worker.execute(read);
                 return read.get();
