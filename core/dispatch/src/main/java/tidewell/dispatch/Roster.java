@@ -1,14 +1,17 @@
 package tidewell.dispatch;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Owners;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.KeepChange;
@@ -34,6 +37,14 @@ final class Roster {
     private long author;
     private List<Taking> dated = List.of();
     private List<ByteString> chunks = List.of();
+    private @Nullable Gap gap;
+
+    /**
+     * The units of a wanted roster that this one lacks. A large enrolment takes hundreds of steps, so it is compared once.
+     *
+     * @param renames whether it wants a slot for a second unit
+     */
+    private record Gap(Enrolment wanted, Queue<Unit> lacking, boolean renames) {}
 
     void apply(Enrolment enrolment) {
         if (enrolment.getDatedCount() > 0) {
@@ -48,13 +59,42 @@ final class Roster {
         author = enrolment.getAuthor();
         chunks = List.of();
         for (Unit unit : enrolment.getUnitsList()) {
-            if (unit.getSlot() < units.size()) {
-                units.set(unit.getSlot(), unit);
+            if (gap != null && !gap.renames && unit.equals(gap.lacking.peek())) {
+                put(gap.lacking.remove());
             } else {
-                units.add(unit.getSlot(), unit);
+                gap = null;
+                put(unit);
             }
-            slotByName.merge(unit.getName(), unit.getSlot(), Math::max);
         }
+    }
+
+    private void put(Unit unit) {
+        if (unit.getSlot() < units.size()) {
+            units.set(unit.getSlot(), unit);
+        } else {
+            units.add(unit.getSlot(), unit);
+        }
+        slotByName.merge(unit.getName(), unit.getSlot(), Math::max);
+    }
+
+    /** Of equal units it keeps the wanted object, which saves a copy and makes the next comparison quick. */
+    @SuppressWarnings("ReferenceEquality")
+    private Gap gapTo(Enrolment wanted) {
+        if (gap == null || gap.wanted != wanted) {
+            var lacking = new ArrayDeque<Unit>();
+            boolean renames = false;
+            for (Unit unit : wanted.getUnitsList()) {
+                if (has(unit.getSlot()) && unit(unit.getSlot()).equals(unit)) {
+                    units.set(unit.getSlot(), unit);
+                } else {
+                    lacking.add(unit);
+                    renames |= has(unit.getSlot())
+                            && !unit(unit.getSlot()).getName().equals(unit.getName());
+                }
+            }
+            gap = new Gap(wanted, lacking, renames);
+        }
+        return gap;
     }
 
     private boolean changesWhatIsDated(Enrolment step) {
@@ -83,10 +123,7 @@ final class Roster {
                 .setVersion(wanted.getVersion())
                 .setThroughSlot(Integer.MAX_VALUE)
                 .setAtUs(nowMicros);
-        for (Unit unit : wanted.getUnitsList()) {
-            if (has(unit.getSlot()) && unit(unit.getSlot()).equals(unit)) {
-                continue;
-            }
+        for (Unit unit : gapTo(wanted).lacking) {
             if (step.getUnitsCount() == MAX_UNITS_PER_ENTRY) {
                 step.getTakingBuilder().setThroughSlot(unit.getSlot() - 1);
                 return Optional.of(step.setVersion(version).setAuthor(author).build());
@@ -120,10 +157,7 @@ final class Roster {
         }
         long theirs = authors.applyAsLong(version);
         return (author != 0 && theirs != 0 && author != theirs)
-                || (wanted.getVersion() > version
-                        && wanted.getUnitsList().stream()
-                                .anyMatch(unit -> has(unit.getSlot())
-                                        && !unit(unit.getSlot()).getName().equals(unit.getName())));
+                || (wanted.getVersion() > version && gapTo(wanted).renames);
     }
 
     /** Enrolments that rebuild this roster. They are kept, since rosters change far less often than snapshots. */
