@@ -100,6 +100,8 @@ public final class Node implements AutoCloseable {
                 config, new NodeCore.Shell(machine, clock, peers, tally, failures, credentials, mqtt::links)));
         Catalog catalog = core.catalog();
         Calls calls = core.calls();
+        peers.paceBy(core.pools().pace());
+        mqtt.paceBy(core.pools().pace());
         peers.serve();
         var watch = credentials.map(inUse ->
                 parts.own(new CredentialsWatch(inUse, revoked, List.of(peerSockets, mqttSockets, stationSockets))));

@@ -27,9 +27,13 @@ final class Cadence {
     static long gapMillis(
             long nowMillis, OptionalLong dueMillis, boolean coordinating, int stretchMillis, String pool) {
         long beatMillis = Math.floorDiv(dueMillis.orElse(0), GRAIN_MILLIS) * GRAIN_MILLIS;
-        long turn = Math.floorMod(pool.hashCode(), Math.max(1, (stretchMillis - Metronome.USUAL_MILLIS) / TURN_MILLIS));
+        int turns = Math.max(1, (stretchMillis - Metronome.USUAL_MILLIS) / TURN_MILLIS);
+        long turn = Math.floorMod(pool.hashCode(), turns);
+        // With turns, followers tick with the coordinators of the turn before, and their relays have time to wait for a
+        // round.
+        int followerLeadMillis = turns == 1 ? FOLLOWER_LEAD_MILLIS : COORDINATOR_LEAD_MILLIS + TURN_MILLIS;
         long tickMillis =
-                beatMillis - turn * TURN_MILLIS - (coordinating ? COORDINATOR_LEAD_MILLIS : FOLLOWER_LEAD_MILLIS);
+                beatMillis - turn * TURN_MILLIS - (coordinating ? COORDINATOR_LEAD_MILLIS : followerLeadMillis);
         long lengthMillis = (long) Metronome.USUAL_MILLIS + stretchMillis;
         return lengthMillis - Math.floorMod(nowMillis - tickMillis, lengthMillis);
     }

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.protocol.Clock;
@@ -65,6 +66,7 @@ public final class SharedSyncs implements AutoCloseable {
     private final AtomicBoolean syncWanted = new AtomicBoolean();
 
     private final Deque<SharedFile> idleFiles = new ArrayDeque<>();
+    private IntSupplier leastGapMillis = () -> 0;
     private boolean recovered;
     private boolean closed;
     private boolean failing;
@@ -97,7 +99,12 @@ public final class SharedSyncs implements AutoCloseable {
         inventory = new Inventory(disk);
         sweeper = new Sweeper(disk, inventory, timer);
         pacedMillis = clock.nowMillis();
-        pausedUntilMillis = pacedMillis;
+        pausedUntilMillis = startedMillis = pacedMillis;
+    }
+
+    /** Whenever this is not 0, syncs begin at least so far apart. */
+    public synchronized void paceBy(IntSupplier gapMillis) {
+        leastGapMillis = gapMillis;
     }
 
     /** Makes the folder of a log that is not open whole, so that it can be moved. It is not written again, even if this fails. */
@@ -238,8 +245,9 @@ public final class SharedSyncs implements AutoCloseable {
             List<Append> refused = takeBatch(Long.MAX_VALUE);
             return () -> refused.forEach(append -> append.then.accept(false));
         }
+        int leastGap = leastGapMillis.getAsInt();
         long dueMillis = Math.max(
-                pacedMillis - (BURST_SYNCS - 1) * GAP_MILLIS,
+                leastGap == 0 ? pacedMillis - (BURST_SYNCS - 1) * GAP_MILLIS : startedMillis + leastGap,
                 syncing == 0 ? nowMillis : startedMillis + OVERLAP_AFTER_MILLIS);
         if (dueMillis <= nowMillis) {
             return nextSync(nowMillis);

@@ -17,6 +17,11 @@ public interface Host {
     /** A client has published for a pool for the first time. */
     Inlet open(Outlet outlet);
 
+    /** How long a write to a client may wait for others to join it. Any thread may ask. */
+    default int roundMillis() {
+        return 0;
+    }
+
     /** A message was not sent, since its deadline had passed. */
     default void droppedLate() {}
 

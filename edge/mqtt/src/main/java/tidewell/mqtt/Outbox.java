@@ -65,7 +65,7 @@ final class Outbox {
     }
 
     private void call(EventLoop thread) {
-        if (server.writesInRounds()) {
+        if (server.host.roundMillis() > 0) {
             server.roundOf(thread).join(flushing());
         } else if (thread.inEventLoop()) {
             flush();

@@ -8,13 +8,13 @@ import tidewell.protocol.Background;
 
 /** The writes that one thread makes together. While more keep coming it wakes by itself, so nobody has to wake it. */
 final class Round {
-    static final long MILLIS = 20;
-
+    private final Host host;
     private final EventLoop thread;
     private List<Runnable> writes = new ArrayList<>();
     private boolean due;
 
-    Round(EventLoop thread) {
+    Round(EventLoop thread, Host host) {
+        this.host = host;
         this.thread = thread;
     }
 
@@ -32,7 +32,8 @@ final class Round {
     }
 
     private void plan() {
-        var _ = thread.schedule(Background.task("sending to MQTT clients", this::run), MILLIS, TimeUnit.MILLISECONDS);
+        var _ = thread.schedule(
+                Background.task("sending to MQTT clients", this::run), host.roundMillis(), TimeUnit.MILLISECONDS);
     }
 
     private void run() {

@@ -8,7 +8,6 @@ import io.netty.handler.codec.mqtt.MqttDecoder;
 import io.netty.handler.codec.mqtt.MqttEncoder;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import tidewell.web.identity.Identity;
 
@@ -19,9 +18,6 @@ public final class Server {
 
     private static final int HEAP_PER_BUFFER_BYTE = 16;
 
-    /** A client of this many pools is sent small packets all the time. While there is one, all writes wait for a round. */
-    static final int MANY_POOLS = 32;
-
     /** A client id is its identity's own, so that no client can push another's session out. */
     record ClientId(Identity identity, String id) {}
 
@@ -29,7 +25,6 @@ public final class Server {
     final LongSupplier clockMillis;
     final Map<ClientId, Session> sessions = new ConcurrentHashMap<>();
     final Buffers buffers;
-    final AtomicInteger clientsOfManyPools = new AtomicInteger();
     private final Map<EventLoop, Round> rounds = new ConcurrentHashMap<>();
 
     /** The clock must be monotonic. */
@@ -57,12 +52,8 @@ public final class Server {
                         new Handshake(this, packets));
     }
 
-    boolean writesInRounds() {
-        return clientsOfManyPools.get() > 0;
-    }
-
     Round roundOf(EventLoop thread) {
-        return rounds.computeIfAbsent(thread, Round::new);
+        return rounds.computeIfAbsent(thread, _ -> new Round(thread, host));
     }
 
     /** Past the TLS handler, whose goodbye would keep the memory until the client reads it. */

@@ -56,7 +56,6 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     private @Nullable Future<?> aliveCheck;
     private long heardMillis;
     private boolean over;
-    private boolean ofManyPools;
     private volatile boolean bridge;
 
     Session(
@@ -187,11 +186,6 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
             return null;
         }
         Inlet inlet = inletsByPool.computeIfAbsent(topic.pool(), pool -> server.host.open(new PoolOutlet(pool)));
-        if (!ofManyPools && inletsByPool.size() >= Server.MANY_POOLS) {
-            ofManyPools = true;
-            server.clientsOfManyPools.incrementAndGet();
-            var _ = writer.channel().closeFuture().addListener(_ -> server.clientsOfManyPools.decrementAndGet());
-        }
         return new Route(Topic.variableHeader(name), inlet, topic.hello());
     }
 

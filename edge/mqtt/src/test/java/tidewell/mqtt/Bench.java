@@ -30,6 +30,7 @@ final class Bench implements Host, Inlet {
     final List<String> complaints = new ArrayList<>();
     final List<Outlet> outlets = new ArrayList<>();
     final List<String> heard = new ArrayList<>();
+    int roundMillis;
     private long nowMillis = -5_000;
 
     Bench() {
@@ -110,6 +111,11 @@ final class Bench implements Host, Inlet {
     @Override
     public Optional<Identity> identify(Channel connection) {
         return Optional.of(new Identity(Role.UNIT, "u1", Set.of()));
+    }
+
+    @Override
+    public int roundMillis() {
+        return roundMillis;
     }
 
     @Override

@@ -10,28 +10,28 @@ class OutboxTest {
     private final Outbox outbox = new Outbox(server, bench.channel);
 
     @Test
-    void aClientOfFewPoolsWaitsForNoRound() {
+    void withoutRoundsAPacketLeavesAtOnce() {
         outbox.sendBy(new byte[] {1}, Outbox.ANY_TIME);
         assertThat(bench.received()).containsExactly("01");
     }
 
     @Test
-    void aClientOfManyPoolsGetsOneWriteForARoundWithoutWhatHasComeToBeLate() {
-        server.clientsOfManyPools.set(1);
+    void aClientGetsOneWriteForARoundWithoutWhatHasComeToBeLate() {
+        bench.roundMillis = 20;
         outbox.sendBy(new byte[] {1}, Outbox.ANY_TIME);
-        outbox.sendBy(new byte[] {2}, bench.nowMillis() + Round.MILLIS);
-        outbox.sendBy(new byte[] {3}, bench.nowMillis() + Round.MILLIS + 1);
+        outbox.sendBy(new byte[] {2}, bench.nowMillis() + 20);
+        outbox.sendBy(new byte[] {3}, bench.nowMillis() + 20 + 1);
         assertThat(bench.received()).isEmpty();
-        bench.run(Round.MILLIS);
+        bench.run(20);
         assertThat(bench.received()).containsExactly("0103");
     }
 
     @Test
     void whatWaitsForARoundCountsTowardCongestion() {
-        server.clientsOfManyPools.set(1);
+        bench.roundMillis = 20;
         outbox.sendBy(new byte[5 << 20], bench.nowMillis());
         assertThat(outbox.congested()).isTrue();
-        bench.run(Round.MILLIS);
+        bench.run(20);
         assertThat(outbox.congested()).isFalse();
     }
 }

@@ -7,6 +7,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import tidewell.mqtt.Host;
 import tidewell.mqtt.Inlet;
@@ -14,6 +15,7 @@ import tidewell.mqtt.Outlet;
 import tidewell.mqtt.Server;
 import tidewell.node.runtime.AcceptLimiter;
 import tidewell.node.runtime.Door;
+import tidewell.node.runtime.Pace;
 import tidewell.node.runtime.QuietLog;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
@@ -44,6 +46,7 @@ public final class MqttServer implements Host {
     private final FairShare inboxes = new FairShare(Runtime.getRuntime().maxMemory() / HEAP_PER_INBOX_BYTE);
     private @Nullable Channel listener;
     private volatile @Nullable Uplink uplink;
+    private volatile IntSupplier roundMillis = () -> 0;
 
     public MqttServer(Sockets sockets, Clock clock, Tally tally) {
         this.sockets = sockets;
@@ -101,6 +104,15 @@ public final class MqttServer implements Host {
                     limit - SPARE_DESCRIPTORS, (int) Math.min(limit / 2, SPARE_DESCRIPTORS), Integer.MAX_VALUE);
         }
         return Integer.MAX_VALUE;
+    }
+
+    public void paceBy(Pace pace) {
+        roundMillis = () -> pace.gait().unitMillis;
+    }
+
+    @Override
+    public int roundMillis() {
+        return roundMillis.getAsInt();
     }
 
     public void serve(Uplink pools) {

@@ -84,7 +84,7 @@ final class Outbound {
         unsentBytes.addAndGet(weight(message));
         waiting.add(message);
         if (pumpDue.compareAndSet(false, true)) {
-            carrier.rounds().join(Background.task("sending to other nodes", this::pump));
+            carrier.rounds().join(Background.task("sending to other nodes", this::pump), peers.lingerMillis());
         }
     }
 

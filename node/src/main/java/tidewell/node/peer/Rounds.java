@@ -32,15 +32,16 @@ final class Rounds {
         nextNanos = pacedNanos = nanos.getAsLong();
     }
 
-    /** From any thread. */
-    void join(Runnable write) {
+    /** From any thread. A new round waits at least {@code lingerMillis}. */
+    void join(Runnable write, int lingerMillis) {
         long delayNanos;
         synchronized (this) {
             writes.add(write);
             if (writes.size() > 1) {
                 return;
             }
-            delayNanos = Math.max(nextNanos - nanos.getAsLong(), lingerNanos);
+            delayNanos =
+                    Math.max(nextNanos - nanos.getAsLong(), Math.max(lingerNanos, MILLISECONDS.toNanos(lingerMillis)));
         }
         afterNanos.accept(() -> begin().forEach(Runnable::run), delayNanos);
     }

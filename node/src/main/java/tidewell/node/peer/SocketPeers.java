@@ -9,9 +9,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import tidewell.node.runtime.AcceptLimiter;
 import tidewell.node.runtime.Door;
+import tidewell.node.runtime.Pace;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.Clock;
@@ -33,6 +35,7 @@ public final class SocketPeers extends Peers {
     private final Map<Route, Outbound> lanes = new ConcurrentHashMap<>();
     private final Map<Lane, Outbound.Carrier> carriers = new ConcurrentHashMap<>();
     private @Nullable Channel listener;
+    private volatile IntSupplier lingerMillis = () -> 0;
 
     public SocketPeers(String cluster, int self, Sockets sockets, Clock clock, Tally tally) {
         super(self, clock);
@@ -54,6 +57,10 @@ public final class SocketPeers extends Peers {
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
+    public void paceBy(Pace pace) {
+        lingerMillis = () -> pace.gait().peerMillis;
+    }
+
     public void serve() {
         Objects.requireNonNull(listener).config().setAutoRead(true);
     }
@@ -72,6 +79,10 @@ public final class SocketPeers extends Peers {
     protected boolean isLive(int node, Lane lane) {
         Outbound outbound = lanes.get(new Route(node, lane));
         return outbound != null && outbound.isLive();
+    }
+
+    int lingerMillis() {
+        return lingerMillis.getAsInt();
     }
 
     InetSocketAddress resolve(int node) {

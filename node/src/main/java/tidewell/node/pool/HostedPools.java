@@ -23,6 +23,7 @@ import tidewell.input.Folders;
 import tidewell.input.Names;
 import tidewell.node.peer.Message;
 import tidewell.node.peer.Part;
+import tidewell.node.runtime.Pace;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
@@ -36,6 +37,7 @@ public final class HostedPools implements PoolHost, AutoCloseable {
 
     private final Premises premises;
     private final Consumer<NodeAddress> locate;
+    private final Pace pace;
     private final Logs logs;
     private final DroppedLogs dropped;
     private final Departures departures;
@@ -55,7 +57,8 @@ public final class HostedPools implements PoolHost, AutoCloseable {
                 .map(folder -> folder.getFileName().toString())
                 .filter(name -> Names.poolProblem(Shards.poolOf(name)).isEmpty())
                 .forEach(idleLogs::add);
-        logs = new Logs(premises, idleLogs);
+        pace = new Pace(premises.clock(), () -> all().size());
+        logs = new Logs(premises, idleLogs, pace);
         for (Part part : List.of(Part.RAFT, Part.DISPATCH, Part.LEDGER, Part.SHARES)) {
             premises.peers().on(part, this::receive);
         }
@@ -64,6 +67,10 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     /** The catalog's log is vouched for by the same beats. */
     public Pulse pulse() {
         return logs.commons().pulse();
+    }
+
+    public Pace pace() {
+        return pace;
     }
 
     public Optional<HostedPool> find(String pool) {
@@ -126,7 +133,8 @@ public final class HostedPools implements PoolHost, AutoCloseable {
             if (running != null) {
                 running.stop();
             }
-            var pool = new HostedPool(premises, logs.commons(), placement, index(Shards.poolOf(placement.pool())));
+            var pool =
+                    new HostedPool(premises, logs.commons(), pace, placement, index(Shards.poolOf(placement.pool())));
             pool.start();
             pools.put(placement.pool(), pool);
             list();

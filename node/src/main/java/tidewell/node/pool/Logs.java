@@ -6,6 +6,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.node.peer.Part;
 import tidewell.node.runtime.Machine;
+import tidewell.node.runtime.Pace;
 import tidewell.replication.Commons;
 import tidewell.replication.Pulse;
 import tidewell.replication.SharedSyncs;
@@ -18,7 +19,7 @@ final class Logs implements AutoCloseable {
     private final SharedSyncs syncs;
     private final Pulse pulse;
 
-    Logs(Premises premises, Collection<String> stored) {
+    Logs(Premises premises, Collection<String> stored, Pace pace) {
         Machine machine = premises.machine();
         timer = machine.worker("logs");
         syncs = new SharedSyncs(
@@ -28,6 +29,7 @@ final class Logs implements AutoCloseable {
                 premises.clock(),
                 timer,
                 SharedSyncs.USUAL_SHARE_BYTES);
+        syncs.paceBy(() -> pace.gait().syncMillis);
         pulse = Pulse.start(premises.clock(), timer, premises.peers().wire(Part.PULSE, ""));
         premises.peers().on(Part.PULSE, (from, beat) -> pulse.receive(from, beat.payload()));
     }

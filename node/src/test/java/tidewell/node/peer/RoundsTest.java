@@ -13,6 +13,7 @@ class RoundsTest {
     private final VirtualTime time = new VirtualTime(0);
     private final List<Long> waits = new ArrayList<>();
     private int wakeUps;
+    private int lingerMillis;
     private final Rounds rounds = new Rounds(Lane.URGENT, () -> time.nowMillis() * NANOS_PER_MILLI, (round, nanos) -> {
         wakeUps++;
         time.schedule(round, nanos / NANOS_PER_MILLI);
@@ -22,7 +23,7 @@ class RoundsTest {
         for (int millis = 0; millis < 4_000; millis += gapMillis) {
             long askedMillis = time.nowMillis();
             for (int node = 0; node < 5; node++) {
-                rounds.join(() -> waits.add(time.nowMillis() - askedMillis));
+                rounds.join(() -> waits.add(time.nowMillis() - askedMillis), lingerMillis);
             }
             time.pass(gapMillis);
         }
@@ -33,6 +34,14 @@ class RoundsTest {
     void aQuietLaneIsWrittenAtOnce() {
         writeToFiveNodesEvery(10);
         assertThat(waits).hasSize(2_000).containsOnly(0L);
+    }
+
+    @Test
+    void writesThatMayLingerShareARound() {
+        lingerMillis = 8;
+        writeToFiveNodesEvery(5);
+        assertThat(wakeUps).isEqualTo(400);
+        assertThat(waits).hasSize(4_000).containsOnly(8L, 3L);
     }
 
     @Test
