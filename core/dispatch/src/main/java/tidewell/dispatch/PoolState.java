@@ -299,10 +299,12 @@ final class PoolState {
     }
 
     private Optional<AcceptedTarget> targetOf(long epoch) {
-        return recentBySeq.reversed().values().stream()
-                .filter(target -> target.getEpoch() <= epoch)
-                .findFirst()
-                .filter(target -> target.getEpoch() == epoch);
+        for (AcceptedTarget target : recentBySeq.reversed().values()) {
+            if (target.getEpoch() <= epoch) {
+                return Optional.of(target).filter(_ -> target.getEpoch() == epoch);
+            }
+        }
+        return Optional.empty();
     }
 
     /** Whether this epoch was in force within the last deadline, if the operator keeps to its period. */

@@ -56,7 +56,6 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     private @Nullable Future<?> aliveCheck;
     private long heardMillis;
     private boolean over;
-    private volatile boolean bridge;
 
     Session(
             Server server,
@@ -192,7 +191,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     /** Publishing for a pool subscribes a client to its downlink, as section 4.5 allows. Nothing else adds to that. */
     private void subscribe(MqttSubscribeMessage message) {
         // Section 3.8.3.1 has these two options for bridges.
-        bridge |= client.identity().role() != Role.UNIT
+        writer.bridge |= client.identity().role() != Role.UNIT
                 && message.payload().topicSubscriptions().stream()
                         .anyMatch(wanted ->
                                 wanted.option().isNoLocal() && wanted.option().isRetainAsPublished());
@@ -217,7 +216,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
 
     /** A bridge passes on whatever its devices publish, so the fault is one device's, and the others keep their link. */
     private void rejectMessage(Disconnect code, String reason) {
-        if (bridge) {
+        if (writer.bridge) {
             server.host.droppedFromBridge(writer.channel(), client.identity() + ": " + reason);
         } else {
             reject(code, reason);
@@ -273,6 +272,9 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
         private final String pool;
         private final byte[] variableHeader;
 
+        /** Not read through the session, which another core changes with each packet. */
+        private final Writer writer = Session.this.writer;
+
         PoolOutlet(String pool) {
             this.pool = pool;
             variableHeader = Topic.variableHeader(Topic.down(pool));
@@ -290,7 +292,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
 
         @Override
         public boolean isBridge() {
-            return bridge;
+            return writer.bridge;
         }
 
         @Override

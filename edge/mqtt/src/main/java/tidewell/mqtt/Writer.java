@@ -28,6 +28,9 @@ final class Writer {
     private final long maxPacketBytes;
     private volatile int admittedSlot;
 
+    /** The client has subscribed as a bridge does. Only the connection's thread sets it. */
+    volatile boolean bridge;
+
     /** @param maxPacketBytes the client's Maximum Packet Size */
     Writer(Server server, Channel channel, long maxPacketBytes) {
         outbox = new Outbox(server, channel);

@@ -38,7 +38,9 @@ public final class Understudy implements Planner {
     private final Clock clock;
     private final Script script = new Script();
     private final RecentReports reports = new RecentReports();
-    private final Map<String, Long> heardMillisByCloud = new HashMap<>();
+
+    /** A new box for each message would be a mark for the collector each time. */
+    private final Map<String, long[]> heardMillisByCloud = new HashMap<>();
 
     private boolean leading;
     private long ledMillis;
@@ -70,7 +72,9 @@ public final class Understudy implements Planner {
         }
         planner = replay.planner();
         replay = null;
-        heardMillisByCloud.forEach(planner::cloudHeard);
+        for (var cloud : heardMillisByCloud.entrySet()) {
+            planner.cloudHeard(cloud.getKey(), cloud.getValue()[0]);
+        }
         reports.clear();
         return true;
     }
@@ -110,8 +114,11 @@ public final class Understudy implements Planner {
 
     @Override
     public void cloudHeard(String maker, long heardMillis) {
-        if (heardMillisByCloud.size() < MOST_CLOUDS || heardMillisByCloud.containsKey(maker)) {
-            heardMillisByCloud.merge(maker, heardMillis, Math::max);
+        long[] newest = heardMillisByCloud.get(maker);
+        if (newest != null) {
+            newest[0] = Math.max(newest[0], heardMillis);
+        } else if (heardMillisByCloud.size() < MOST_CLOUDS) {
+            heardMillisByCloud.put(maker, new long[] {heardMillis});
         }
         if (planner != null) {
             planner.cloudHeard(maker, heardMillis);
