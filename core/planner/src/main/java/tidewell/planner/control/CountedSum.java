@@ -4,25 +4,26 @@ package tidewell.planner.control;
 final class CountedSum {
     private static final double DEVIATIONS = 2;
 
-    private double watts;
-    private double aboveSquares;
-    private double belowSquares;
+    /** Squares are counted in so many square watts, so that they fit. */
+    private static final double SQUARE = 1 << 14;
 
-    void clear() {
-        watts = aboveSquares = belowSquares = 0;
-    }
+    private static final int ABOVE_SQUARES = 0;
+    private static final int BELOW_SQUARES = 1;
+    private static final int WATTS = 2;
 
-    void add(double offWatts) {
-        watts += offWatts;
-        // Noise decides the sign, so a branch would often be mispredicted.
-        double aboveWatts = (offWatts + Math.abs(offWatts)) / 2;
-        aboveSquares += aboveWatts * offWatts;
-        belowSquares += (offWatts - aboveWatts) * offWatts;
+    private final Tally sums = new Tally(WATTS + 1);
+
+    /** With a sign of -1 it takes the same back. */
+    void add(int sign, double offWatts) {
+        sums.add(WATTS, sign, offWatts);
+        // Noise decides the side, so a branch would often be mispredicted.
+        sums.add((int) (Double.doubleToRawLongBits(offWatts) >>> 63), sign, offWatts * offWatts * (1 / SQUARE));
     }
 
     /** A fault pulls one way and coarse counters both, so those that are off the other way show the noise. */
     double sureWatts() {
-        double noiseWatts = DEVIATIONS * Math.sqrt(2 * (watts > 0 ? belowSquares : aboveSquares));
+        double watts = sums.get(WATTS);
+        double noiseWatts = DEVIATIONS * Math.sqrt(2 * SQUARE * sums.get(watts > 0 ? BELOW_SQUARES : ABOVE_SQUARES));
         return watts - Math.clamp(watts, -noiseWatts, noiseWatts);
     }
 }

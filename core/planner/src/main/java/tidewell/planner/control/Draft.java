@@ -1,57 +1,61 @@
 package tidewell.planner.control;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import tidewell.planner.estimate.TrackedUnit;
 
-/** The commands of one tier while a {@link Split} works on them. Units are known by their row in the tier. */
+/** The commands of one tier while a {@link Split} works on them.  */
 final class Draft {
-    private enum Command {
-        NONE,
-        /** The setpoint in force is repeated to the watt, since a maker's limit would take any other for a change. */
-        RENEWAL,
-        CHANGE
-    }
 
     private final UnitTable table;
     private final Targets targets;
     private final Commands commands;
     private final Holds holds;
-    private Tier tier = new Tier(Tier.Kind.FREE);
-    private Command[] kinds = {};
+    private final Leeway leeway;
+
+    /** In the order that they came in. */
+    final Slots commanded = new Slots();
+
+    /** A setpoint that is not changed is repeated to the watt, since a maker's limit would take any other for a change. */
+    private final BitSet renewed = new BitSet();
+
+    private final BitSet changed = new BitSet();
+    private final BitSet fixed = new BitSet();
     private float[] newGoalWatts = {};
-    private int[] commandedRows = {};
-    private int commandedCount;
 
     Draft(UnitTable table, Targets targets, Commands commands, Holds holds) {
         this.targets = targets;
         this.table = table;
         this.commands = commands;
         this.holds = holds;
+        leeway = new Leeway(table);
     }
 
-    void begin(Tier next) {
-        tier = next;
-        if (kinds.length < tier.count) {
-            kinds = new Command[tier.slots.length];
-            newGoalWatts = new float[tier.slots.length];
-            commandedRows = new int[tier.slots.length];
-            Arrays.fill(kinds, Command.NONE);
+    void renew(int slot) {
+        if (!renewed.get(slot)) {
+            renewed.set(slot);
+            commanded.add(slot);
         }
     }
 
-    void renew(int row) {
-        if (kinds[row] == Command.NONE) {
-            kinds[row] = Command.RENEWAL;
-            commandedRows[commandedCount++] = row;
-        }
+    /** No more of this draft's moves go to the unit. */
+    void fix(int slot) {
+        fixed.set(slot);
+    }
+
+    boolean mayMove(int slot) {
+        return leeway.mayMove(slot) && !fixed.get(slot);
     }
 
     /** Returns how far that moves the unit's goal. */
-    double change(int row, double watts) {
-        double movedWatts = watts - goalWatts(row);
-        renew(row);
-        kinds[row] = Command.CHANGE;
-        newGoalWatts[row] = (float) watts;
+    double change(int slot, double watts) {
+        double movedWatts = watts - goalWatts(slot);
+        renew(slot);
+        changed.set(slot);
+        if (slot >= newGoalWatts.length) {
+            newGoalWatts = Arrays.copyOf(newGoalWatts, table.room());
+        }
+        newGoalWatts[slot] = (float) watts;
         return movedWatts;
     }
 
@@ -59,49 +63,47 @@ final class Draft {
      * Whether a deaf unit has been told in vain to turn to the target, and still has a load against it. It may be refusing
      * that direction, and would take its former one again.
      */
-    boolean hasFailedToTurn(int row) {
-        if (!tier.hasTrait(row, UnitTable.DEAF)) {
+    boolean hasFailedToTurn(int slot) {
+        if (!table.is(slot, UnitTable.DEAF)) {
             return false;
         }
-        int slot = tier.slots[row];
         TrackedUnit unit = table.unit(slot);
         Targets.Target target = targets.newest();
         return target.isOpposedBy(table.value(slot, UnitTable.SETPOINT_WATTS))
                 && !target.isOpposedBy(unit.commands.newestWatts(unit.link.sentSeconds()));
     }
 
-    boolean isCommanded(int row) {
-        return kinds[row] != Command.NONE;
+    boolean isCommanded(int slot) {
+        return renewed.get(slot);
     }
 
-    int commandedCount() {
-        return commandedCount;
+    /** Adds the units that get a command to these. */
+    BitSet orCommanded(BitSet slots) {
+        slots.or(renewed);
+        return slots;
     }
 
-    int commandedRow(int i) {
-        return commandedRows[i];
-    }
-
-    double goalWatts(int row) {
-        return kinds[row] == Command.CHANGE ? newGoalWatts[row] : table.value(tier.slots[row], UnitTable.GOAL_WATTS);
+    double goalWatts(int slot) {
+        return changed.get(slot) ? newGoalWatts[slot] : table.value(slot, UnitTable.GOAL_WATTS);
     }
 
     /** Adds the commands to the revision, and returns the change in the sum of the tier's setpoints. */
     double send(double nowSeconds) {
         double changeWatts = 0;
-        for (int i = 0; i < commandedCount; i++) {
-            int row = commandedRows[i];
-            int slot = tier.slots[row];
+        for (int i = 0; i < commanded.count(); i++) {
+            int slot = commanded.get(i);
             int oldWatts = (int) table.value(slot, UnitTable.SETPOINT_WATTS);
-            int watts = kinds[row] == Command.RENEWAL
-                    ? oldWatts
-                    : (int) Math.rint(newGoalWatts[row] / table.value(slot, UnitTable.GAIN));
-            assert watts == 0 || watts == oldWatts || !tier.is(row, Tier.LOCKED);
+            int watts = changed.get(slot)
+                    ? (int) Math.rint(newGoalWatts[slot] / table.value(slot, UnitTable.GAIN))
+                    : oldWatts;
+            assert watts == 0 || watts == oldWatts || !table.is(slot, UnitTable.LOCKED);
             commands.add(slot, watts, holds.seconds(slot, nowSeconds));
             changeWatts += watts - (double) oldWatts;
-            kinds[row] = Command.NONE;
         }
-        commandedCount = 0;
+        commanded.clear();
+        renewed.clear();
+        changed.clear();
+        fixed.clear();
         return changeWatts;
     }
 }

@@ -1,5 +1,7 @@
 package tidewell.planner.control;
 
+import java.util.BitSet;
+
 /**
  * Gives small loads to units that the pool's work has not shown to follow, and leaves them on until they have. All of it may
  * fail to come, or come at any moment, so it is kept to a part of the band. One serves one revision.
@@ -21,24 +23,22 @@ final class Examining {
         table = survey.table;
         bandWatts = target.bandWatts;
         atRest = Math.abs(target.watts) <= bandWatts;
-        loadWatts = survey.examWatts();
+        loadWatts = table.totals.watts(Totals.EXAMS);
     }
 
     /** Returns how far that moves the tier's level. */
     double begin(Tier tier, Draft draft) {
         double movedWatts = 0;
-        for (int row = 0; !atRest && tier.hasAny(UnitTable.UNEXAMINED) && row < tier.count; row++) {
-            int slot = tier.slots[row];
-            if (tier.hasTrait(row, UnitTable.UNEXAMINED)
-                    && tier.is(row, Tier.IN_BUDGET)
-                    && !tier.is(row, Tier.LOCKED)) {
+        BitSet wanted = table.among(tier.slots, atRest ? 0 : UnitTable.UNEXAMINED);
+        for (int slot = wanted.nextSetBit(0); slot >= 0; slot = wanted.nextSetBit(slot + 1)) {
+            if (table.is(slot, UnitTable.IN_BUDGET) && !table.is(slot, UnitTable.LOCKED)) {
                 double watts = table.unit(slot).examWatts();
                 if (loadWatts + Math.abs(watts) < MOST_BANDS * bandWatts) {
                     loadWatts += Math.abs(watts);
-                    double shiftWatts = draft.change(row, watts);
+                    double shiftWatts = draft.change(slot, watts);
                     // What is above its ceiling is in no forecast.
                     movedWatts += Math.abs(watts) <= table.unit(slot).usableWatts(watts > 0 ? 1 : -1) ? shiftWatts : 0;
-                    tier.fix(row);
+                    draft.fix(slot);
                 }
             }
         }
@@ -48,11 +48,13 @@ final class Examining {
     /** The same. */
     double release(Tier tier, Draft draft) {
         double movedWatts = 0;
-        for (int row = 0; row < tier.count && loadWatts > BEARABLE_BANDS * bandWatts; row++) {
-            int slot = tier.slots[row];
-            if (table.is(slot, UnitTable.EXAMINED) && tier.is(row, Tier.IN_BUDGET)) {
+        BitSet loaded = table.among(tier.slots, UnitTable.EXAMINED);
+        for (int slot = loaded.nextSetBit(0);
+                slot >= 0 && loadWatts > BEARABLE_BANDS * bandWatts;
+                slot = loaded.nextSetBit(slot + 1)) {
+            if (table.is(slot, UnitTable.IN_BUDGET)) {
                 loadWatts -= Math.abs(table.value(slot, UnitTable.SETPOINT_WATTS));
-                movedWatts += draft.change(row, 0);
+                movedWatts += draft.change(slot, 0);
             }
         }
         return movedWatts;

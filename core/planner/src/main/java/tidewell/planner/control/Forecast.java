@@ -2,7 +2,6 @@ package tidewell.planner.control;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import tidewell.planner.estimate.Decay;
 import tidewell.planner.estimate.Response;
 import tidewell.planner.estimate.Schedule;
 import tidewell.planner.estimate.TauClass;
@@ -10,8 +9,8 @@ import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.Trajectory;
 
 /**
- * The sum of many units' power over the next seconds. Units that settle alike share one first-order filter, so adding a
- * unit costs one deposit for each step of its setpoint, however long the horizon.
+ * The summed power of some units over the next seconds, made anew by each survey. Units that settle alike share one
+ * first-order filter, so adding a unit costs one deposit for each step of its setpoint, however long the horizon.
  */
 public final class Forecast {
     public static final double STEP_SECONDS = 0.1;
@@ -81,41 +80,6 @@ public final class Forecast {
         for (int step = 0; step <= STEPS; step++) {
             swingingWatts[step] += swing[step];
         }
-    }
-
-    /** Adds a unit whose row is enough: it has one change of setpoint at most. */
-    public void add(UnitTable table, int slot) {
-        double fromSeconds = table.seconds(slot, UnitTable.START);
-        double turnSeconds = table.seconds(slot, UnitTable.TURNS_TO_GOAL);
-        double fromWatts = table.value(slot, UnitTable.START_WATTS);
-        double firstGoalWatts = table.value(slot, UnitTable.FIRST_GOAL_WATTS);
-        double goalWatts = table.value(slot, UnitTable.GOAL_WATTS);
-        double tau = table.value(slot, UnitTable.TAU_SECONDS);
-        double ramp = table.value(slot, UnitTable.RAMP_WATTS_PER_SECOND);
-        int tauClass = table.tauClass(slot);
-        double wayWatts = Math.abs(firstGoalWatts - fromWatts) + Math.abs(goalWatts - firstGoalWatts);
-        if (wayWatts <= ramp * tau) {
-            // Clear of its ramp limit the unit is the filter itself, wherever it has got to.
-            int row = use(tauClass);
-            startWatts += fromWatts
-                    + jump(row, fromSeconds, firstGoalWatts - fromWatts, tau)
-                    + jump(row, turnSeconds, goalWatts - firstGoalWatts, tau);
-        } else {
-            pen.begin(fromWatts, fromSeconds, tauClass, tau, ramp);
-            pen.head(firstGoalWatts, turnSeconds);
-            pen.head(goalWatts, Double.POSITIVE_INFINITY);
-        }
-    }
-
-    /** Deposits what is left of a jump when the filters start, and returns the part that has been made by then. */
-    private double jump(int row, double atSeconds, double watts, double tau) {
-        if (atSeconds >= startSeconds) {
-            deposit(jumps, row, atSeconds, watts);
-            return 0;
-        }
-        double leftWatts = watts * Decay.after((startSeconds - atSeconds) / tau);
-        jumps[row] += leftWatts;
-        return watts - leftWatts;
     }
 
     /** Adds a unit that had this power at a time, and follows the trajectory's schedule and limits from then on. */

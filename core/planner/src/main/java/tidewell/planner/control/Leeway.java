@@ -29,7 +29,7 @@ public final class Leeway {
     }
 
     double usableWatts(int slot, int sign) {
-        return table.sparing.spares(slot) ? 0 : utmostWatts(slot, sign);
+        return table.is(slot, UnitTable.SPARED) ? 0 : utmostWatts(slot, sign);
     }
 
     /** The same if the pool needs it, though it is {@linkplain Sparing spared} now. */
@@ -56,6 +56,12 @@ public final class Leeway {
     /** It is asleep, or on its way out of a sleep or a rest. */
     boolean isWaiting(int slot) {
         return table.is(slot, UnitTable.WAITING);
+    }
+
+    /** Its budget has room for a move, and nothing keeps its load as it is. */
+    boolean mayMove(int slot) {
+        return (table.flags(slot) & (UnitTable.IN_BUDGET | UnitTable.WAITING | UnitTable.EXAMINED))
+                == UnitTable.IN_BUDGET;
     }
 
     /** It has a large load that would come at a time that nobody knows well. */

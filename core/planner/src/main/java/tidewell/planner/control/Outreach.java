@@ -41,7 +41,7 @@ final class Outreach {
         Slots slots = asking ? survey.absentees.all : survey.absentees.astray;
         for (int i = 0; i < slots.count(); i++) {
             TrackedUnit unit = survey.table.unit(slots.get(i));
-            boolean inBudget = UnitLink.spareCommands(unit.link.paidUntilSeconds(), survey.nowSeconds()) >= 2;
+            boolean inBudget = survey.nowSeconds() >= UnitLink.sparesFromSeconds(unit.link.paidUntilSeconds(), 2);
             if (survey.absentees.mayHear(unit.slot) && inBudget && !unit.isRetired()) {
                 presumption.of(unit, survey.nowSeconds());
                 if (asking && presumption.heldWatts() == 0 && !survey.absentees.isAnswering(unit.slot)) {

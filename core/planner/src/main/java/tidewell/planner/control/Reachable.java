@@ -54,8 +54,8 @@ final class Reachable {
             withinSeconds = seconds;
             upWatts = downWatts = 0;
             for (Tier tier : tiers) {
-                for (int row = 0; row < tier.count; row++) {
-                    add(tier.slots[row]);
+                for (int slot = tier.slots.nextSetBit(0); slot >= 0; slot = tier.slots.nextSetBit(slot + 1)) {
+                    add(slot);
                 }
             }
         }

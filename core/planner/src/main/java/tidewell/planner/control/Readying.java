@@ -4,6 +4,8 @@ import static tidewell.planner.control.Tuning.READYING_BANDS;
 import static tidewell.planner.control.Tuning.READY_SHARE_OF_SOLD;
 import static tidewell.planner.control.Tuning.READY_SHARE_OF_TARGET;
 
+import java.util.BitSet;
+
 /**
  * Wakes units ahead of need, and takes them through their rest at zero, with a load too small to matter. It does so
  * only while the units that are ready could not carry all that is sold, with some to spare. The same load
@@ -44,8 +46,8 @@ final class Readying {
         mostTryingWatts = worthIt && survey.untriedShare() > BEARABLE_UNTRIED_SHARE ? target.bandWatts / 2 : 0;
         double roomWatts =
                 Math.max(0, Math.abs(target.watts) - target.bandWatts) + PENDING_BANDS_AT_REST * target.bandWatts;
-        budgetWatts = Math.min(READYING_BANDS * target.bandWatts, roomWatts - survey.pendingWatts());
-        unforeseenWatts = survey.unforeseenWatts();
+        budgetWatts = Math.min(READYING_BANDS * target.bandWatts, roomWatts - table.totals.watts(Totals.PENDING));
+        unforeseenWatts = table.totals.watts(Totals.UNFORESEEN);
     }
 
     /**
@@ -53,12 +55,11 @@ final class Readying {
      * so that they come to nothing.
      */
     void balance(Tier tier, Draft draft) {
-        for (int i = 0; i < draft.commandedCount(); i++) {
-            int row = draft.commandedRow(i);
-            int slot = tier.slots[row];
+        for (int i = 0; i < draft.commanded.count(); i++) {
+            int slot = draft.commanded.get(i);
             double setpointWatts = table.value(slot, UnitTable.SETPOINT_WATTS);
             if (leeway.isWaiting(slot)
-                    && !tier.is(row, Tier.LOCKED)
+                    && !table.is(slot, UnitTable.LOCKED)
                     && setpointWatts != 0
                     && !table.is(slot, UnitTable.EXAMINED)
                     && table.unit(slot).wakesUnforeseen()) {
@@ -66,7 +67,7 @@ final class Readying {
                 boolean turns = side * unforeseenWatts > 2 * Math.abs(setpointWatts);
                 if (turns || leeway.waitsInVain(slot)) {
                     double watts = leeway.readyingWatts(slot, turns ? -side : side);
-                    draft.change(row, watts);
+                    draft.change(slot, watts);
                     unforeseenWatts += watts - setpointWatts;
                 }
             }
@@ -74,12 +75,14 @@ final class Readying {
     }
 
     /** At rest a trial is left on until its unit has started, and no other load goes to one that may be asleep. */
-    void keepTrials(Tier tier) {
-        for (int row = 0; atRest && mostTryingWatts > 0 && row < tier.count; row++) {
-            int slot = tier.slots[row];
-            if (table.is(slot, UnitTable.UNTRIED)
-                    && Math.abs(table.value(slot, UnitTable.SETPOINT_WATTS)) < 1.5 * Math.abs(tryingWatts(slot))) {
-                tier.fix(row);
+    void keepTrials(Tier tier, Draft draft) {
+        if (!atRest || mostTryingWatts == 0) {
+            return;
+        }
+        BitSet untried = table.among(tier.slots, UnitTable.UNTRIED);
+        for (int slot = untried.nextSetBit(0); slot >= 0; slot = untried.nextSetBit(slot + 1)) {
+            if (Math.abs(table.value(slot, UnitTable.SETPOINT_WATTS)) < 1.5 * Math.abs(tryingWatts(slot))) {
+                draft.fix(slot);
             }
         }
     }
@@ -87,19 +90,20 @@ final class Readying {
     /** Returns how far that moves the tier's level. */
     double wake(Tier tier, Draft draft) {
         double movedWatts = 0;
-        int wanted = UnitTable.UNTRIED | (lackingWatts > 0 ? UnitTable.UNREADY_UP | UnitTable.UNREADY_DOWN : 0);
-        for (int row = 0; tier.hasAny(wanted) && row < tier.count && budgetWatts > 0; row++) {
-            int slot = tier.slots[row];
+        int unready = sign > 0 ? UnitTable.UNREADY_UP : UnitTable.UNREADY_DOWN;
+        BitSet wanted = table.among(
+                tier.slots, (mostTryingWatts > 0 ? UnitTable.UNTRIED : 0) | (lackingWatts > 0 ? unready : 0));
+        for (int slot = wanted.nextSetBit(0); slot >= 0 && budgetWatts > 0; slot = wanted.nextSetBit(slot + 1)) {
             boolean readies = lackingWatts > 0 && !leeway.isReady(slot, sign);
             double watts = readies ? leeway.readyingWatts(slot, sign) : tryingWatts(slot);
             if (watts != 0
-                    && tier.is(row, Tier.IN_BUDGET)
-                    && !tier.is(row, Tier.LOCKED)
+                    && table.is(slot, UnitTable.IN_BUDGET)
+                    && !table.is(slot, UnitTable.LOCKED)
                     && table.value(slot, UnitTable.SETPOINT_WATTS) == 0
                     && 2 * Math.abs(watts) < leeway.usableWatts(slot, sign)) {
                 // At rest, trials make up for each other.
                 boolean turns = atRest && !readies && netWatts > 0 && 2 * watts < leeway.usableWatts(slot, -1);
-                double shiftWatts = draft.change(row, turns ? -watts : watts);
+                double shiftWatts = draft.change(slot, turns ? -watts : watts);
                 netWatts += shiftWatts;
                 movedWatts += atRest && !readies ? 0 : shiftWatts;
                 lackingWatts -= readies ? leeway.usableWatts(slot, sign) : 0;

@@ -22,6 +22,29 @@ final class RowWriter {
     /** A large unit is a failure domain by itself. Up to this share of the sold power, losing it stays in the band. */
     private static final double LARGEST_SHARE = 0.015;
 
+    /** A unit is seldom heard if a change of its power takes longer than this to show in its reports. */
+    private static final double SELDOM_HEARD_SECONDS = 1.2;
+
+    private static final int HARDWARE_FLAGS = UnitTable.DEAF
+            | UnitTable.CLOSED
+            | UnitTable.FELL_SHORT
+            | UnitTable.SET_ASIDE
+            | UnitTable.RETIRED
+            | UnitTable.SELDOM_HEARD
+            | UnitTable.RATIONED
+            | UnitTable.UNPROVABLE;
+    private static final int ORDER_FLAGS = UnitTable.UNTRIED
+            | UnitTable.UNEXAMINED
+            | UnitTable.EXAMINED
+            | UnitTable.LAPSING
+            | UnitTable.WAITING
+            | UnitTable.UNREADY_UP
+            | UnitTable.UNREADY_DOWN
+            | UnitTable.UNFORESEEN
+            | UnitTable.MOVING
+            | UnitTable.LOADED
+            | UnitTable.IDLE;
+
     private final UnitTable table;
     private final Trajectory trajectory = new Trajectory();
     private double largestWatts;
@@ -35,57 +58,98 @@ final class RowWriter {
     }
 
     void write(TrackedUnit unit, double nowSeconds) {
+        writeReadings(unit);
         writeHardware(unit);
         writeAbilities(unit);
         writeOrders(unit, nowSeconds);
     }
 
     /** Writes the part of a row that commands change, and the passing of time. */
-    Trajectory writeOrders(TrackedUnit unit, double nowSeconds) {
+    void writeOrders(TrackedUnit unit, double nowSeconds) {
         UnitLink link = unit.link;
         Schedule schedule = trajectory.schedule;
-        double wayThereSeconds = CommitTime.USUAL_SECONDS + link.latencySeconds();
-        double endSeconds = unit.commands.write(schedule, Double.POSITIVE_INFINITY, nowSeconds + wayThereSeconds);
+
+        double endSeconds = unit.commands.write(schedule, Double.POSITIVE_INFINITY, nowSeconds + wayThereSeconds(link));
         unit.limit(trajectory);
-        int reported = schedule.stepAt(link.reportSeconds() - unit.response.deadSeconds());
-        boolean enough = writePath(unit, reported, nowSeconds) && !Forecast.isSwinging(unit, trajectory);
+        double setpointWatts = schedule.lastWatts();
+        double goalWatts = trajectory.goalWatts(schedule.steps() - 1, unit.response.gain());
+        table.put(unit.slot, UnitTable.GOAL_WATTS, goalWatts);
+        table.put(unit.slot, UnitTable.SETPOINT_WATTS, setpointWatts);
         table.put(unit.slot, UnitTable.WAKE_SECONDS, unit.wakeSeconds(nowSeconds + link.latencySeconds()));
         table.putSeconds(unit.slot, UnitTable.CHANGE_FROM, unit.commands.changeFromSeconds());
-        writeLink(unit, schedule.lastWatts(), nowSeconds);
-        double lapsesSeconds = schedule.lastWatts() == 0 ? Double.POSITIVE_INFINITY : endSeconds - wayThereSeconds;
-        table.putSeconds(unit.slot, UnitTable.ENOUGH_UNTIL, enough ? lapsesSeconds : Double.NEGATIVE_INFINITY);
-        table.putSeconds(unit.slot, UnitTable.RENEW_BY, renewBySeconds(unit, schedule.lastWatts(), endSeconds));
-        return trajectory;
+        boolean moving = isMoving(unit, goalWatts);
+        boolean lapsing = setpointWatts == 0 && unit.commands.expectedWatts(nowSeconds) != 0;
+        int flags = (unit.isWorthTrying(link.reportSeconds()) ? UnitTable.UNTRIED : 0)
+                | (unit.wakesUnforeseen() ? UnitTable.UNFORESEEN : 0)
+                | (lapsing ? UnitTable.LAPSING : 0)
+                | (moving ? UnitTable.MOVING : 0)
+                | (setpointWatts != 0 ? UnitTable.LOADED : 0)
+                | (goalWatts == 0 ? UnitTable.IDLE : 0)
+                | examFlag(unit, setpointWatts)
+                | Leeway.flags(table, unit.slot);
+        table.putFlags(unit.slot, ORDER_FLAGS, flags);
+        double pathSeconds = moving ? drawPath(unit, nowSeconds) : Double.POSITIVE_INFINITY;
+        writeHold(unit, setpointWatts, endSeconds, pathSeconds);
     }
 
-    /** A row has room for one change of setpoint. Says whether no more than that are still to take effect. */
-    private boolean writePath(TrackedUnit unit, int reportedStep, double nowSeconds) {
+    /** Most commands only make the setpoint in force last longer. Says whether the newest is such, and so is written. */
+    boolean writeRenewal(TrackedUnit unit, double nowSeconds) {
+        int order = unit.commands.lastAppliedBefore(Double.POSITIVE_INFINITY);
+        double setpointWatts = unit.commands.watts(order);
+        if (setpointWatts != table.value(unit.slot, UnitTable.SETPOINT_WATTS)
+                || nowSeconds >= table.seconds(unit.slot, UnitTable.ENOUGH_UNTIL)
+                || table.is(unit.slot, UnitTable.LAPSING | UnitTable.WAITING)) {
+            return false;
+        }
+        double pathSeconds = table.is(unit.slot, UnitTable.MOVING)
+                ? table.totals.paths.lastsUntilSeconds(unit.slot)
+                : Double.POSITIVE_INFINITY;
+        writeHold(unit, setpointWatts, unit.commands.endSeconds(order), pathSeconds);
+        return true;
+    }
+
+    private void writeHold(TrackedUnit unit, double setpointWatts, double endSeconds, double pathUntilSeconds) {
+        double lapsesSeconds = setpointWatts == 0 ? Double.POSITIVE_INFINITY : endSeconds - wayThereSeconds(unit.link);
+        table.putSeconds(unit.slot, UnitTable.ENOUGH_UNTIL, Math.min(lapsesSeconds, pathUntilSeconds));
+        table.putSeconds(unit.slot, UnitTable.COMMANDS_PAID_UNTIL, unit.link.paidUntilSeconds());
+        table.renewals.by(unit.slot, renewBySeconds(unit, setpointWatts, endSeconds));
+    }
+
+    private static double wayThereSeconds(UnitLink link) {
+        return CommitTime.USUAL_SECONDS + link.latencySeconds();
+    }
+
+    private boolean isMoving(TrackedUnit unit, double goalWatts) {
         Response response = unit.response;
         Schedule schedule = trajectory.schedule;
-        int last = schedule.steps() - 1;
-        int first = reportedStep;
-        double startSeconds = unit.link.reportSeconds();
-        double startWatts = unit.watts();
-        if (last - first > 1 && nowSeconds > startSeconds) {
-            // A silent unit is reckoned on from where the last reckoning got to.
-            if (table.seconds(unit.slot, UnitTable.REPORTED) == startSeconds
-                    && table.seconds(unit.slot, UnitTable.START) > startSeconds) {
-                startSeconds = table.seconds(unit.slot, UnitTable.START);
-                startWatts = table.value(unit.slot, UnitTable.START_WATTS);
-            }
-            trajectory.span(startWatts, startSeconds, nowSeconds);
-            startWatts = response.follow(trajectory);
-            startSeconds = nowSeconds;
-            first = schedule.stepAt(startSeconds - response.deadSeconds());
-        }
+        return schedule.stepAt(unit.link.reportSeconds() - response.deadSeconds()) < schedule.steps() - 1
+                || Math.abs(goalWatts - unit.watts()) > response.rampWattsPerSecond() * response.tauSeconds()
+                || Forecast.isSwinging(unit, trajectory);
+    }
 
-        table.put(unit.slot, UnitTable.START_WATTS, startWatts);
-        table.put(unit.slot, UnitTable.FIRST_GOAL_WATTS, trajectory.goalWatts(first, response.gain()));
-        table.put(unit.slot, UnitTable.GOAL_WATTS, trajectory.goalWatts(last, response.gain()));
-        table.put(unit.slot, UnitTable.SETPOINT_WATTS, schedule.lastWatts());
-        table.putSeconds(unit.slot, UnitTable.START, startSeconds);
-        table.putSeconds(unit.slot, UnitTable.TURNS_TO_GOAL, schedule.untilSeconds(first) + response.deadSeconds());
-        return last - first <= 1;
+    /** Returns until when it lasts, or the unit's wait is no longer a long one. One that is not steered needs none yet. */
+    private double drawPath(TrackedUnit unit, double nowSeconds) {
+        if (!table.is(unit.slot, UnitTable.STEERED)) {
+            table.totals.paths.drop(unit.slot);
+            return Double.NEGATIVE_INFINITY;
+        }
+        table.totals.paths.draw(unit, trajectory, nowSeconds);
+        double untilSeconds = table.totals.paths.lastsUntilSeconds(unit.slot);
+        double waitSeconds = table.value(unit.slot, UnitTable.WAKE_SECONDS) - Tuning.LONGEST_WAIT_SECONDS;
+        return waitSeconds > 0 ? Math.min(untilSeconds, nowSeconds + waitSeconds) : untilSeconds;
+    }
+
+    /** Writes what every report changes. */
+    void writeReadings(TrackedUnit unit) {
+        table.put(unit.slot, UnitTable.BASELINE_WATTS, unit.charge.baselineWatts());
+        table.put(unit.slot, UnitTable.METERED_WATTS, unit.watts());
+        table.put(unit.slot, UnitTable.ANCHOR_WATTS, unit.delivery.watts());
+        table.put(unit.slot, UnitTable.READ_WATTS, readWatts(unit));
+        table.put(unit.slot, UnitTable.COUNTED_OFF_WATTS, unit.countedOffWatts());
+        table.put(unit.slot, UnitTable.PERIOD_SECONDS, unit.link.periodSeconds());
+        table.putSeconds(unit.slot, UnitTable.REPORTED, unit.link.reportSeconds());
+        table.putSeconds(unit.slot, UnitTable.HEARD, unit.link.heardSeconds());
+        table.putSeconds(unit.slot, UnitTable.ANSWERS_UNTIL, unit.link.answersUntilSeconds());
     }
 
     private void writeHardware(TrackedUnit unit) {
@@ -93,21 +157,16 @@ final class RowWriter {
                 | (unit.link.isClosed() ? UnitTable.CLOSED : 0)
                 | (unit.hasFallenShort() ? UnitTable.FELL_SHORT : 0)
                 | (unit.isSetAside() ? UnitTable.SET_ASIDE : 0)
-                | (unit.isRetired() ? UnitTable.RETIRED : 0);
-        table.putTraits(unit.slot, flags, Tier.classOf(unit), unit.response.tauClass());
+                | (unit.isRetired() ? UnitTable.RETIRED : 0)
+                | (unit.staleSeconds() > SELDOM_HEARD_SECONDS ? UnitTable.SELDOM_HEARD : 0)
+                | (unit.commands.gapSeconds() > Holds.ROUND_SECONDS ? UnitTable.RATIONED : 0)
+                | (unit.statedDoubt != null && unit.statedDoubt.isLargeUnderLoad() ? UnitTable.UNPROVABLE : 0);
+        table.putFlags(unit.slot, HARDWARE_FLAGS, flags);
+        table.putClasses(unit.slot, Tier.classOf(unit), unit.response.tauClass());
         table.put(unit.slot, UnitTable.MAKER, unit.maker.number);
-        table.put(unit.slot, UnitTable.METERED_WATTS, unit.watts());
-        table.put(unit.slot, UnitTable.READ_WATTS, readWatts(unit));
-        table.put(unit.slot, UnitTable.COUNTED_OFF_WATTS, unit.countedOffWatts());
-        table.put(unit.slot, UnitTable.BASELINE_WATTS, unit.charge.baselineWatts());
         table.put(unit.slot, UnitTable.MIN_WATTS, unit.minWatts());
-        table.put(unit.slot, UnitTable.GAP_SECONDS, unit.commands.gapSeconds());
-        table.put(unit.slot, UnitTable.STALE_SECONDS, unit.staleSeconds());
-        table.put(unit.slot, UnitTable.REST_SECONDS, unit.restSeconds());
 
-        table.put(unit.slot, UnitTable.PERIOD_SECONDS, unit.link.periodSeconds());
-        table.putSeconds(unit.slot, UnitTable.HEARD, unit.link.heardSeconds());
-        table.putSeconds(unit.slot, UnitTable.ANSWERS_UNTIL, unit.link.answersUntilSeconds());
+        table.put(unit.slot, UnitTable.REST_SECONDS, unit.restSeconds());
         table.putSeconds(unit.slot, UnitTable.TRUSTED_FROM, unit.link.trustedFromSeconds());
     }
 
@@ -138,22 +197,6 @@ final class RowWriter {
     /** The part of its usable power that a unit's energy makes it fair to use, so that all run empty together. */
     private double preferredWatts(double usableWatts, double joules) {
         return Math.min(Math.min(usableWatts, largestWatts), joules * (1 / AMPLE_SECONDS));
-    }
-
-    private void writeLink(TrackedUnit unit, double setpointWatts, double nowSeconds) {
-        UnitLink link = unit.link;
-        boolean lapsing = setpointWatts == 0 && unit.commands.expectedWatts(nowSeconds) != 0;
-        int flags = (unit.isWorthTrying(link.reportSeconds()) ? UnitTable.UNTRIED : 0)
-                | (lapsing ? UnitTable.LAPSING : 0)
-                | examFlag(unit, setpointWatts);
-        int held = unit.commands.lastAppliedBefore(
-                link.cutSeconds(Silences.beganAloneSeconds(link.heardSeconds(), link.periodSeconds())));
-        table.putOrderFlags(unit.slot, flags | Leeway.flags(table, unit.slot));
-        table.put(unit.slot, UnitTable.HELD_WATTS, unit.presumedTripped ? 0 : unit.commands.watts(held));
-        table.putSeconds(unit.slot, UnitTable.HELD_UNTIL, unit.commands.endSeconds(held));
-        table.putSeconds(unit.slot, UnitTable.REPORTED, link.reportSeconds());
-
-        table.putSeconds(unit.slot, UnitTable.COMMANDS_PAID_UNTIL, link.paidUntilSeconds());
     }
 
     private static int examFlag(TrackedUnit unit, double setpointWatts) {

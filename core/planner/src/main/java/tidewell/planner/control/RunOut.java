@@ -46,7 +46,7 @@ final class RunOut {
         double addedUpWatts = 0;
         double addedDownWatts = 0;
         for (int slot = commands.next(0); slot >= 0; slot = commands.next(slot + 1)) {
-            survey.renewEarlier(slot, 0);
+            table.renewals.earlier(slot, 0);
             double newWatts = commands.wattsOr(slot, 0);
             double oldWatts = table.value(slot, UnitTable.SETPOINT_WATTS);
             addedUpWatts += Math.max(0, newWatts) - Math.max(0, oldWatts);
@@ -59,8 +59,7 @@ final class RunOut {
         lowWatts = Math.min(0, ownWatts) - SLACK_SHARE * soldWatts;
         highWatts = Math.max(0, ownWatts) + SLACK_SHARE * soldWatts;
         Arrays.fill(watts, 0);
-        List<Load> loads = Arrays.stream(survey.tiers)
-                .filter(tier -> tier.count > 0)
+        List<Load> loads = survey.usedTiers().stream()
                 .flatMap(tier -> Stream.of(new Load(tier, 1), new Load(tier, -1)))
                 .toList();
         // The end of a quick unit's power is known best.
@@ -70,8 +69,8 @@ final class RunOut {
     /** What lies one way before or after this revision. Slow units still give what they are no longer asked for. */
     private double mostWatts(int sign, double addedWatts) {
         double mostWatts = Math.max(0, addedWatts);
-        for (Tier tier : survey.tiers) {
-            mostWatts += tier.count == 0 ? 0 : Math.max(tier.side(sign).loadedWatts, sign * tier.meteredWatts);
+        for (Tier tier : survey.usedTiers()) {
+            mostWatts += Math.max(tier.side(sign).loadedWatts, sign * tier.meteredWatts);
         }
         return mostWatts;
     }
@@ -107,7 +106,7 @@ final class RunOut {
 
         /** Adds their power to the pool's. */
         Load(Tier tier, int sign) {
-            slots = Arrays.stream(tier.slots, 0, tier.count)
+            slots = tier.slots.stream()
                     .filter(slot -> !leeway.isWaiting(slot)
                             && sign * (goalWatts(slot) == 0 ? meteredWatts(slot) : goalWatts(slot)) > 0)
                     .toArray();
@@ -175,7 +174,7 @@ final class RunOut {
                 add(-loadWatts, end);
                 add(loadWatts, best);
                 commands.lengthen(slot, (best - end) * STEP_SECONDS);
-                survey.renewEarlier(slot, (best - end) * STEP_SECONDS);
+                table.renewals.earlier(slot, (best - end) * STEP_SECONDS);
             }
         }
 

@@ -4,7 +4,7 @@ import static tidewell.planner.control.Tuning.LAG_EXPONENT;
 import static tidewell.planner.control.Tuning.RINGING_RAMP_TAUS;
 import static tidewell.planner.control.Tuning.TYPICAL_MOVE;
 
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import tidewell.planner.estimate.Decay;
 import tidewell.planner.estimate.Response;
@@ -17,19 +17,24 @@ final class Tier {
 
     static final int CLASSES = 6;
 
-    // When a unit needs a command, and whether its budget of commands allows more than that.
-    static final byte DUE_IN_ROUND = 1;
-    static final byte DUE_NOW = 2;
-    static final byte IN_BUDGET = 4;
+    // The running sums. Each side's follow these, and then each side's usable power by the number of the maker.
+    private static final int UNITS = 0;
+    private static final int LEVEL = 1;
+    private static final int METERED = 2;
+    private static final int ANCHOR = 3;
+    private static final int SWING = 4;
+    private static final int DELAY = 5;
+    private static final int TAU = 6;
+    private static final int GAIN = 7;
+    private static final int OVERSHOOT = 8;
+    private static final int RAMP = 9;
+    private static final int PREFERRED = 10;
+    private static final int LOADED = 12;
+    private static final int ROOM = 14;
+    private static final int USABLE = 16;
 
-    /** It is in budget, and not waiting to wake. */
-    static final byte MAY_MOVE = 8;
-
-    /** Its maker allows it no setpoint now but the one in force, and zero. */
-    static final byte LOCKED = 16;
-
-    /** A row's flags have those of the table above them. */
-    private static final int TRAITS_SHIFT = 8;
+    /** What to add to the place of a sum up, for the same sum down. */
+    private static final int DOWN = 1;
 
     /** Each has a price, by which a move of its units is dearer than that of free ones. */
     enum Kind {
@@ -55,17 +60,16 @@ final class Tier {
 
     final Kind kind;
 
-    // A row for each unit.
-    int[] slots = {};
-    int[] flags = {};
-    int count;
+    /** Its units. Only these and the running sums change between surveys. */
+    final BitSet slots = new BitSet();
 
-    /** The flags of the table that any of its units has. */
-    private int anyTraits;
+    private final Tally running = new Tally(USABLE);
+
+    int count;
 
     private double pull = Double.NaN;
 
-    /** Where the next small move starts looking for units, so that all take their turn. */
+    /** The slot at which the next small move starts looking for units, so that all take their turn. */
     int cursor;
 
     final Side up = new Side();
@@ -75,6 +79,9 @@ final class Tier {
     double levelWatts;
 
     double meteredWatts;
+
+    /** The sum of the newest readings, which may be older than the reports. */
+    double anchorWatts;
 
     // Over the units that may be moved, the first as the weight of the next four.
     private double swingWatts;
@@ -102,18 +109,18 @@ final class Tier {
         /** Usable power, by the number of the maker. */
         private double[] makerWatts = {};
 
-        void clear() {
-            usableWatts = preferredWatts = loadedWatts = roomWatts = 0;
-            Arrays.fill(makerWatts, 0);
-        }
-
-        void add(int maker, double unitUsableWatts, double unitPreferredWatts) {
-            if (maker >= makerWatts.length) {
-                makerWatts = Arrays.copyOf(makerWatts, maker + 1);
+        private void take(Tally running, int side) {
+            preferredWatts = running.get(PREFERRED + side);
+            loadedWatts = running.get(LOADED + side);
+            roomWatts = running.get(ROOM + side);
+            if (USABLE + 2 * makerWatts.length < running.size()) {
+                makerWatts = new double[(running.size() - USABLE) / 2];
             }
-            makerWatts[maker] += unitUsableWatts;
-            usableWatts += unitUsableWatts;
-            preferredWatts += unitPreferredWatts;
+            usableWatts = 0;
+            for (int maker = 0; maker < makerWatts.length; maker++) {
+                makerWatts[maker] = running.get(USABLE + 2 * maker + side);
+                usableWatts += makerWatts[maker];
+            }
         }
 
         double makerWatts(int maker) {
@@ -123,6 +130,14 @@ final class Tier {
 
     Tier(Kind kind) {
         this.kind = kind;
+    }
+
+    /** The highest that a unit with these flags of the {@link UnitTable} belongs in. */
+    static Kind kindOf(int flags) {
+        if ((flags & (UnitTable.ON_PROBATION | UnitTable.RATIONED)) != 0) {
+            return (flags & UnitTable.ON_PROBATION) != 0 ? Kind.PROBATION : Kind.RATIONED;
+        }
+        return (flags & UnitTable.SELDOM_HEARD) != 0 ? Kind.SELDOM_HEARD : Kind.FREE;
     }
 
     static int classOf(TrackedUnit unit) {
@@ -143,76 +158,71 @@ final class Tier {
     }
 
     static double loadedWatts(List<Tier> tiers, int sign) {
-        return tiers.stream().mapToDouble(tier -> tier.side(sign).loadedWatts).sum();
+        double watts = 0;
+        for (Tier tier : tiers) {
+            watts += tier.side(sign).loadedWatts;
+        }
+        return watts;
     }
 
-    void clear() {
-        if (count == 0) {
+    /** Takes on the running sums, for a survey. */
+    void take() {
+        if (count == 0 && slots.isEmpty()) {
             return;
         }
-        count = anyTraits = 0;
+        count = (int) running.get(UNITS);
         pull = Double.NaN;
-        levelWatts = meteredWatts = swingWatts = delayWeighted = tauWeighted = gainWeighted = rampWattsPerSecond = 0;
-        overshootWeighted = 0;
-        up.clear();
-        down.clear();
+        levelWatts = running.get(LEVEL);
+        meteredWatts = running.get(METERED);
+        anchorWatts = running.get(ANCHOR);
+        swingWatts = running.get(SWING);
+        delayWeighted = running.get(DELAY);
+        tauWeighted = running.get(TAU);
+        gainWeighted = running.get(GAIN);
+        overshootWeighted = running.get(OVERSHOOT);
+        rampWattsPerSecond = running.get(RAMP);
+        up.take(running, 0);
+        down.take(running, DOWN);
     }
 
-    void add(UnitTable table, Leeway leeway, int slot, int unitFlags) {
-        if (count == slots.length) {
-            slots = Arrays.copyOf(slots, Math.max(16, 2 * count));
-            flags = Arrays.copyOf(flags, slots.length);
-        }
-        slots[count] = slot;
-        flags[count++] = unitFlags | (table.flags(slot) << TRAITS_SHIFT);
-        anyTraits |= table.flags(slot);
-        double goalWatts = table.value(slot, leeway.isWaiting(slot) ? UnitTable.METERED_WATTS : UnitTable.GOAL_WATTS);
+    /** Puts a row's readings into the running sums, or with a sign of -1 takes them out. */
+    void countReadings(UnitTable table, int slot, int sign) {
+        double metered = table.value(slot, UnitTable.METERED_WATTS);
+        running.add(LEVEL, sign, table.is(slot, UnitTable.WAITING) ? metered : table.value(slot, UnitTable.GOAL_WATTS));
+        running.add(METERED, sign, metered);
+        running.add(ANCHOR, sign, table.value(slot, UnitTable.ANCHOR_WATTS));
+    }
+
+    /** The same for the rest of the row. */
+    void count(UnitTable table, Leeway leeway, int slot, int sign) {
+        double goalWatts = leeway.isWaiting(slot) ? 0 : table.value(slot, UnitTable.GOAL_WATTS);
+        double loadUpWatts = (Math.abs(goalWatts) + goalWatts) / 2;
         double upWatts = leeway.reachWatts(slot, 1);
         double downWatts = leeway.reachWatts(slot, -1);
-        levelWatts += goalWatts;
-        if (!leeway.isWaiting(slot)) {
-            up.loadedWatts += (Math.abs(goalWatts) + goalWatts) / 2;
-            down.loadedWatts += (Math.abs(goalWatts) - goalWatts) / 2;
-        }
-        meteredWatts += table.value(slot, UnitTable.METERED_WATTS);
-        int maker = (int) table.value(slot, UnitTable.MAKER);
-        up.add(maker, upWatts, Math.min(upWatts, table.value(slot, UnitTable.UP_PREFERRED_WATTS)));
-        down.add(maker, downWatts, Math.min(downWatts, table.value(slot, UnitTable.DOWN_PREFERRED_WATTS)));
-        if ((unitFlags & LOCKED) != 0) {
-            upWatts = Math.max(0, goalWatts);
-            downWatts = Math.max(0, -goalWatts);
+        int usable = USABLE + 2 * (int) table.value(slot, UnitTable.MAKER);
+        running.growTo(usable + 2);
+        running.add(UNITS, sign, 1);
+        running.add(LOADED, sign, loadUpWatts);
+        running.add(LOADED + DOWN, sign, loadUpWatts - goalWatts);
+        running.add(usable, sign, upWatts);
+        running.add(usable + DOWN, sign, downWatts);
+        running.add(PREFERRED, sign, upWatts == 0 ? 0 : table.value(slot, UnitTable.UP_PREFERRED_WATTS));
+        running.add(PREFERRED + DOWN, sign, downWatts == 0 ? 0 : table.value(slot, UnitTable.DOWN_PREFERRED_WATTS));
+        if (table.is(slot, UnitTable.LOCKED)) {
+            upWatts = loadUpWatts;
+            downWatts = loadUpWatts - goalWatts;
         }
         double swing = upWatts + downWatts;
-        if ((unitFlags & MAY_MOVE) != 0 && swing > 0) {
-            up.roomWatts += upWatts - goalWatts;
-            down.roomWatts += downWatts + goalWatts;
-            swingWatts += swing;
-            double delaySeconds = table.value(slot, UnitTable.DELAY_SECONDS);
-            delayWeighted += swing * delaySeconds;
-
-            tauWeighted += swing * table.value(slot, UnitTable.TAU_SECONDS);
-            gainWeighted += swing * table.value(slot, UnitTable.GAIN);
-            overshootWeighted += swing * table.value(slot, UnitTable.OVERSHOOT);
-            rampWattsPerSecond += table.value(slot, UnitTable.RAMP_WATTS_PER_SECOND);
+        if (leeway.mayMove(slot) && swing >= 1) {
+            running.add(ROOM, sign, upWatts - goalWatts);
+            running.add(ROOM + DOWN, sign, downWatts + goalWatts);
+            running.add(SWING, sign, swing);
+            running.add(DELAY, sign, swing * table.value(slot, UnitTable.DELAY_SECONDS));
+            running.add(TAU, sign, swing * table.value(slot, UnitTable.TAU_SECONDS));
+            running.add(GAIN, sign, swing * table.value(slot, UnitTable.GAIN));
+            running.add(OVERSHOOT, sign, swing * table.value(slot, UnitTable.OVERSHOOT));
+            running.add(RAMP, sign, table.value(slot, UnitTable.RAMP_WATTS_PER_SECOND));
         }
-    }
-
-    boolean is(int row, int flag) {
-        return (flags[row] & flag) != 0;
-    }
-
-    /** By a flag of the {@link UnitTable}. */
-    boolean hasTrait(int row, int flag) {
-        return is(row, flag << TRAITS_SHIFT);
-    }
-
-    boolean hasAny(int trait) {
-        return (anyTraits & trait) != 0;
-    }
-
-    /** No more of this revision's moves go to the unit. */
-    void fix(int row) {
-        flags[row] &= ~MAY_MOVE;
     }
 
     Side side(int sign) {

@@ -8,121 +8,143 @@ import tidewell.planner.estimate.Fetch;
 import tidewell.planner.estimate.Makers;
 import tidewell.planner.estimate.Tails;
 import tidewell.planner.estimate.TrackedUnit;
-import tidewell.planner.estimate.Trajectory;
 import tidewell.protocol.log.Unit;
 
 /**
  * A short row for each unit, with what a survey needs of it. A row is written when the unit reports or is commanded,
- * while its state is in the processor's cache anyway, so that a survey reads two flat arrays from end to end.
+ * while its state is in the processor's cache anyway, and the {@link Totals} change with it.
  */
 public final class UnitTable {
-    static final int SETPOINT_WATTS = 0;
-
-    /** Where power will settle. */
-    static final int GOAL_WATTS = 1;
-
-    static final int UP_WATTS = 2;
-    static final int DOWN_WATTS = 3;
-    static final int UP_PREFERRED_WATTS = 4;
-    static final int DOWN_PREFERRED_WATTS = 5;
-    static final int NAMEPLATE_WATTS = 6;
-    static final int GAIN = 7;
-    static final int METERED_WATTS = 8;
-
-    /** Power at {@link #START}, and where it is heading until {@link #TURNS_TO_GOAL}. */
-    static final int START_WATTS = 9;
-
-    static final int FIRST_GOAL_WATTS = 10;
-    static final int DELAY_SECONDS = 11;
-    static final int TAU_SECONDS = 12;
-    static final int RAMP_WATTS_PER_SECOND = 13;
-
-    static final int BASELINE_WATTS = 14;
-
-    /** While the unit is steered, a total power (baseline and delivery) under this is zero. */
-    static final int MIN_WATTS = 15;
-
-    /** The setpoint until {@link #HELD_UNTIL}, if the link failed just after the newest report. */
-    static final int HELD_WATTS = 16;
-
-    static final int MAKER = 17;
-
-    /** The least time between two changes to a setpoint other than zero. The next may leave at {@link #CHANGE_FROM}. */
-    static final int GAP_SECONDS = 18;
-
-    /** How long a change of power takes to show in the reports. */
-    static final int STALE_SECONDS = 19;
-
-    /** How long total power rests at zero before it changes its sign. */
-    static final int REST_SECONDS = 20;
-
-    /** How much later than {@link #DELAY_SECONDS} a command takes effect now, since the unit sleeps, wakes or rests. */
-    static final int WAKE_SECONDS = 21;
-
-    /** The time between its reports. */
-    static final int PERIOD_SECONDS = 22;
+    // What only a full write changes, and no split reads.
+    static final int DELAY_SECONDS = 0;
+    static final int TAU_SECONDS = 1;
+    static final int RAMP_WATTS_PER_SECOND = 2;
 
     /** The share of a step by which it swings past a new setpoint. */
-    static final int OVERSHOOT = 23;
+    static final int OVERSHOOT = 3;
 
-    /** How much more than {@link #METERED_WATTS} its energy counter shows. */
-    static final int COUNTED_OFF_WATTS = 24;
+    /** How long total power rests at zero before it changes its sign. */
+    static final int REST_SECONDS = 4;
+
+    /** How much later than {@link #DELAY_SECONDS} a command takes effect now, since the unit sleeps, wakes or rests. */
+    static final int WAKE_SECONDS = 5;
 
     /** What it states beyond what may be asked of it. */
-    static final int UP_DOUBTED_WATTS = 25;
+    static final int UP_DOUBTED_WATTS = 6;
 
-    static final int DOWN_DOUBTED_WATTS = 26;
+    static final int DOWN_DOUBTED_WATTS = 7;
+    private static final int PATH_START = 8;
+    private static final int PATH_STEPS = 9;
+
+    /** While the unit is steered, a total power (baseline and delivery) under this is zero. */
+    static final int MIN_WATTS = 10;
+
+    static final int UP_PREFERRED_WATTS = 11;
+    static final int DOWN_PREFERRED_WATTS = 12;
+    static final int UP_WATTS = 13;
+    static final int DOWN_WATTS = 14;
+    static final int NAMEPLATE_WATTS = 15;
+    static final int GAIN = 16;
+    static final int SETPOINT_WATTS = 17;
+
+    /** Where power will settle. */
+    static final int GOAL_WATTS = 18;
+
+    static final int MAKER = 19;
+    private static final int FLAGS = 20;
+
+    /** A byte each for the class of lag, the class of settling time, and one more than the tier. */
+    private static final int CLASSES = 21;
+
+    // What every report changes.
+    static final int BASELINE_WATTS = 22;
+    static final int METERED_WATTS = 23;
+
+    /** The newest reading, from which {@link #METERED_WATTS} is carried on to the newest report. */
+    static final int ANCHOR_WATTS = 24;
+
+    /** How much more than {@link #METERED_WATTS} its energy counter shows. */
+    static final int COUNTED_OFF_WATTS = 25;
+
+    /** The time between its reports. */
+    static final int PERIOD_SECONDS = 26;
 
     /** What its meter last showed, with nothing predicted since. It is not a number if that cannot be true. */
     static final int READ_WATTS = 27;
 
-    private static final int VALUES = 28;
-
-    public static final int DEAF = 1;
-    static final int CLOSED = 2;
-
-    /** It is idle, and a small load would show whether its like sleep. */
-    static final int UNTRIED = 4;
-
-    static final int FELL_SHORT = 8;
-
-    /** It needs a load that shows whether it follows at all. */
-    static final int UNEXAMINED = 16;
-
-    /** It has that load, which is left as it is. */
-    static final int EXAMINED = 32;
-
-    /** Its setpoint counts as zero, since it ends before a renewal could arrive. */
-    static final int LAPSING = 64;
-
-    // See Leeway.
-    static final int WAITING = 128;
-    static final int UNREADY_UP = 256;
-    static final int UNREADY_DOWN = 512;
-
-    static final int SET_ASIDE = 1024;
-    static final int RETIRED = 2048;
-
-    private static final int ORDER_FLAGS =
-            UNTRIED | UNEXAMINED | EXAMINED | LAPSING | WAITING | UNREADY_UP | UNREADY_DOWN;
-
-    static final int FLAG_BITS = 12;
-    private static final int TAU_SHIFT = FLAG_BITS + 3;
+    // Times, of two cells each.
+    static final int REPORTED = 28;
+    static final int HEARD = 30;
+    static final int ANSWERS_UNTIL = 32;
 
     /** Until this time the row tells where power is going. After it, the survey goes back to the unit. */
-    static final int ENOUGH_UNTIL = 0;
+    static final int ENOUGH_UNTIL = 34;
 
-    public static final int REPORTED = 1;
-    static final int HEARD = 2;
-    static final int START = 3;
-    static final int TURNS_TO_GOAL = 4;
-    static final int RENEW_BY = 5;
-    static final int COMMANDS_PAID_UNTIL = 6;
-    static final int TRUSTED_FROM = 7;
-    static final int HELD_UNTIL = 8;
-    static final int ANSWERS_UNTIL = 9;
-    static final int CHANGE_FROM = 10;
-    private static final int TIMES = 11;
+    static final int COMMANDS_PAID_UNTIL = 36;
+    static final int TRUSTED_FROM = 38;
+
+    /** When its maker allows the next change to a setpoint other than zero. */
+    static final int CHANGE_FROM = 40;
+
+    private static final int CELLS = 42;
+
+    static final int DEAF = 1;
+    static final int CLOSED = 1 << 1;
+    static final int FELL_SHORT = 1 << 2;
+    static final int SET_ASIDE = 1 << 3;
+    static final int RETIRED = 1 << 4;
+
+    // See Tier.Kind.
+    static final int SELDOM_HEARD = 1 << 5;
+    static final int RATIONED = 1 << 6;
+    static final int ON_PROBATION = 1 << 7;
+
+    // See Sparing.
+    static final int UNPROVABLE = 1 << 8;
+    static final int SPARED = 1 << 9;
+
+    /** It is idle, and a small load would show whether its like sleep. */
+    static final int UNTRIED = 1 << 10;
+
+    /** It needs a load that shows whether it follows at all. */
+    static final int UNEXAMINED = 1 << 11;
+
+    /** It has that load, which is left as it is. */
+    static final int EXAMINED = 1 << 12;
+
+    /** Its setpoint counts as zero, since it ends before a renewal could arrive. */
+    static final int LAPSING = 1 << 13;
+
+    // See Leeway.
+    static final int WAITING = 1 << 14;
+    static final int UNREADY_UP = 1 << 15;
+    static final int UNREADY_DOWN = 1 << 16;
+
+    /** It is waking, at a time that nothing foretells. */
+    static final int UNFORESEEN = 1 << 17;
+
+    /** Its power does more than settle: a change of setpoint is still to show in its reports, or it ramps or swings. */
+    static final int MOVING = 1 << 18;
+
+    /** Its setpoint is not zero. */
+    static final int LOADED = 1 << 19;
+
+    /** Its goal is zero. */
+    static final int IDLE = 1 << 20;
+
+    /** The last survey found it within reach, or steers it blind. */
+    static final int STEERED = 1 << 21;
+
+    /** Its budget of commands allows a renewal. */
+    static final int RENEWABLE = 1 << 22;
+
+    /** It allows a move too. */
+    static final int IN_BUDGET = 1 << 23;
+
+    /** Its maker allows it no setpoint now but the one in force, and zero. */
+    static final int LOCKED = 1 << 24;
+
+    static final int NO_TIER = -1;
 
     /** Rows from this slot on are never put off, which bounds the work that a new coordinator finds waiting. */
     private static final int MOST_PUT_OFF = 60_000;
@@ -135,16 +157,18 @@ public final class UnitTable {
     private final List<TrackedUnit> units;
     private final Makers makers;
     private final RowWriter writer = new RowWriter(this);
-    final Sparing sparing = new Sparing();
+    final Totals totals = new Totals(this);
+    final Renewals renewals = new Renewals(this);
+    final Placing placing;
+
+    /** For each flag, the slots that have it. */
+    private final BitSet[] flagged = new BitSet[Integer.SIZE];
+
     private final BitSet outdated = new BitSet();
     private final BitSet direct = new BitSet();
     private final Fetch fetch;
     private int directUnits;
-    private float[] values = {};
-    private double[] times = {};
-
-    /** The flags, the class of lag above them, and the class of settling time above that. */
-    private int[] traits = {};
+    private int[] cells = {};
 
     private boolean inUse;
 
@@ -153,6 +177,8 @@ public final class UnitTable {
         this.makers = makers;
         fetch = new Fetch(units);
         tails = new Tails(units, fetch);
+        placing = new Placing(this, makers);
+        Arrays.setAll(flagged, _ -> new BitSet());
     }
 
     /** Makes room for all the units. */
@@ -160,12 +186,11 @@ public final class UnitTable {
         changed.forEach(unit -> direct.set(unit.getSlot(), unit.getDirect()));
         directUnits = direct.cardinality();
         writer.sold(soldWatts);
-        int room = times.length / TIMES;
-        if (room < units.size()) {
-            room = Math.max(units.size(), room + room / 4);
-            values = Arrays.copyOf(values, room * VALUES);
-            times = Arrays.copyOf(times, room * TIMES);
-            traits = Arrays.copyOf(traits, room);
+        if (room() < units.size()) {
+            int room = Math.max(units.size(), room() + room() / 4);
+            cells = Arrays.copyOf(cells, room * CELLS);
+            placing.grow(room);
+            renewals.grow(room);
             tails.grow(room);
         }
     }
@@ -179,32 +204,67 @@ public final class UnitTable {
         return units.size();
     }
 
+    int room() {
+        return cells.length / CELLS;
+    }
+
     public TrackedUnit unit(int slot) {
         return units.get(slot);
     }
 
     public float value(int slot, int column) {
-        return values[slot * VALUES + column];
+        return Float.intBitsToFloat(cells[slot * CELLS + column]);
     }
 
-    public double seconds(int slot, int column) {
-        return times[slot * TIMES + column];
+    double seconds(int slot, int column) {
+        int at = slot * CELLS + column;
+        return Double.longBitsToDouble((cells[at] & 0xffff_ffffL) | ((long) cells[at + 1] << Integer.SIZE));
     }
 
-    public boolean is(int slot, int flag) {
-        return (traits[slot] & flag) != 0;
+    /** Whether it has any of these flags. */
+    boolean is(int slot, int flags) {
+        return (cells[slot * CELLS + FLAGS] & flags) != 0;
     }
 
     int flags(int slot) {
-        return traits[slot] & ((1 << FLAG_BITS) - 1);
+        return cells[slot * CELLS + FLAGS];
+    }
+
+    /** The slots that have this flag. The set changes with the rows, and is only to be read. */
+    BitSet with(int flag) {
+        return flagged[Integer.numberOfTrailingZeros(flag)];
+    }
+
+    /** Those of the slots that have any of these flags, as a new set. */
+    BitSet among(BitSet slots, int flags) {
+        var found = new BitSet();
+        for (int left = flags; left != 0; left &= left - 1) {
+            found.or(with(Integer.lowestOneBit(left)));
+        }
+        found.and(slots);
+        return found;
     }
 
     int lagClass(int slot) {
-        return (traits[slot] & ((1 << TAU_SHIFT) - 1)) >> FLAG_BITS;
+        return cells[slot * CELLS + CLASSES] & 0xff;
     }
 
     int tauClass(int slot) {
-        return traits[slot] >> TAU_SHIFT;
+        return (cells[slot * CELLS + CLASSES] >> 8) & 0xff;
+    }
+
+    /** The place of its tier among all, or {@link #NO_TIER}. */
+    int tier(int slot) {
+        return (cells[slot * CELLS + CLASSES] >> 16) - 1;
+    }
+
+    /** The low bits of the step at which its path begins. See {@link Paths}. */
+    int pathStart(int slot) {
+        return cells[slot * CELLS + PATH_START];
+    }
+
+    int pathSteps(int slot) {
+        return cells[slot * CELLS + PATH_STEPS];
     }
 
     public boolean isAnswering(int slot, double listenedSeconds) {
@@ -234,10 +294,11 @@ public final class UnitTable {
         return isPutOff(slot)
                 ? 0
                 : value(slot, 0)
-                        + value(slot, VALUES - 1)
-                        + seconds(slot, 0)
-                        + seconds(slot, TIMES - 1)
-                        + traits[slot]
+                        + value(slot, CELLS / 3)
+                        + value(slot, 2 * CELLS / 3 - 1)
+                        + cells[(slot + 1) * CELLS - 1]
+                        + placing.touch(slot)
+                        + renewals.bySeconds(slot)
                         + tails.touch(slot);
     }
 
@@ -254,7 +315,11 @@ public final class UnitTable {
         if (isPutOff(unit.slot)) {
             outdate(unit.slot);
         } else {
-            writer.writeOrders(unit, nowSeconds);
+            if (writer.writeRenewal(unit, nowSeconds)) {
+                placing.retime(unit.slot, nowSeconds);
+            } else {
+                follow(unit, nowSeconds);
+            }
             tails.write(unit);
         }
     }
@@ -271,24 +336,11 @@ public final class UnitTable {
     }
 
     private void write(TrackedUnit unit, double nowSeconds) {
-        sparing.note(unit);
+        totals.takeOut(unit.slot);
         writer.write(unit, nowSeconds);
+        placing.place(unit.slot, nowSeconds);
+        totals.putIn(unit.slot);
         tails.write(unit);
-    }
-
-    /** Fetches the next units that answer, and that a survey will have to go back to. */
-    void fetchUnfinished(int firstSlot, double nowSeconds, double listenedSeconds) {
-        fetch.clear();
-        for (int slot = firstSlot; slot < Math.min(rows(), firstSlot + Fetch.MOST); slot++) {
-            boolean unfinished = nowSeconds >= seconds(slot, ENOUGH_UNTIL)
-                    || nowSeconds < seconds(slot, TRUSTED_FROM)
-                    || is(slot, FELL_SHORT);
-            if (unfinished && listenedSeconds <= seconds(slot, ANSWERS_UNTIL)) {
-                fetch.add(slot);
-            }
-        }
-        fetch.links();
-        fetch.parts(false);
     }
 
     /** Passes on the units of these slots, quicker than one by one. */
@@ -296,24 +348,52 @@ public final class UnitTable {
         fetch.forEach(slots, action);
     }
 
-    /** Brings a row up to this time. Returns the unit's limits, and its schedule if its hold is renewed in time. */
-    Trajectory follow(TrackedUnit unit, double nowSeconds) {
-        return writer.writeOrders(unit, nowSeconds);
+    /** Brings a row up to this time, and to the unit's commands. */
+    void follow(TrackedUnit unit, double nowSeconds) {
+        totals.takeOut(unit.slot);
+        writer.writeOrders(unit, nowSeconds);
+        placing.place(unit.slot, nowSeconds);
+        totals.putIn(unit.slot);
     }
 
     void put(int slot, int column, double value) {
-        values[slot * VALUES + column] = (float) value;
+        cells[slot * CELLS + column] = Float.floatToRawIntBits((float) value);
     }
 
     void putSeconds(int slot, int column, double seconds) {
-        times[slot * TIMES + column] = seconds;
+        long bits = Double.doubleToRawLongBits(seconds);
+        cells[slot * CELLS + column] = (int) bits;
+        cells[slot * CELLS + column + 1] = (int) (bits >> Integer.SIZE);
     }
 
-    void putTraits(int slot, int flags, int lagClass, int tauClass) {
-        traits[slot] = flags | (lagClass << FLAG_BITS) | (tauClass << TAU_SHIFT);
+    void putClasses(int slot, int lagClass, int tauClass) {
+        cells[slot * CELLS + CLASSES] = lagClass | (tauClass << 8) | ((tier(slot) + 1) << 16);
     }
 
-    void putOrderFlags(int slot, int flags) {
-        traits[slot] = (traits[slot] & ~ORDER_FLAGS) | flags;
+    void putTier(int slot, int tier) {
+        cells[slot * CELLS + CLASSES] += (tier - tier(slot)) << 16;
+    }
+
+    void putPath(int slot, long startStep, int steps) {
+        cells[slot * CELLS + PATH_START] = (int) startStep;
+        cells[slot * CELLS + PATH_STEPS] = steps;
+    }
+
+    /** Of the flags in the mask, sets these and clears the rest. */
+    void putFlags(int slot, int mask, int flags) {
+        int flipped = (flags(slot) & mask) ^ flags;
+        cells[slot * CELLS + FLAGS] ^= flipped;
+        for (; flipped != 0; flipped &= flipped - 1) {
+            with(Integer.lowestOneBit(flipped)).flip(slot);
+        }
+    }
+
+    /** The same for a row that is in the totals. */
+    void reflag(int slot, int mask, int flags) {
+        if ((flags(slot) & mask) != flags) {
+            totals.takeOut(slot);
+            putFlags(slot, mask, flags);
+            totals.putIn(slot);
+        }
     }
 }

@@ -98,7 +98,7 @@ class UnitLinkTest {
     void theBudgetAllowsFewerThanTwentyCommandsInAnyTenSeconds() {
         List<Integer> sentMillis = new ArrayList<>();
         for (int millis = 0; millis < 60_000; millis += 10) {
-            if (UnitLink.spareCommands(link.paidUntilSeconds(), millis / 1e3) >= 1) {
+            if (millis / 1e3 >= UnitLink.sparesFromSeconds(link.paidUntilSeconds(), 1)) {
                 link.commandSent(millis / 1e3);
                 sentMillis.add(millis);
             }
