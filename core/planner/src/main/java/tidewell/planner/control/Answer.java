@@ -1,6 +1,5 @@
 package tidewell.planner.control;
 
-import static tidewell.planner.control.Forecast.STEPS;
 import static tidewell.planner.control.Forecast.STEP_SECONDS;
 import static tidewell.planner.control.Tuning.SPREAD_SECONDS;
 
@@ -9,7 +8,7 @@ final class Answer {
     private static final long UNKNOWN = -1;
 
     /** No move shows before this step. */
-    final int firstStep;
+    private final int firstStep;
 
     private final double settling;
     private final double rampPerStep;
@@ -17,18 +16,20 @@ final class Answer {
     // At each step, the newest move that has begun to arrive, and the share of the units that have it. Moves are
     // further
     // apart than their spread, so the others have the one before.
-    private final byte[] newest = new byte[STEPS + 1];
-    private final double[] arrived = new double[STEPS + 1];
+    private final byte[] newest;
+    private final double[] arrived;
 
-    private final double[] unmoved = new double[STEPS + 1];
+    private final double[] unmoved;
     private final int moves;
-    private double[][] effects = {};
 
     // A bit for each step at the ramp limit, in the last response and as the effects have it. They depend on no more.
     private long limited;
     private long effectsLimited = UNKNOWN;
 
-    Answer(Tier tier, double[] moveSeconds, double bandWatts) {
+    Answer(Tier tier, double[] moveSeconds, double bandWatts, int lastStep) {
+        newest = new byte[lastStep + 1];
+        arrived = new double[lastStep + 1];
+        unmoved = new double[lastStep + 1];
         settling = -Math.expm1(-STEP_SECONDS / tier.tauSeconds());
         rampPerStep = tier.rampWattsPerSecond() * STEP_SECONDS / bandWatts;
         moves = moveSeconds.length;
@@ -37,7 +38,7 @@ final class Answer {
         int unreached = 0;
         double power = (tier.meteredWatts - tier.levelWatts) / bandWatts;
         unmoved[0] = power;
-        for (int step = 1; step <= STEPS; step++) {
+        for (int step = 1; step <= lastStep; step++) {
             double leftBySeconds = step * STEP_SECONDS - lateSeconds;
             while (move + 1 < moves && moveSeconds[move + 1] < leftBySeconds) {
                 move++;
@@ -53,14 +54,14 @@ final class Answer {
         firstStep = unreached + 1;
     }
 
-    /** Adds to the path what these offsets, one for each move from {@code first} on, change in the tier's power. */
-    void addResponse(double[] offsets, int first, double[] path) {
+    /** Adds to the path what these offsets, one for each move and a stride apart, change in the tier's power. */
+    void addResponse(double[] offsets, int first, int stride, double[] path) {
         long limitedSteps = 0;
         double power = unmoved[firstStep - 1];
-        for (int step = firstStep; step <= STEPS; step++) {
+        for (int step = firstStep; step < unmoved.length; step++) {
             int move = newest[step];
-            double before = move == 0 ? 0 : offsets[first + move - 1];
-            double change = settling * (before + arrived[step] * (offsets[first + move] - before) - power);
+            double before = move == 0 ? 0 : offsets[first + (move - 1) * stride];
+            double change = settling * (before + arrived[step] * (offsets[first + move * stride] - before) - power);
             if (Math.abs(change) > rampPerStep) {
                 change = Math.copySign(rampPerStep, change);
                 limitedSteps |= 1L << step;
@@ -71,29 +72,34 @@ final class Answer {
         limited = limitedSteps;
     }
 
-    /** How the last response changes with each move's offset. At the ramp limit, asking for more changes nothing. */
-    double[][] effects() {
-        if (limited == effectsLimited) {
-            return effects;
-        }
-        if (effectsLimited == UNKNOWN) {
-            effects = new double[moves][];
-            for (int move = 0; move < moves; move++) {
-                effects[move] = new double[STEPS + 1];
-            }
-        }
+    /** How many of the moves have begun to show at a step. */
+    int movesShown(int step) {
+        return step < firstStep || step >= newest.length ? 0 : newest[step] + 1;
+    }
+
+    /** Whether the last response's effects differ from those that were last written. */
+    boolean hasNewEffects() {
+        return limited != effectsLimited;
+    }
+
+    /**
+     * Writes how the last response changes with each move's offset, into a row for each step. At the ramp limit, asking
+     * for more changes nothing.
+     */
+    void writeEffects(double[][] rows, int first, int stride) {
         effectsLimited = limited;
-        for (int move = 0; move < moves; move++) {
-            double[] effect = effects[move];
-            double share = 0;
-            for (int step = firstStep; step <= STEPS; step++) {
-                if ((limited >>> step & 1) == 0) {
-                    int since = newest[step] - move;
-                    share += settling * ((since == 0 ? arrived[step] : since == 1 ? 1 - arrived[step] : 0) - share);
-                }
-                effect[step] = share;
+        double[] shares = new double[moves];
+        for (int step = firstStep; step < newest.length; step++) {
+            double[] row = rows[step];
+            double rate = (limited >>> step & 1) == 0 ? settling : 0;
+            double input = arrived[step];
+            double inputBefore = 1 - input;
+            for (int move = newest[step]; move >= 0; move--) {
+                shares[move] += rate * (input - shares[move]);
+                row[first + move * stride] = shares[move];
+                input = inputBefore;
+                inputBefore = 0;
             }
         }
-        return effects;
     }
 }

@@ -5,7 +5,10 @@ import java.util.Arrays;
 /** Minimises {@code slope·x + x·curvature·x / 2} for a few dozen variables, each between bounds that include zero. */
 final class BoxedQuadratic {
     private final int size;
+
+    /** Each row ends at the diagonal. */
     private final double[][] curvature;
+
     private final double[] slope;
     private final double[] least;
     private final double[] most;
@@ -18,25 +21,40 @@ final class BoxedQuadratic {
 
     private final boolean[] pinned;
     private final double[] step;
+    private final double[] gradient;
+
+    /** Whether the root is that of the present curvature. */
+    private boolean factored;
 
     BoxedQuadratic(int size) {
         this.size = size;
-        curvature = new double[size][size];
+        curvature = new double[size][];
+        gradient = new double[size];
         slope = new double[size];
         least = new double[size];
         most = new double[size];
         free = new int[size];
-        root = new double[size][size];
+        root = new double[size][];
         pinned = new boolean[size];
         step = new double[size];
+        for (int i = 0; i < size; i++) {
+            curvature[i] = new double[i + 1];
+            root[i] = new double[size];
+        }
     }
 
     /** Makes room for another problem of the same size. */
     void clear() {
-        Arrays.fill(slope, 0);
+        clearSlope();
         for (double[] row : curvature) {
-            System.arraycopy(slope, 0, row, 0, size);
+            System.arraycopy(slope, 0, row, 0, row.length);
         }
+        factored = false;
+    }
+
+    /** The same, but the curvature stays. Unless that is added to, the next minimum costs far less. */
+    void clearSlope() {
+        Arrays.fill(slope, 0);
     }
 
     void bound(int i, double leastValue, double mostValue) {
@@ -50,27 +68,79 @@ final class BoxedQuadratic {
 
     /** The matrix is symmetric, and must end up positive definite. */
     void addCurvature(int i, int j, double amount) {
-        curvature[i][j] += amount;
-        curvature[j][i] = curvature[i][j];
+        curvature[Math.max(i, j)][Math.min(i, j)] += amount;
+        factored = false;
+    }
+
+    /** Adds so much of a row to the slope. It may end before the last variable. */
+    void addSlopes(double[] row, double amount) {
+        for (int i = 0; i < row.length; i++) {
+            slope[i] += amount * row[i];
+        }
+    }
+
+    /** Adds each row's product with itself to the curvature, by its weight. Four alike in length cost little more than one. */
+    void addCurvatures(double[][] rows, double[] weights) {
+        double[][] four = new double[4][];
+        double[] theirWeights = new double[4];
+        for (int next = 0; next < rows.length; ) {
+            int count = 0;
+            for (int length = rows[next].length;
+                    count < 4 && next < rows.length && rows[next].length == length;
+                    next++) {
+                four[count] = rows[next];
+                theirWeights[count] = weights[next];
+                count += weights[next] == 0 ? 0 : 1;
+            }
+            if (count > 0) {
+                Arrays.fill(four, count, 4, four[0]);
+                Arrays.fill(theirWeights, count, 4, 0);
+                addCurvatures(four[0], four[1], four[2], four[3], theirWeights);
+            }
+        }
+    }
+
+    private void addCurvatures(double[] a, double[] b, double[] c, double[] d, double[] weights) {
+        for (int i = 0; i < a.length; i++) {
+            double ofA = weights[0] * a[i];
+            double ofB = weights[1] * b[i];
+            double ofC = weights[2] * c[i];
+            double ofD = weights[3] * d[i];
+            double[] row = curvature[i];
+            for (int j = 0; j < row.length; j++) {
+                row[j] += (ofA * a[j] + ofB * b[j]) + (ofC * c[j] + ofD * d[j]);
+            }
+            factored = false;
+        }
     }
 
     /** An active-set method: go toward the free minimum, pin what hits a bound, and free what pulls away from one. */
     double[] minimum() {
         double[] x = new double[size];
-        freeCount = 0;
-        for (int i = 0; i < size; i++) {
-            pinned[i] = true;
-            if (!pressesOnBound(i, 0, slope[i])) {
-                free(i);
-            }
+        if (!factored) {
+            freeCount = 0;
+            Arrays.fill(pinned, true);
+            factored = true;
         }
+        System.arraycopy(slope, 0, gradient, 0, size);
+        release(x);
         for (int pass = 0; pass < 2 * size; pass++) {
-            newtonStep(x, pass == 0);
-            if (advance(x) && !release(x)) {
+            newtonStep();
+            boolean arrived = advance(x);
+            if (arrived && freeCount == size) {
+                break;
+            }
+            takeGradient(x);
+            if (arrived && !release(x)) {
                 break;
             }
         }
         return x;
+    }
+
+    /** What a step would gain if there were no curvature. */
+    double mostGain(double[] x) {
+        return -dot(slope, x, size);
     }
 
     /** Goes as far along the step as the bounds allow, and says whether that was all the way. */
@@ -100,7 +170,7 @@ final class BoxedQuadratic {
     private boolean release(double[] x) {
         int before = freeCount;
         for (int i = 0; i < size; i++) {
-            if (pinned[i] && !pressesOnBound(i, x[i], gradient(x, i))) {
+            if (pinned[i] && !pressesOnBound(i, x[i], gradient[i])) {
                 free(i);
             }
         }
@@ -111,7 +181,8 @@ final class BoxedQuadratic {
     private void free(int i) {
         double[] row = root[freeCount];
         for (int place = 0; place < freeCount; place++) {
-            row[place] = (curvature[i][free[place]] - dot(row, root[place], place)) * root[place][place];
+            double shared = curvature[Math.max(i, free[place])][Math.min(i, free[place])];
+            row[place] = (shared - dot(row, root[place], place)) * root[place][place];
         }
         row[freeCount] = 1 / Math.sqrt(Math.max(curvature[i][i] - dot(row, row, freeCount), 1e-12));
         free[freeCount++] = i;
@@ -145,15 +216,23 @@ final class BoxedQuadratic {
         return (gradient <= 0 && value >= most[i] - 1e-9) || (gradient >= 0 && value <= least[i] + 1e-9);
     }
 
-    private double gradient(double[] x, int i) {
-        return slope[i] + dot(curvature[i], x, size);
+    private void takeGradient(double[] x) {
+        for (int i = 0; i < size; i++) {
+            double[] row = curvature[i];
+            double own = x[i];
+            double sum = slope[i] + row[i] * own;
+            for (int j = 0; j < i; j++) {
+                sum += row[j] * x[j];
+                gradient[j] += row[j] * own;
+            }
+            gradient[i] = sum;
+        }
     }
 
     /** Solves for the variables that are not pinned, by their places in the root. */
-    private void newtonStep(double[] x, boolean atZero) {
+    private void newtonStep() {
         for (int place = 0; place < freeCount; place++) {
-            double gradient = atZero ? slope[free[place]] : gradient(x, free[place]);
-            step[place] = (-gradient - dot(root[place], step, place)) * root[place][place];
+            step[place] = (-gradient[free[place]] - dot(root[place], step, place)) * root[place][place];
         }
         for (int place = freeCount - 1; place >= 0; place--) {
             double[] row = root[place];

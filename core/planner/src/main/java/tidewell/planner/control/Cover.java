@@ -2,10 +2,8 @@ package tidewell.planner.control;
 
 import static tidewell.planner.control.Tuning.COVERED_RANDOM_SHARE;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 
@@ -19,15 +17,19 @@ final class Cover {
     private final int sign;
     private final double randomShare;
     private final double[] promptShares;
+    private int makers;
 
     /** @param withinSeconds how soon after their commands leave the substitutes must deliver */
     Cover(List<Tier> tiers, int sign, double withinSeconds, double randomShare) {
         this.randomShare = randomShare;
         this.tiers = tiers;
         this.sign = sign;
-        promptShares = tiers.stream()
-                .mapToDouble(tier -> tier.kind == Tier.Kind.PROBATION ? 0 : tier.shareAfter(withinSeconds))
-                .toArray();
+        promptShares = new double[tiers.size()];
+        for (int i = 0; i < promptShares.length; i++) {
+            Tier tier = tiers.get(i);
+            promptShares[i] = tier.kind == Tier.Kind.PROBATION ? 0 : tier.shareAfter(withinSeconds);
+            makers = Math.max(makers, tier.makers());
+        }
     }
 
     /** Shards are alike, so taking over a part of a lost one asks of each what the same loss at random would. */
@@ -38,20 +40,29 @@ final class Cover {
 
     /** What the loss of the worst domain would leave uncovered at the tiers' present loads, or 0. */
     double uncoveredNowWatts() {
-        return Math.max(
-                0, Arrays.stream(uncoveredWatts(presentLoadWatts())).max().orElse(0));
+        double worstWatts = 0;
+        for (double watts : uncoveredWatts(presentLoadWatts())) {
+            worstWatts = Math.max(worstWatts, watts);
+        }
+        return worstWatts;
     }
 
     /** The numbers of the makers whose loss would leave anything uncovered at those loads. */
     BitSet uncoveredMakers() {
         double[] watts = uncoveredWatts(presentLoadWatts());
-        var makers = new BitSet();
-        IntStream.range(0, watts.length - 1).filter(maker -> watts[maker] > 0).forEach(makers::set);
-        return makers;
+        var uncovered = new BitSet();
+        for (int maker = 0; maker < makers; maker++) {
+            uncovered.set(maker, watts[maker] > 0);
+        }
+        return uncovered;
     }
 
     private double[] presentLoadWatts() {
-        return tiers.stream().mapToDouble(tier -> sign * tier.levelWatts).toArray();
+        double[] watts = new double[tiers.size()];
+        for (int i = 0; i < watts.length; i++) {
+            watts[i] = sign * tiers.get(i).levelWatts;
+        }
+        return watts;
     }
 
     /** The share of its headroom that a tier gives in time. */
@@ -64,7 +75,7 @@ final class Cover {
      * where there is room to spare, and linear in the loads.
      */
     double[] uncoveredWatts(double[] loadWatts) {
-        int makers = tiers.stream().mapToInt(Tier::makers).max().orElse(0);
+
         double[] watts = new double[makers + 1];
         for (int i = 0; i < loadWatts.length; i++) {
             Tier tier = tiers.get(i);

@@ -10,7 +10,6 @@ import static tidewell.planner.control.Tuning.TAIL_SECONDS;
 import static tidewell.planner.control.Tuning.TRAILING_SECONDS;
 
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * How far each tier moves toward its duty in one revision. While a slow tier moves, the sum of the setpoints runs ahead
@@ -35,9 +34,10 @@ final class Drift {
         double quickLagSeconds = quickLagSeconds(tiers);
         // Slack would swallow the reserve, which moves a tier's duty by less than that.
         double slackShare = duties.isBuildingReserve() ? 0 : DUTY_SLACK_SHARE;
-        double[] away = IntStream.range(0, tiers.size())
-                .mapToDouble(i -> awayWatts(duties.restingWatts(i), tiers.get(i).levelWatts, slackShare) / bandWatts)
-                .toArray();
+        double[] away = new double[tiers.size()];
+        for (int i = 0; i < away.length; i++) {
+            away[i] = awayWatts(duties.restingWatts(i), tiers.get(i).levelWatts, slackShare) / bandWatts;
+        }
         double[] drifts = new double[away.length];
         for (int i = 0; i < away.length; i++) {
             Tier tier = tiers.get(i);
@@ -72,9 +72,6 @@ final class Drift {
 
     /** The lag of the tiers that follow the target, by their claims on a move. */
     static double quickLagSeconds(List<Tier> tiers) {
-        return tiers.stream()
-                        .mapToDouble(tier -> tier.pull() * tier.lagSeconds())
-                        .sum()
-                / tiers.stream().mapToDouble(Tier::pull).sum();
+        return Tier.sum(tiers, tier -> tier.pull() * tier.lagSeconds()) / Tier.sum(tiers, Tier::pull);
     }
 }

@@ -17,7 +17,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
-import java.util.stream.IntStream;
 
 /**
  * Where each tier should come to rest. Load stays on the quick units that took it, since handing it on is wear. Slow
@@ -46,8 +45,10 @@ final class Duties {
         sign = targetWatts > 0 ? 1 : -1;
         double watts = Math.abs(targetWatts);
         double[] following = fill(watts, tier -> tiers.get(tier).pull(), FOLLOWING_LOAD);
-        double[] even = fill(watts, tier -> side(tier).preferredWatts + 1, 1);
-        double[] usual = blend(following, even, Math.clamp((lastingShare - BASE_FROM) / (BASE_TO - BASE_FROM), 0, 1));
+        double evenShare = Math.clamp((lastingShare - BASE_FROM) / (BASE_TO - BASE_FROM), 0, 1);
+        double[] usual = evenShare == 0
+                ? following
+                : blend(following, fill(watts, tier -> side(tier).preferredWatts + 1, 1), evenShare);
         steady = lastingWatts >= STEADY_SHARE * watts;
         var cover = new Cover(tiers, sign, steady ? SUDDEN_COVER_SECONDS : COVER_SECONDS, coveredShare);
         double[] safest = slowestFirst(watts, cover);
@@ -58,17 +59,21 @@ final class Duties {
 
     /** Cover is linear in the loads, so each domain says how far to go from the usual loads to the safest. */
     private static double leastShareThatCovers(double[] usualWatts, double[] safestWatts) {
-        return IntStream.range(0, usualWatts.length)
-                .filter(domain -> usualWatts[domain] > Math.max(0, safestWatts[domain]))
-                .mapToDouble(domain -> Math.min(1, usualWatts[domain] / (usualWatts[domain] - safestWatts[domain])))
-                .max()
-                .orElse(0);
+        double share = 0;
+        for (int domain = 0; domain < usualWatts.length; domain++) {
+            if (usualWatts[domain] > Math.max(0, safestWatts[domain])) {
+                share = Math.max(share, usualWatts[domain] / (usualWatts[domain] - safestWatts[domain]));
+            }
+        }
+        return Math.min(1, share);
     }
 
     private static double[] blend(double[] from, double[] to, double share) {
-        return IntStream.range(0, from.length)
-                .mapToDouble(tier -> from[tier] + share * (to[tier] - from[tier]))
-                .toArray();
+        double[] blend = new double[from.length];
+        for (int tier = 0; tier < from.length; tier++) {
+            blend[tier] = from[tier] + share * (to[tier] - from[tier]);
+        }
+        return blend;
     }
 
     /** Loads the tiers in layers, each in proportion to the weights: first what their energy favours, up to a share. */

@@ -4,9 +4,8 @@ import static tidewell.planner.control.Tuning.EFFORT;
 import static tidewell.planner.control.Tuning.FULL_PRICE_EXPONENT;
 import static tidewell.planner.control.Tuning.ROOM_MARGIN;
 
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** A tier as steering sees it: one large battery, with a price on moving it. Power is in bands. */
 final class Lever {
@@ -54,16 +53,14 @@ final class Lever {
         double pull = pullWithRoom(tiers, course.wantedWatts());
         double[] drifts = Drift.bands(tiers, targets, duties, unwoundShare, first, round);
         double[] firstMoveSeconds = {course.moveSeconds()[0]};
-        return IntStream.range(0, drifts.length)
-                .mapToObj(i -> new Lever(
-                        tiers.get(i),
-                        new Answer(tiers.get(i), course.moveSeconds(), bandWatts),
-                        new Answer(tiers.get(i), firstMoveSeconds, bandWatts),
-                        bandWatts,
-                        EFFORT * pull / tiers.get(i).pull(),
-                        drifts[i],
-                        0))
-                .toList();
+        List<Lever> levers = new ArrayList<>(drifts.length);
+        for (int i = 0; i < drifts.length; i++) {
+            Tier tier = tiers.get(i);
+            var answer = new Answer(tier, course.moveSeconds(), bandWatts, Forecast.STEPS);
+            var abandoned = new Answer(tier, firstMoveSeconds, bandWatts, Course.LAST_ABANDONED_STEP);
+            levers.add(new Lever(tier, answer, abandoned, bandWatts, EFFORT * pull / tier.pull(), drifts[i], 0));
+        }
+        return levers;
     }
 
     /**
@@ -72,13 +69,12 @@ final class Lever {
      */
     private static double pullWithRoom(List<Tier> tiers, double moveWatts) {
         int sign = moveWatts > 0 ? 1 : -1;
-        double all = tiers.stream().mapToDouble(Tier::pull).sum();
+        double all = Tier.sum(tiers, Tier::pull);
         double pull = all;
         double leftWatts = Math.abs(moveWatts) * ROOM_MARGIN;
-        List<Tier> soonestFull = tiers.stream()
-                .sorted(Comparator.comparingDouble(tier -> tier.side(sign).roomWatts / tier.pull()))
-                .toList();
-        for (Tier tier : soonestFull.subList(0, Math.max(0, tiers.size() - 1))) {
+        List<Tier> soonestFull = Tier.sorted(tiers, tier -> tier.side(sign).roomWatts / tier.pull());
+        for (int i = 0; i < tiers.size() - 1; i++) {
+            Tier tier = soonestFull.get(i);
             double roomWatts = Math.max(0, tier.side(sign).roomWatts);
             if (roomWatts >= leftWatts * tier.pull() / pull) {
                 break;

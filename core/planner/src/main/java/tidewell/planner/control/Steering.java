@@ -15,17 +15,31 @@ final class Steering {
     private static final double CONVERGED = 0.002;
     private static final double ALLOCATION_WEIGHT = 20;
 
+    /** A step that could gain no more than this share of the cost is rounding. */
+    private static final double NO_GAIN = 1e-9;
+
+    /** A curvature that is off by less than this share leads to the same minimum, and about as soon. */
+    private static final double SAME_CURVATURE = 0.2;
+
     private final Course course;
-    private final List<Lever> levers;
     private final BoxedQuadratic problem;
-    private final double[] weighted = new double[STEPS + 1];
-    private final int moves;
+    private final int count;
     private final int size;
 
-    /** The sum of the first moves should lie between these. */
-    private final double leastSum;
+    private List<Lever> levers;
 
-    private final double mostSum;
+    /** The sum of the first moves should lie between these. */
+    private double leastSum;
+
+    private double mostSum;
+
+    /** At each step, how power changes with the offsets of the moves that have begun to show. */
+    private final double[][] effects;
+
+    // What the problem's curvature was made from. Most iterations change it at a few steps or at none.
+    private final double[] takenCurvature = new double[STEPS + 1];
+    private double takenSumWeight;
+    private boolean takenAbandonment;
 
     private final double[] path = new double[STEPS + 1];
     private final double[] slope = new double[STEPS + 1];
@@ -36,53 +50,76 @@ final class Steering {
     private final double[] abandonedSlope = new double[STEPS + 1];
     private final double[] abandonedCurvature = new double[STEPS + 1];
 
-    /** For each lever and move, how far the tier then is from its present level. */
+    /** For each move and then each lever, how far the tier then is from its present level. */
     private double[] offsets;
 
     /** The first move of each lever, and the {@link Course#risk} of the path that they begin. */
     record Moves(double[] bands, double risk) {
         double sum() {
-            return Arrays.stream(bands).sum();
+            double sum = 0;
+            for (double move : bands) {
+                sum += move;
+            }
+            return sum;
+        }
+
+        /** The same, whichever way each goes. */
+        double size() {
+            double sum = 0;
+            for (double move : bands) {
+                sum += Math.abs(move);
+            }
+            return sum;
         }
     }
 
-    private Steering(Course course, List<Lever> levers, double leastSum, double mostSum) {
+    /** For these levers, or the same with other bounds. */
+    Steering(Course course, List<Lever> levers) {
         this.course = course;
         this.levers = levers;
-
-        this.leastSum = leastSum;
-        this.mostSum = mostSum;
-        moves = course.moveSeconds().length;
-        size = levers.size() * moves;
+        count = levers.size();
+        size = count * course.moveSeconds().length;
         problem = new BoxedQuadratic(size);
         offsets = new double[size];
-        Arrays.setAll(offsets, i -> levers.get(i / moves).within(0));
+        effects = new double[STEPS + 1][];
+        for (int step = 0; step <= STEPS; step++) {
+            int shown = 0;
+            for (int lever = 0; lever < count; lever++) {
+                shown = Math.max(shown, levers.get(lever).answer().movesShown(step));
+            }
+            effects[step] = new double[shown * count];
+        }
     }
 
     /** The first moves are kept near a sum between these two, in bands. */
-    static Moves solve(Course course, List<Lever> levers, double leastSum, double mostSum) {
-        return new Steering(course, levers, leastSum, mostSum).solve();
-    }
-
-    private Moves solve() {
+    Moves solve(List<Lever> bounded, double leastBands, double mostBands) {
+        levers = bounded;
+        leastSum = leastBands;
+        mostSum = mostBands;
+        for (int i = 0; i < size; i++) {
+            offsets[i] = i < count ? levers.get(i).within(0) : offsets[i - count];
+        }
         descend();
         if (course.giveUp(path)) {
             descend();
         }
-        double[] first = new double[levers.size()];
-        Arrays.setAll(first, lever -> offsets[lever * moves]);
-        return new Moves(first, course.risk(path));
+        return new Moves(Arrays.copyOf(offsets, count), course.risk(path));
     }
 
     private void descend() {
         double cost = cost(offsets);
         for (int iteration = 0; iteration < MAX_ITERATIONS; iteration++) {
             double[] step = newtonStep();
+            if (problem.mostGain(step) <= NO_GAIN * cost) {
+                return;
+            }
             double[] trial = new double[size];
             double trialCost = Double.POSITIVE_INFINITY;
             for (int halvings = 0; halvings < MAX_HALVINGS && !(trialCost < cost); halvings++) {
                 double share = Math.scalb(1.0, -halvings);
-                Arrays.setAll(trial, i -> offsets[i] + share * step[i]);
+                for (int i = 0; i < size; i++) {
+                    trial[i] = offsets[i] + share * step[i];
+                }
                 trialCost = cost(trial);
             }
             if (!(trialCost < cost)) {
@@ -102,11 +139,12 @@ final class Steering {
         System.arraycopy(course.free(), 0, path, 0, path.length);
         System.arraycopy(course.free(), 0, abandonedPath, 0, path.length);
         double cost = ALLOCATION_WEIGHT * Math.pow(sumExcess(trial), 2);
-        for (int lever = 0; lever < levers.size(); lever++) {
-            levers.get(lever).answer().addResponse(trial, lever * moves, path);
-            levers.get(lever).abandoned().addResponse(trial, lever * moves, abandonedPath);
-            for (int move = 0; move < moves; move++) {
-                cost += effortWeight(lever) * Math.pow(effort(trial, lever, move), 2);
+        for (int lever = 0; lever < count; lever++) {
+            levers.get(lever).answer().addResponse(trial, lever, count, path);
+            levers.get(lever).abandoned().addResponse(trial, lever, count, abandonedPath);
+            double weight = effortWeight(lever);
+            for (int at = lever; at < size; at += count) {
+                cost += weight * effort(trial, at) * effort(trial, at);
             }
         }
         return cost
@@ -114,9 +152,8 @@ final class Steering {
                 + course.abandonedCost(abandonedPath, abandonedSlope, abandonedCurvature);
     }
 
-    private double effort(double[] trial, int lever, int move) {
-        int at = lever * moves + move;
-        return trial[at] - (move == 0 ? levers.get(lever).drift() : trial[at - 1]);
+    private double effort(double[] trial, int at) {
+        return trial[at] - (at < count ? levers.get(at).drift() : trial[at - count]);
     }
 
     private double effortWeight(int lever) {
@@ -125,7 +162,7 @@ final class Steering {
 
     private double sumExcess(double[] trial) {
         double sum = 0;
-        for (int at = 0; at < size; at += moves) {
+        for (int at = 0; at < count; at++) {
             sum += trial[at];
         }
         return sum - Math.clamp(sum, leastSum, mostSum);
@@ -133,88 +170,100 @@ final class Steering {
 
     /** It comes after the cost of the present offsets. */
     private double[] newtonStep() {
-        problem.clear();
-        double excess = sumExcess(offsets);
-        double sumWeight = excess == 0 ? 0 : ALLOCATION_WEIGHT;
-        for (int i = 0; i < size; i++) {
-            Lever lever = levers.get(i / moves);
-            problem.bound(i, lever.least() - offsets[i], lever.most() - offsets[i]);
-            double[] effect = lever.answer().effects()[i % moves];
-            double ownSumWeight = i % moves == 0 ? sumWeight : 0;
-            problem.addSlope(i, dot(effect, slope) + ownSumWeight * excess);
-            for (int step = 0; step <= STEPS; step++) {
-                weighted[step] = effect[step] * curvature[step];
-            }
-            for (int other = 0; other * moves <= i; other++) {
-                addCurvatures(i, other, lever.answer().firstStep);
-                problem.addCurvature(i, other * moves, ownSumWeight);
-            }
-            addEffort(i / moves, i % moves);
+        boolean abandonment = false;
+        for (int step = 0; step <= Course.LAST_ABANDONED_STEP; step++) {
+            abandonment |= abandonedCurvature[step] != 0;
         }
-        addAbandonment();
+        if (takeEffects() || takenAbandonment) {
+            startAfresh();
+        }
+        takenAbandonment = abandonment;
+        problem.clearSlope();
+        addCourse();
+        addSum();
+        for (int lever = 0; lever < count; lever++) {
+            addEffort(lever);
+        }
+        if (abandonment) {
+            addAbandonment();
+        }
         return problem.minimum();
     }
 
-    /** Between the variable whose effect is weighted and a lever's, up to itself. Four sums at once cost little more than one. */
-    private void addCurvatures(int i, int lever, int firstStep) {
-        Answer answer = levers.get(lever).answer();
-        double[][] effects = answer.effects();
-        double[] first = effects[0];
-        double[] second = effects[1];
-        double[] third = effects[2];
-        double[] fourth = effects[3];
-        double firstSum = 0;
-        double secondSum = 0;
-        double thirdSum = 0;
-        double fourthSum = 0;
-        for (int step = Math.max(firstStep, answer.firstStep); step <= STEPS; step++) {
-            double weight = weighted[step];
-            firstSum += weight * first[step];
-            secondSum += weight * second[step];
-            thirdSum += weight * third[step];
-            fourthSum += weight * fourth[step];
+    /** Says whether any has changed. */
+    private boolean takeEffects() {
+        boolean changed = false;
+        for (int lever = 0; lever < count; lever++) {
+            Answer answer = levers.get(lever).answer();
+            if (answer.hasNewEffects()) {
+                answer.writeEffects(effects, lever, count);
+                changed = true;
+            }
         }
-        for (int move = 0, j = lever * moves; move < moves && j <= i; move++, j++) {
-            double sum = switch (move) {
-                case 0 -> firstSum;
-                case 1 -> secondSum;
-                case 2 -> thirdSum;
-                case 3 -> fourthSum;
-                default -> dot(weighted, effects[move]);
-            };
-            problem.addCurvature(i, j, sum);
+        return changed;
+    }
+
+    /** Leaves only the curvature of effort, which never changes. */
+    private void startAfresh() {
+        problem.clear();
+        Arrays.fill(takenCurvature, 0);
+        takenSumWeight = 0;
+        for (int at = 0; at < size; at++) {
+            double weight = effortWeight(at % count);
+            problem.addCurvature(at, at, weight);
+            if (at >= count) {
+                problem.addCurvature(at - count, at - count, weight);
+                problem.addCurvature(at, at - count, -weight);
+            }
+        }
+    }
+
+    private void addCourse() {
+        double[] added = new double[STEPS + 1];
+        for (int step = 0; step <= STEPS; step++) {
+            problem.addSlopes(effects[step], slope[step]);
+            if (Math.abs(curvature[step] - takenCurvature[step]) > SAME_CURVATURE * takenCurvature[step]) {
+                added[step] = curvature[step] - takenCurvature[step];
+                takenCurvature[step] = curvature[step];
+            }
+        }
+        problem.addCurvatures(effects, added);
+    }
+
+    private void addSum() {
+        double excess = sumExcess(offsets);
+        double weight = excess == 0 ? 0 : ALLOCATION_WEIGHT;
+        for (int lever = 0; lever < count; lever++) {
+            problem.addSlope(lever, weight * excess);
+            for (int other = 0; other <= lever && weight != takenSumWeight; other++) {
+                problem.addCurvature(lever, other, weight - takenSumWeight);
+            }
+        }
+        takenSumWeight = weight;
+    }
+
+    private void addEffort(int lever) {
+        double weight = effortWeight(lever);
+        for (int at = lever; at < size; at += count) {
+            problem.bound(
+                    at,
+                    levers.get(lever).least() - offsets[at],
+                    levers.get(lever).most() - offsets[at]);
+            problem.addSlope(at, weight * effort(offsets, at));
+            if (at >= count) {
+                problem.addSlope(at - count, -weight * effort(offsets, at));
+            }
         }
     }
 
     private void addAbandonment() {
-        if (Arrays.stream(abandonedCurvature).allMatch(weight -> weight == 0)) {
-            return;
+        double[][] rows = new double[Course.LAST_ABANDONED_STEP + 1][count];
+        for (int lever = 0; lever < count; lever++) {
+            levers.get(lever).abandoned().writeEffects(rows, lever, count);
         }
-        double[][] effects = new double[levers.size()][];
-        for (int lever = 0; lever < effects.length; lever++) {
-            double[] effect = levers.get(lever).abandoned().effects()[0];
-            effects[lever] = effect;
-            Arrays.setAll(weighted, step -> effect[step] * abandonedCurvature[step]);
-            problem.addSlope(lever * moves, dot(effect, abandonedSlope));
-            for (int other = 0; other <= lever; other++) {
-                problem.addCurvature(lever * moves, other * moves, dot(weighted, effects[other]));
-            }
+        for (int step = 0; step < rows.length; step++) {
+            problem.addSlopes(rows[step], abandonedSlope[step]);
         }
-    }
-
-    private void addEffort(int lever, int move) {
-        int at = lever * moves + move;
-        double weight = effortWeight(lever);
-        problem.addSlope(at, weight * effort(offsets, lever, move));
-        problem.addCurvature(at, at, weight);
-        if (move > 0) {
-            problem.addSlope(at - 1, -weight * effort(offsets, lever, move));
-            problem.addCurvature(at - 1, at - 1, weight);
-            problem.addCurvature(at, at - 1, -weight);
-        }
-    }
-
-    private static double dot(double[] left, double[] right) {
-        return BoxedQuadratic.dot(left, right, STEPS + 1);
+        problem.addCurvatures(rows, abandonedCurvature);
     }
 }

@@ -31,6 +31,9 @@ public final class Targets {
         private double highWatts = Double.NEGATIVE_INFINITY;
         private double lowWatts = Double.POSITIVE_INFINITY;
 
+        /** Of this and all before it. Once the deadline has been lowered, an earlier target may outlast a later one. */
+        private double latestDeadlineSeconds = Double.NEGATIVE_INFINITY;
+
         public Target(long epoch, double watts, double bandWatts, double dueSeconds, double deadlineSeconds) {
             this.epoch = epoch;
             this.watts = watts;
@@ -76,10 +79,9 @@ public final class Targets {
         Target standing = newest();
         double bandWatts = bandWatts(newestAim, settings);
         if (bandWatts != standing.bandWatts) {
-            targets.set(
-                    targets.size() - 1,
-                    new Target(
-                            standing.epoch, standing.watts, bandWatts, standing.dueSeconds, standing.deadlineSeconds));
+            targets.removeLast();
+            append(new Target(
+                    standing.epoch, standing.watts, bandWatts, standing.dueSeconds, standing.deadlineSeconds));
         }
     }
 
@@ -97,6 +99,11 @@ public final class Targets {
                         && targets.get(1).deadlineSeconds + PROVABLE_SECONDS < target.dueSeconds)) {
             targets.removeFirst();
         }
+        append(target);
+    }
+
+    private void append(Target target) {
+        target.latestDeadlineSeconds = Math.max(target.deadlineSeconds, newest().latestDeadlineSeconds);
         targets.add(target);
     }
 
@@ -133,16 +140,21 @@ public final class Targets {
     }
 
     public Optional<Target> find(long epoch) {
-        return targets.reversed().stream()
-                .filter(target -> target.epoch == epoch)
-                .findFirst();
+        for (int i = targets.size() - 1; i >= 0; i--) {
+            if (targets.get(i).epoch == epoch) {
+                return Optional.of(targets.get(i));
+            }
+        }
+        return Optional.empty();
     }
 
     /** The targets whose deadline is still to come, newest first. */
     List<Target> open(double nowSeconds) {
-        return targets.reversed().stream()
-                .takeWhile(target -> target.deadlineSeconds > nowSeconds)
-                .toList();
+        List<Target> open = new ArrayList<>();
+        for (int i = targets.size() - 1; i >= 0 && targets.get(i).deadlineSeconds > nowSeconds; i--) {
+            open.add(targets.get(i));
+        }
+        return open;
     }
 
     /** How much of the newest target has been asked without a break since a time. */
@@ -207,8 +219,9 @@ public final class Targets {
     }
 
     public void observe(double watts, double nowSeconds) {
-        // Once the deadline has been lowered, an earlier target may outlast a later one.
-        for (Target target : targets) {
+
+        for (int i = targets.size() - 1; i >= 0 && targets.get(i).latestDeadlineSeconds > nowSeconds; i--) {
+            Target target = targets.get(i);
             if (target.deadlineSeconds > nowSeconds) {
                 target.highWatts = Math.max(target.highWatts, watts);
                 target.lowWatts = Math.min(target.lowWatts, watts);

@@ -4,8 +4,11 @@ import static tidewell.planner.control.Tuning.LAG_EXPONENT;
 import static tidewell.planner.control.Tuning.RINGING_RAMP_TAUS;
 import static tidewell.planner.control.Tuning.TYPICAL_MOVE;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import tidewell.planner.estimate.Decay;
 import tidewell.planner.estimate.Response;
 import tidewell.planner.estimate.TrackedUnit;
@@ -158,11 +161,23 @@ final class Tier {
     }
 
     static double loadedWatts(List<Tier> tiers, int sign) {
-        double watts = 0;
-        for (Tier tier : tiers) {
-            watts += tier.side(sign).loadedWatts;
+        return sum(tiers, tier -> tier.side(sign).loadedWatts);
+    }
+
+    /** Each revision takes dozens of these, and a stream would cost a small pool more than its units do. */
+    static double sum(List<Tier> tiers, ToDoubleFunction<Tier> term) {
+        double sum = 0;
+        for (int i = 0; i < tiers.size(); i++) {
+            sum += term.applyAsDouble(tiers.get(i));
         }
-        return watts;
+        return sum;
+    }
+
+    /** A new list, with the least first. Equal ones keep their order. */
+    static List<Tier> sorted(List<Tier> tiers, ToDoubleFunction<Tier> key) {
+        List<Tier> sorted = new ArrayList<>(tiers);
+        sorted.sort(Comparator.comparingDouble(key));
+        return sorted;
     }
 
     /** Takes on the running sums, for a survey. */
