@@ -92,10 +92,25 @@ public final class Forecast {
     }
 
     void add(Response response, Trajectory trajectory, double fromWatts, double fromSeconds) {
+        draw(1, response, trajectory, fromWatts, fromSeconds);
+    }
+
+    void subtract(Response response, Trajectory trajectory, double fromWatts, double fromSeconds) {
+        draw(-1, response, trajectory, fromWatts, fromSeconds);
+    }
+
+    private void draw(int sign, Response response, Trajectory trajectory, double fromWatts, double fromSeconds) {
         Schedule schedule = trajectory.schedule;
-        pen.begin(fromWatts, fromSeconds, response.tauClass(), response.tauSeconds(), response.rampWattsPerSecond());
+        pen.begin(
+                sign * fromWatts,
+                fromSeconds,
+                response.tauClass(),
+                response.tauSeconds(),
+                response.rampWattsPerSecond());
         for (int step = schedule.stepAt(fromSeconds - response.deadSeconds()); step < schedule.steps(); step++) {
-            pen.head(trajectory.goalWatts(step, response.gain()), schedule.untilSeconds(step) + response.deadSeconds());
+            pen.head(
+                    sign * trajectory.goalWatts(step, response.gain()),
+                    schedule.untilSeconds(step) + response.deadSeconds());
         }
     }
 

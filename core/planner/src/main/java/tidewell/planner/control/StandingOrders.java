@@ -1,6 +1,5 @@
 package tidewell.planner.control;
 
-import java.util.Arrays;
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.Trajectory;
 
@@ -11,8 +10,7 @@ import tidewell.planner.estimate.Trajectory;
  */
 final class StandingOrders {
 
-    private final Forecast followed = new Forecast();
-    private final Forecast believed = new Forecast();
+    private final Forecast beyond = new Forecast();
     private final Trajectory trajectory = new Trajectory();
     private double nowSeconds;
     private int sign;
@@ -21,8 +19,7 @@ final class StandingOrders {
     void clear(double nowSeconds, int sign) {
         this.sign = sign;
         this.nowSeconds = nowSeconds;
-        followed.clear(nowSeconds);
-        believed.clear(nowSeconds);
+        beyond.clear(nowSeconds);
     }
 
     /** The next revision takes back what it is asked beyond its usable power, and renews the rest. */
@@ -53,7 +50,7 @@ final class StandingOrders {
 
     private void addBelieved(TrackedUnit unit) {
         unit.limit(trajectory);
-        believed.add(unit.response, trajectory, unit.watts(), unit.link.reportSeconds());
+        beyond.subtract(unit.response, trajectory, unit.watts(), unit.link.reportSeconds());
     }
 
     private void addFollowed(TrackedUnit unit) {
@@ -61,18 +58,19 @@ final class StandingOrders {
             unit.limitToNameplate(trajectory);
             // A mean tells of the middle of its span.
             double readSeconds = unit.delivery.seconds() - unit.meterSpanSeconds() / 2;
-            followed.add(unit.response, trajectory, unit.delivery.watts(), readSeconds);
+            beyond.add(unit.response, trajectory, unit.delivery.watts(), readSeconds);
         } else {
             unit.limit(trajectory);
-            followed.add(unit.response, trajectory, unit.watts(), unit.link.reportSeconds());
+            beyond.add(unit.response, trajectory, unit.watts(), unit.link.reportSeconds());
         }
     }
 
     /** At each step of the forecast. */
     double[] watts() {
-        double[] watts = followed.watts();
-        double[] believedWatts = believed.watts();
-        Arrays.setAll(watts, step -> sign * Math.max(0, sign * (watts[step] - believedWatts[step])));
+        double[] watts = beyond.watts();
+        for (int step = 0; step < watts.length; step++) {
+            watts[step] = sign * Math.max(0, sign * watts[step]);
+        }
         return watts;
     }
 }
