@@ -47,10 +47,7 @@ public final class ReportRows {
     /** Adds an encoded {@code Report}. If it is malformed, its row is left unfinished. */
     public ReportRow decode(byte[] padded, int from, int to) throws InvalidProtocolBufferException {
         decoder.decode(padded, from, to, begin(addZeros(ReportRow.CELLS)));
-        // Storing a reference costs the collector a scan, even if it is the same.
-        if (encoded != padded) {
-            encoded = padded;
-        }
+        encoded = padded;
         ReportRow row = row(count - 1);
         row.set(ReportRow.SPAN, (long) from << Integer.SIZE | (to - from));
         return row;

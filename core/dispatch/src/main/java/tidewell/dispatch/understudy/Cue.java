@@ -23,6 +23,8 @@ sealed interface Cue {
 
     record Aimed(Consumer<Planner> call) implements Cue {}
 
+    record GaveUpEarlierAims() implements Cue {}
+
     /** Later reports make it needless. */
     record Passing(Consumer<Planner> call) implements Cue {}
 
@@ -32,6 +34,7 @@ sealed interface Cue {
             case Commanded(long stamp, var setpoints, long atMillis) -> planner.commanded(stamp, setpoints, atMillis);
             case Missed(var call) -> call.accept(planner);
             case Aimed(var call) -> call.accept(planner);
+            case GaveUpEarlierAims() -> planner.giveUpEarlierAims();
             case Passing(var call) -> call.accept(planner);
         }
     }

@@ -32,7 +32,7 @@ final class Script {
     record Line(Cue cue, long atMillis, long beforeReport) {}
 
     private final Deque<Line> lines = new ArrayDeque<>();
-    private final Deque<Cue> earlierAims = new ArrayDeque<>();
+    private final Deque<Line> earlierAims = new ArrayDeque<>();
     private final List<Unit> units = new ArrayList<>();
     private PoolSettings settings = PoolSettings.getDefaultInstance();
     private long forgottenStamp = Stamp.NONE;
@@ -72,13 +72,17 @@ final class Script {
                 forgottenMillis = line.atMillis();
             }
             case Cue.Missed _ -> forgottenMillis = line.atMillis();
-            case Cue.Aimed aimed -> {
-                earlierAims.addLast(aimed);
-                if (earlierAims.size() > EARLIER_AIMS) {
-                    earlierAims.removeFirst();
-                }
-            }
+            case Cue.Aimed _, Cue.GaveUpEarlierAims _ -> keepAim(line);
             case Cue.Passing _ -> {}
+        }
+    }
+
+    /** A deadline can be far longer than lines are kept. */
+    private void keepAim(Line line) {
+        earlierAims.addLast(line);
+        long bygoneMillis = line.atMillis() - 2L * settings.getDeadlineMs();
+        while (earlierAims.size() > (earlierAims.getFirst().atMillis() < bygoneMillis ? EARLIER_AIMS : MOST_LINES)) {
+            earlierAims.removeFirst();
         }
     }
 
@@ -109,7 +113,10 @@ final class Script {
         if (forgottenStamp != Stamp.NONE) {
             gist.add(new Cue.Commanded(forgottenStamp, Setpoints.getDefaultInstance(), forgottenMillis));
         }
-        gist.addAll(earlierAims);
+        earlierAims.stream()
+                .map(Line::cue)
+                .dropWhile(Cue.GaveUpEarlierAims.class::isInstance)
+                .forEach(gist::add);
         return Stream.concat(gist.stream().map(cue -> new Line(cue, NEVER, 0)), lines.stream())
                 .toList();
     }

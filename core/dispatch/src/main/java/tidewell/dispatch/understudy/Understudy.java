@@ -187,7 +187,7 @@ public final class Understudy implements Planner {
 
     @Override
     public void giveUpEarlierAims() {
-        take(new Cue.Aimed(Planner::giveUpEarlierAims));
+        take(new Cue.GaveUpEarlierAims());
     }
 
     private void take(Cue cue) {

@@ -1,0 +1,144 @@
+package tidewell.dispatch.understudy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.planner.Figures;
+import tidewell.planner.Outlook;
+import tidewell.planner.Planner;
+import tidewell.planner.Proof;
+import tidewell.protocol.Aim;
+import tidewell.protocol.Pools;
+import tidewell.protocol.ReportRow;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Report;
+import tidewell.testkit.VirtualTime;
+
+/** A leader's planner and an understudy are told the same of two units, and then the understudy takes over. */
+class UnderstudyTest {
+    private static final PoolSettings POOL = Pools.defaults("north", 100_000);
+    private static final int WATTS = 50_000;
+    private static final int PERIOD_MILLIS = 500;
+
+    private final VirtualTime time = new VirtualTime(0);
+    private final Checkpoint checkpoint = new Checkpoint();
+    private final Planner leader = Planner.create();
+    private final Understudy understudy = new Understudy(Planner::create, checkpoint, time);
+    private final List<Planner> both = List.of(leader, understudy);
+    private int revision;
+
+    UnderstudyTest() {
+        List<Unit> units = IntStream.range(0, 2)
+                .mapToObj(slot -> Unit.newBuilder()
+                        .setSlot(slot)
+                        .setName("u" + slot)
+                        .setMaker("acme")
+                        .setDischargeW(2 * WATTS)
+                        .setChargeW(2 * WATTS)
+                        .setCapacityWh(200_000)
+                        .build())
+                .toList();
+        both.forEach(planner -> planner.enrol(POOL, units));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3_000, 10_000, 27_000, 60_000})
+    void aUnitThatIsCommandedUnheardIsNeverProvedToBeAtRest(int silentMillis) {
+        load(60_000, WATTS, WATTS);
+        load(silentMillis, WATTS);
+
+        Proof.Extremes proved = successor().proof(time.nowMillis()).extremes(0, time.nowMillis());
+
+        assertThat(proved.lowWatts()).isBetween(2.0 * WATTS, 3.1 * WATTS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMeterThatWasWrongLongAgoIsKnownOnlyFromTheCheckpoint(boolean taught) {
+        load(20_000, WATTS, -WATTS);
+        for (int i = 0; i < 80; i++) {
+            step(0, 0, 0);
+        }
+        if (taught) {
+            checkpoint.put(new Checkpoint.Piece(0, 2, leader.lessons(0, 2, 1, time.nowMillis()), time.nowMillis()));
+        }
+
+        List<Figures.Suspect> known = leader.troubles(time.nowMillis(), 0, 9).page();
+
+        assertThat(known).extracting(Figures.Suspect::unit).containsExactly("u1");
+        assertThat(successor().troubles(time.nowMillis(), 0, 9).page()).isEqualTo(taught ? known : List.of());
+    }
+
+    @Test
+    void aTargetIsJudgedHoweverManyHaveComeWithinItsDeadline() {
+        both.forEach(
+                planner -> planner.enrol(POOL.toBuilder().setDeadlineMs(300_000).build(), List.of()));
+        for (int epoch = 1; epoch < 100; epoch++) {
+            understudy.aim(epoch, new Aim(2 * WATTS, 0), time.nowMillis());
+            load(2_000, WATTS, WATTS);
+        }
+
+        assertThat(successor().outlook(2, time.nowMillis(), false)).isInstanceOf(Outlook.Met.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 21})
+    void aimsThatWereGivenUpLongAgoAreForgottenInAnyNumber(int calls) {
+        for (int call = 0; call < calls; call++) {
+            if (call % 2 == 0) {
+                understudy.aim(1, new Aim(2 * WATTS - call, 0), time.nowMillis());
+            } else {
+                understudy.giveUpEarlierAims();
+            }
+            load(20_000, WATTS, WATTS);
+        }
+
+        assertThat(successor().plan(time.nowMillis()).allocatedWatts()).isGreaterThan(WATTS);
+    }
+
+    private Planner successor() {
+        assertThat(understudy.lead(Long.MAX_VALUE)).isTrue();
+        return understudy;
+    }
+
+    private void load(int forMillis, int... deliveredWatts) {
+        for (int passed = 0; passed < forMillis; passed += PERIOD_MILLIS) {
+            step(WATTS, deliveredWatts);
+        }
+    }
+
+    /** Both units are commanded, and those with a delivery report it. */
+    private void step(int setpointWatts, int... deliveredWatts) {
+        var commands = Setpoints.newBuilder();
+        IntStream.range(0, 2)
+                .forEach(slot -> commands.addSlots(slot).addWatts(setpointWatts).addHoldMs(3_000));
+        revision++;
+        both.forEach(planner -> planner.commanded(Stamp.of(1, revision), commands.build(), time.nowMillis()));
+        time.skip(PERIOD_MILLIS);
+        for (int slot = 0; slot < deliveredWatts.length; slot++) {
+            Report report = Report.newBuilder()
+                    .setSlot(slot)
+                    .setBootId(1)
+                    .setClockMs(time.nowMillis())
+                    .setEpoch(1)
+                    .setRevision(revision)
+                    .setAppliedAgeMs(450)
+                    .setHoldLeftMs(2_550)
+                    .setSetpointW(setpointWatts)
+                    .setDeliveredW(deliveredWatts[slot] + revision % 7)
+                    .setChargePct(50)
+                    .setDischargeLimitW(2 * WATTS)
+                    .setChargeLimitW(2 * WATTS)
+                    .build();
+            both.forEach(planner -> planner.heard(ReportRow.of(report), time.nowMillis()));
+        }
+        understudy.follow(time.nowMillis());
+    }
+}
