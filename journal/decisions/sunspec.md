@@ -50,7 +50,7 @@ The danger is the timer. It is optional, shows no countdown, is reported to be m
 | Try it with a small setpoint, and watch the power | It would admit a device that reverts without clearing its mode. But it steers with no command, and a crash leaves that setpoint on the very device that fails. |
 | **Try it with a window that limits nothing** | Harmless at any moment. It costs 11.5 s at each start, and may refuse a sound device. |
 
-The trial uses the longest timer, so that it also finds another client that polls every few seconds. Model 704 has no harmless setpoint, so it gets no trial.
+The trial uses the longest timer, so that it also finds another client that polls every few seconds. Model 704 has no harmless setpoint, so it gets no trial. It is withdrawn once a setpoint is found to have outlived its timer.
 
 A timer that any request restarts brought three rules. The timer shrinks with the hold, or an agent that died at 9.9 s of 10 would leave its setpoint until 19.9 s.
 The agent falls silent when a release does not work, or its own polls would hold the setpoint for ever. And a rate that differs from the one written for 3 s counts as a dropped setpoint.

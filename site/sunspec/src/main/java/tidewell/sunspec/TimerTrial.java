@@ -10,7 +10,7 @@ import tidewell.agent.Agent;
  */
 final class TimerTrial {
     /** A device may count in whole seconds. */
-    private static final long SLACK_MILLIS = 1_500;
+    static final long SLACK_MILLIS = 1_500;
 
     /** A look that is later shows nothing: a longer timer or a reboot may have ended the window. */
     private static final long IN_TIME_MILLIS = 2_000;

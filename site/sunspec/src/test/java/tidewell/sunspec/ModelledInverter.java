@@ -63,6 +63,7 @@ final class ModelledInverter implements Bus {
     IntUnaryOperator keptSeconds = seconds -> seconds;
 
     IntUnaryOperator countedSeconds = seconds -> seconds;
+    boolean timerReleases = true;
     boolean refusesRelease;
     int releases;
 
@@ -174,7 +175,7 @@ final class ModelledInverter implements Bus {
     }
 
     void pass(long millis) {
-        if (nowMillis >= revertsMillis) {
+        if (nowMillis >= revertsMillis && timerReleases) {
             leaveRemoteControl();
         }
         int wanted =

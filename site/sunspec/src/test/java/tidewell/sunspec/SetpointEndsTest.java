@@ -93,6 +93,24 @@ class SetpointEndsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anInverterIsWithdrawnIfItsTimerDidNotEndWhatTheAgentCouldNot(boolean broken) {
+        var bench = Bench.ready(device);
+        device.timerReleases = !broken;
+        bench.command(2_000, 4_000);
+        device.failingFrom = device.calls + 1;
+        device.failingCalls = 1_000_000;
+        bench.pass(15_000);
+        device.failingCalls = 0;
+        bench.pass(20_000);
+
+        assertThat(device.steered()).isFalse();
+        assertThat(bench.report.getWithdrawn()).isEqualTo(broken);
+        assertThat(bench.complaints.toString().contains("did not end a setpoint"))
+                .isEqualTo(broken);
+    }
+
+    @ParameterizedTest
     @CsvSource({"1, false", "1, true", "7, false", "7, true"})
     void whicheverCallsToTheBusFail(int calls, boolean failedWritesAct) {
         for (int first = 1; first <= 400; first++) {

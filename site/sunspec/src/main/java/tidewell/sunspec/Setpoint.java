@@ -1,0 +1,117 @@
+package tidewell.sunspec;
+
+/** Works out the power to write for a command: with the baseline, any nudge and the sun, and within every limit. */
+final class Setpoint {
+    /** A house is followed no more often than this, and only for changes of this share of the rating. */
+    private static final long FOLLOW_MILLIS = 500;
+
+    private static final double FOLLOW_SHARE = 0.004;
+
+    /** Of the rating. A setpoint that passes its site's limit by more, and cannot be changed, is ended. */
+    private static final double EXCESS_SHARE = 0.02;
+
+    private final Delivery delivery;
+    private final Options options;
+
+    /** As it was commanded. */
+    private int followedWatts;
+
+    /** That setpoint with the baseline, the same with any nudge, and what was last written for it. */
+    private double askedWatts;
+
+    private double nudgedWatts;
+    private double writtenWatts;
+    private long writtenMillis;
+
+    Setpoint(Delivery delivery, Options options) {
+        this.delivery = delivery;
+        this.options = options;
+    }
+
+    /**
+     * Gives what to write, or NaN if the battery cannot move that way.
+     *
+     * @param held the command before it is still in force
+     */
+    double follow(Controls known, int commandedWatts, double baselineWatts, boolean held, long nowMillis) {
+        boolean asBefore = options.hasCommandGap() && commandedWatts == followedWatts && held;
+        askedWatts = asBefore ? askedWatts : withinLimits(known, baselineWatts + commandedWatts);
+        followedWatts = commandedWatts;
+        if (isInVain()) {
+            return Double.NaN;
+        }
+        nudgedWatts = nudged(known);
+        double watts = asBefore ? writtenWatts : toWrite(known, nudgedWatts);
+        // Before the write, which may take effect even if it seems to fail.
+        delivery.steered(followedWatts, nudgedWatts, nowMillis);
+        return watts;
+    }
+
+    boolean isInVain() {
+        return delivery.isInVain(askedWatts);
+    }
+
+    boolean passesItsSitesLimit(Controls known) {
+        return Math.abs(askedWatts - delivery.connection().within(askedWatts)) > EXCESS_SHARE * ratedWatts(known);
+    }
+
+    void written(double watts, long nowMillis) {
+        writtenWatts = watts;
+        writtenMillis = nowMillis;
+    }
+
+    double writtenWatts() {
+        return writtenWatts;
+    }
+
+    boolean hasSun(Controls known) {
+        return options.setpointHasSun() && known instanceof SetpointControls;
+    }
+
+    /** NaN if no write is due. */
+    double adjustedWatts(Controls known, long nowMillis) {
+        boolean follows =
+                delivery.ownControl().followsItsHouse() || delivery.connection().isLimited();
+        if (follows) {
+            delivery.baselineWatts(nowMillis).ifPresent(own -> askedWatts = withinLimits(known, own + followedWatts));
+        }
+        double batteryWatts = nudged(known);
+        double watts = toWrite(known, batteryWatts);
+        boolean due = follows
+                ? nowMillis >= writtenMillis + FOLLOW_MILLIS
+                        && Math.abs(watts - writtenWatts) > FOLLOW_SHARE * ratedWatts(known)
+                : batteryWatts != nudgedWatts;
+        if (due || follows) {
+            delivery.steered(followedWatts, batteryWatts, nowMillis);
+        }
+        nudgedWatts = due ? batteryWatts : nudgedWatts;
+        return due ? watts : Double.NaN;
+    }
+
+    private double ratedWatts(Controls known) {
+        return new Limits(known.device()).ratedWatts().orElse(Math.abs(askedWatts));
+    }
+
+    private double nudged(Controls known) {
+        double watts = delivery.nudged(askedWatts, ratedWatts(known));
+        return watts == askedWatts ? watts : withinLimits(known, watts);
+    }
+
+    private double withinLimits(Controls known, double watts) {
+        return withinItsOwnLimits(known, delivery.connection().within(watts));
+    }
+
+    double withinItsOwnLimits(Controls known, double watts) {
+        var limits = new Limits(known.device());
+        return Math.clamp(
+                watts,
+                -limits.chargeWatts(delivery.offGridWatts()).orElse(Integer.MAX_VALUE),
+                limits.dischargeWatts(delivery.sunWatts()).orElse(Integer.MAX_VALUE));
+    }
+
+    private double toWrite(Controls known, double batteryWatts) {
+        return Math.min(
+                batteryWatts + (hasSun(known) ? delivery.sunWatts() : 0),
+                new Limits(known.device()).outputWatts().orElse(Integer.MAX_VALUE));
+    }
+}
