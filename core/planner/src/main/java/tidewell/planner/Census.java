@@ -138,7 +138,11 @@ final class Census {
                 byMaker.stream().mapToInt(Figures.Maker::answering).sum(),
                 Math.round(count.readWatts()),
                 Math.round(count.baselineWatts()),
-                Math.round(heldWatts),
+                // The survey may be older than the count, and presumes what a unit will give later.
+                Math.round(
+                        Math.abs(heldWatts) > Math.abs(count.lostFromSightWatts())
+                                ? heldWatts
+                                : count.lostFromSightWatts()),
                 up.figures(targetWatts),
                 down.figures(targetWatts),
                 byMaker,

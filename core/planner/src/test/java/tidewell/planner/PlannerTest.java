@@ -183,6 +183,23 @@ class PlannerTest {
     }
 
     @Test
+    void powerThatLeavesTheSumWithASilentUnitCountsAsHeldAtOnce() {
+        planner.heard(ReportRow.of(idle(0).setDeliveredW(5_000).build()), START_MILLIS);
+        Figures figures;
+        long millis = START_MILLIS;
+        do {
+            millis += 500;
+            for (int slot = 1; slot < UNITS; slot++) {
+                planner.heard(ReportRow.of(idle(slot).setClockMs(millis).build()), millis);
+            }
+            figures = planner.figures(millis);
+        } while (figures.answering() == UNITS);
+
+        assertThat(figures.deliveredWatts()).isZero();
+        assertThat(figures.heldWatts()).isCloseTo(5_000, within(500L));
+    }
+
+    @Test
     void anIdlePoolThatIsNearlyEmptyCoversOnlyDownward() {
         IntStream.range(0, UNITS)
                 .forEach(slot ->

@@ -5,6 +5,9 @@ public final class Headcount {
     /** Usable power that differs by less than this share is alike. Baselines wander by as much. */
     private static final double ALIKE_SHARE = 0.005;
 
+    /** Longer than from one status to the next. */
+    private static final double JUST_NOW_SECONDS = 2;
+
     // By the number of the maker.
     public final int[] answering;
     public final int[] silent;
@@ -14,6 +17,7 @@ public final class Headcount {
     private int unread;
     private double readWatts;
     private double deliveredWatts;
+    private double lostFromSightWatts;
     private double baselineWatts;
     private double upWatts;
     private double downWatts;
@@ -33,6 +37,9 @@ public final class Headcount {
         int maker = (int) table.value(slot, UnitTable.MAKER);
         if (!table.isAnswering(slot, listenedSeconds)) {
             silent[maker]++;
+            if (table.seconds(slot, UnitTable.ANSWERS_UNTIL) > listenedSeconds - JUST_NOW_SECONDS) {
+                lostFromSightWatts += table.value(slot, UnitTable.METERED_WATTS);
+            }
             outOfReach++;
             return;
         }
@@ -77,6 +84,11 @@ public final class Headcount {
     /** A belief: readings, carried on to their reports as if the units followed their setpoints. */
     public double deliveredWatts() {
         return deliveredWatts;
+    }
+
+    /** What the units that have just fallen silent gave last. It has left the sums, and may still flow. */
+    public double lostFromSightWatts() {
+        return lostFromSightWatts;
     }
 
     public double baselineWatts() {
