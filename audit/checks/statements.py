@@ -227,10 +227,12 @@ def even_steps(samples: list[Sample], start: float, end: float) -> Iterator[tupl
 def _corridor_steps(history: History, pool: str) -> Iterator[tuple[float, float, float, float]]:
     """While a target was in force: each step's seconds and power, and the edges. One that ran out is no edge."""
     taken, samples = targets_by_pool(history)[pool], samples_of(history, pool, -inf, inf)
+    # An epoch that carries a target on keeps it no longer.
+    until = {each.seq: kept_until(history, each) for each in targets(history) if each.pool == pool}
     for _, start, end in requests(history, pool):
         for at, seconds, true_kw in even_steps(samples, start, end):
             recent = [each for each in in_force(taken, at - DEADLINE_S, at)
-                      if kept_until(history, each) > at - DEADLINE_S]
+                      if min(kept_until(history, each), until.get(each.seq, -inf)) > at - DEADLINE_S]
             bounds_kw = corridor_bounds_kw(history, recent, at)
             yield seconds, true_kw, min(bounds_kw), max(bounds_kw)
 

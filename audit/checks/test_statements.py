@@ -47,6 +47,11 @@ class OwnFigures(unittest.TestCase):
         self.assertTrue(passes(shortfall_is_true, history, shortfall_kwh=lacking_kwh, requested_up_kwh=0.28))
         self.assertFalse(passes(shortfall_is_true, history, shortfall_kwh=0.97 * lacking_kwh, requested_up_kwh=0.28))
 
+    def test_a_schedule_that_ran_alone_is_no_edge_of_the_next_target(self) -> None:
+        history = history_of([(0, 0), (50, 100)], [(-1, 0), (70, 0)])
+        history.revisions.append(history.revisions[0]._replace(epoch=9, proposed=START + 45, carried_on=True))
+        self.assertTrue(passes(shortfall_is_true, history, shortfall_kwh=10 * 97 / 3600, requested_up_kwh=0.28))
+
     def test_a_second_without_a_sample_is_not_one_without_power(self) -> None:
         history = history_of([(0, 50), (10, 100)], [(-1, 50), (5, 50), (9, 100), (15, 100), (19, 0), (30, 0)])
         self.assertTrue(passes(pjm_scores_are_true, history, pjm_precision=1))
