@@ -25,4 +25,4 @@ The command only asks, waits, and judges the sealed series.
 **Cost.** With no test, a check for each report. During one, each replica has a second planner with a row for each slot up to the group's last.
 
 **Not confirmed.** The search found the operators' page with 30 s and five minutes, and only the first pages of the PQ conditions and of PJM's Manual 12. [The docs](../../docs/operating/going-live.md#profiles) list what rests on less.
-PJM's score cannot fail a dip of 15%, so only the German profile does.
+PJM's score cannot fail a dip of 15%, so its profile has a limit of our own besides. PJM's test signals are not ours to ship, so `--signal` reads one.

@@ -13,6 +13,7 @@ import tidewell.catalog.NodeAddress;
 import tidewell.catalog.Placement;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.desk.fleet.CatalogApi;
+import tidewell.desk.record.http.LoggedStops;
 import tidewell.desk.record.http.SettlementRoutes;
 import tidewell.desk.record.http.Settler;
 import tidewell.dispatch.StallWatch;
@@ -157,8 +158,8 @@ public final class NodeCore implements AutoCloseable {
         new TroubleRoute(catalog, whereabouts, pools, calls).mount(router);
         metrics.mount(router, selfCheck);
         Description.mount(router);
-        CatalogApi.mount(router, catalog, clock);
         var logs = parts.own(new ClusterLogs(config, premises.archive(), catalog, calls, shell.credentials()));
+        CatalogApi.mount(router, catalog, clock, new LoggedStops(logs));
         SettlementRoutes.mount(router, logs);
         parts.own(new Settler(premises.archive(), logs, clock)).keepSettling(loop("settling the series"));
         return targets;

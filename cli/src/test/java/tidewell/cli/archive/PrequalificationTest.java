@@ -47,7 +47,8 @@ class PrequalificationTest {
     void aDipOf15PercentFailsWithItsPhaseNamed() throws IOException {
         Profile whole = Profile.read("de-afrr");
         Run run = run(
-                new Profile("", null, whole.tolerances(), null, whole.phases().subList(0, 2)),
+                new Profile(
+                        "", null, whole.tolerances(), null, null, whole.phases().subList(0, 2)),
                 "units: 16, duration_s: 2, hardware: real, events: [{at_s: 1500, do: derate, to_pct: 27.1, for_s: 20}]");
         assertThat(run.pool.wattsByMillis().ceilingEntry(1_512_000L).getValue() / 1e3)
                 .isCloseTo(0.85 * run.kw, withinPercentage(3));
@@ -62,10 +63,29 @@ class PrequalificationTest {
     }
 
     @Test
+    void aDipOf15PercentFailsPjmsTestToo() throws IOException {
+        Profile whole = Profile.read("pjm");
+        Run run = run(
+                new Profile(
+                        "",
+                        null,
+                        null,
+                        whole.leastScorePct(),
+                        whole.tracking(),
+                        whole.phases().subList(2, 3)),
+                "units: 16, duration_s: 2, hardware: real, events: [{at_s: 500, do: derate, to_pct: 27.1, for_s: 20}]");
+
+        assertThat(run.pool.wattsByMillis().ceilingEntry(512_000L).getValue() / 1e3)
+                .isCloseTo(0.85 * run.kw, withinPercentage(3));
+        assertThat(run.verdict.faults()).singleElement().asString().startsWith("phase 'full power': 4");
+    }
+
+    @Test
     void thePoolDeliversAndIsPaidWithoutItsGroup() throws IOException {
         Profile whole = Profile.read("de-afrr");
         Run run = run(
-                new Profile("", null, whole.tolerances(), null, whole.phases().subList(1, 2)),
+                new Profile(
+                        "", null, whole.tolerances(), null, null, whole.phases().subList(1, 2)),
                 "units: 60, duration_s: 1000");
         assertThat(run.verdict.faults()).isEmpty();
         for (String way : new String[] {"up", "down"}) {

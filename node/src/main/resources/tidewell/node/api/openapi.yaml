@@ -410,7 +410,7 @@ paths:
       tags: [fleet]
       x-access: administer
       summary: Takes units out of dispatch, and has them follow these steps
-      description: The same group and steps change nothing until that test is stopped or forgotten. `tidewell prequalify` also judges it.
+      description: The same group and steps change nothing until that test is stopped or forgotten. A stopped pool refuses a new one, so a node without a replica of the pool redirects. `tidewell prequalify` also judges it.
       parameters:
         - $ref: "#/components/parameters/pool"
         - $ref: "#/components/parameters/dryRun"

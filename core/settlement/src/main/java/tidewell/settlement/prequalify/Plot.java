@@ -72,6 +72,18 @@ final class Plot {
         svg.append("'/>");
     }
 
+    void area(String style, IntToDoubleFunction lows, IntToDoubleFunction highs) {
+        svg.append("<polygon class='").append(style).append("' points='");
+        for (int i = 0; i < 2 * seconds; i++) {
+            int t = Math.min(i, 2 * seconds - 1 - i);
+            svg.append(tenths(x(t)))
+                    .append(',')
+                    .append(tenths(y((i < seconds ? lows : highs).applyAsDouble(t))))
+                    .append(' ');
+        }
+        svg.append("'/>");
+    }
+
     String svg(String label) {
         return "<svg viewBox='0 0 1000 315' role='img' aria-label='" + label + "'>" + svg + "</svg>";
     }

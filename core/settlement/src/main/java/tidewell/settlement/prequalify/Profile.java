@@ -22,6 +22,7 @@ public record Profile(
         @Nullable String caveat,
         @Nullable Tolerances tolerances,
         @Range(min = 2, max = 100) @Nullable Double leastScorePct,
+        @Nullable Tracking tracking,
         List<Phase> phases) {
     private static final List<String> SHIPPED = List.of("de-afrr", "pjm");
 
@@ -41,6 +42,11 @@ public record Profile(
             }
         }
     }
+
+    /** For any phase. Power must lie between the targets of the last so many seconds, widened by a share of the test's power. */
+    record Tracking(
+            @Range(min = 1, max = 300) int lagSeconds,
+            @Range(min = 0.5, max = 100) double limitPct) {}
 
     /** @param pct of the test's power. Several lie evenly over the phase, from its start to its end */
     record Phase(
@@ -68,8 +74,8 @@ public record Profile(
     public record Step(int seconds, double kw) {}
 
     public Profile {
-        if (tolerances == null && leastScorePct == null) {
-            throw new InputException("nothing would be judged. Give tolerances, least_score_pct or both.");
+        if (tolerances == null && leastScorePct == null && tracking == null) {
+            throw new InputException("nothing would be judged. Give tolerances, tracking or least_score_pct.");
         }
         if (phases.stream().flatMap(phase -> phase.pct().stream()).noneMatch(pct -> Math.abs(pct) > 1)) {
             throw new InputException(
@@ -112,6 +118,30 @@ public record Profile(
                     .formatted(TextFiles.quote(name), String.join(", ", SHIPPED)));
         }
         return Yaml.read(Path.of(name)).as(Profile.class);
+    }
+
+    /** The same rules for the signal in this file, in phases that are named by their minutes. */
+    public Profile following(Path signalFile) {
+        if (tolerances != null) {
+            throw new InputException("this profile has tolerances, which cannot judge a signal. Use one like pjm.");
+        }
+        int seconds = phases.stream().mapToInt(Phase::seconds).sum();
+        var signal = Signal.read(signalFile, seconds);
+        var parts = new ArrayList<Phase>();
+        for (int from = 0; from < seconds; from += PjmScore.WINDOW_SECONDS) {
+            int end = Math.min(seconds, from + PjmScore.WINDOW_SECONDS);
+            parts.add(new Phase(
+                    "min %d to %d".formatted(from / 60, Math.ceilDiv(end, 60)),
+                    end - from,
+                    IntStream.rangeClosed(from, end).mapToObj(signal::pctAt).toList()));
+        }
+        return new Profile(
+                title + ", with the signal of " + signalFile.getFileName(),
+                caveat,
+                null,
+                leastScorePct,
+                tracking,
+                parts);
     }
 
     /** By second, in whole watts. */

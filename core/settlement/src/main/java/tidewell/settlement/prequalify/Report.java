@@ -42,10 +42,22 @@ public record Report(Verdict verdict, Trace trace, String subject) {
 
     private String power() {
         Plot plot = tolerances(POWER_RANGE * verdict.testKw, 1, _ -> 0);
+        tracking(plot);
         plot.axes(verdict.testKw / 2);
         plot.line("target", t -> verdict.targetsKw[t]);
         plot.line("power", t -> verdict.kw[t]);
         return plot.svg("Power and target over the test");
+    }
+
+    private void tracking(Plot plot) {
+        Profile.Tracking rule = verdict.profile.tracking();
+        if (rule != null) {
+            double limitKw = rule.limitPct() / 100 * verdict.testKw;
+            plot.area(
+                    "limit",
+                    t -> verdict.recentTargetsKw(t, rule).getMin() - limitKw,
+                    t -> verdict.recentTargetsKw(t, rule).getMax() + limitKw);
+        }
     }
 
     private String error() {
@@ -112,6 +124,12 @@ public record Report(Verdict verdict, Trace trace, String subject) {
                             tenths(rules.inBandPct()),
                             tenths(rules.bandPct()),
                             tenths(rules.limitPct())));
+        }
+        Profile.Tracking tracking = verdict.profile.tracking();
+        if (tracking != null) {
+            text.append(
+                    "The power must stay in the yellow area: between the targets of the last %d s, widened by %s%% of the test's power. "
+                            .formatted(tracking.lagSeconds(), tenths(tracking.limitPct())));
         }
         if (verdict.profile.leastScorePct() != null) {
             text.append("The mean of accuracy, delay and precision over each five minutes must be at least %s%%. "

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.DoubleStream;
@@ -74,6 +75,10 @@ public final class Verdict {
         }
         if (tolerances != null) {
             judgeSteps(tolerances);
+        }
+        Profile.Tracking tracking = profile.tracking();
+        if (tracking != null) {
+            phases.forEach(phase -> judgeTracking(phase, tracking));
         }
         if (profile.leastScorePct() != null) {
             judgeScore(profile.leastScorePct());
@@ -192,13 +197,32 @@ public final class Verdict {
         return worst;
     }
 
+    private void judgeTracking(Judged phase, Profile.Tracking rule) {
+        int worst = furthest(phase, t -> {
+            DoubleSummaryStatistics recent = recentTargetsKw(t, rule);
+            return Math.clamp(kw[t], recent.getMin(), recent.getMax());
+        });
+        double offPct = 100 * phase.furthestKw / testKw;
+        phase.require(
+                Double.isNaN(offPct) || offPct <= rule.limitPct(),
+                "%d s into it the power is %s%% off the targets of the last %d s, and %s%% is the limit"
+                        .formatted(worst - phase.from, tenths(offPct), rule.lagSeconds(), tenths(rule.limitPct())));
+    }
+
+    /** The units rested before the test. */
+    DoubleSummaryStatistics recentTargetsKw(int second, Profile.Tracking rule) {
+        return IntStream.rangeClosed(second - rule.lagSeconds(), second)
+                .mapToDouble(t -> t < 0 ? 0 : targetsKw[t])
+                .summaryStatistics();
+    }
+
     private void judgeScore(double leastPct) {
         double[] response =
                 Arrays.stream(kw).map(power -> Double.isNaN(power) ? 0 : power).toArray();
         double scorePct = 100 * PjmScore.mean(targetsKw, response, testKw);
         String score = tenths(Math.floor(scorePct * 10) / 10) + "%";
         figures.add("performance score: " + score);
-        if (profile.tolerances() == null) {
+        if (profile.tolerances() == null && profile.tracking() == null) {
             phases.forEach(phase -> furthest(phase, t -> targetsKw[t]));
         }
         Collections.max(

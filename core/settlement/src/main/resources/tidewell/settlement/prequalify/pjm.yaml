@@ -1,6 +1,8 @@
 title: PJM regulation test
-caveat: The signal is a stand-in and not PJM's own. The 40 minutes and the score of 75% were not confirmed against PJM's manual.
+caveat: Unless the title names a file, the signal is a stand-in and not PJM's own. The score of 75% was not confirmed against PJM's manual. The yellow limit is Tidewell's own, and stricter than the score.
 least_score_pct: 75
+# The score alone passes power that is 15% short throughout.
+tracking: {lag_s: 20, limit_pct: 10}
 # A list is a signal: straight lines between values that lie evenly over the phase, from its start to its end.
 phases:
   - {name: slow swing, seconds: 600, pct: [0, 50, 100, 100, 50, 0, -50, -100, -100, -50, 0]}

@@ -49,9 +49,49 @@ class VerdictTest {
         Profile pjm = Profile.read("pjm");
         assertThat(judge(pjm, 0, 0, 0).figures()).singleElement().asString().matches("performance score: (100|99.9)%");
         assertThat(judge(pjm, 1_200, 2_100, 0).faults())
+                .filteredOn(fault -> fault.contains("score"))
                 .singleElement()
                 .asString()
                 .startsWith("phase 'full power': the test's score is 62.");
+    }
+
+    @Test
+    void aDipThatTheScoreForgivesFailsPjmsTestAllTheSame() throws IOException {
+        Verdict verdict = judge(Profile.read("pjm"), 1_300, 1_303, -850);
+
+        assertThat(verdict.faults())
+                .containsExactly(
+                        "phase 'full power': 100 s into it the power is 15% off the targets of the last 20 s, and 10% is the limit");
+        assertThat(new Report(verdict, new Trace(verdict.kw, 0, 0), "").html()).contains("<polygon class='limit'");
+        assertThat(judge(Profile.read("pjm"), 1_300, 1_303, -900).faults()).isEmpty();
+    }
+
+    @Test
+    void aMarketsOwnSignalTakesThePlaceOfTheProfiles(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("regd.csv"), "t_s,signal\n0,0.5\n602,-1\n2400,0\n");
+        Profile own = Profile.read("pjm").following(file);
+
+        assertThat(own.steps(10)).containsExactly(new Profile.Step(602, 5), new Profile.Step(1_798, -10));
+        assertThat(judge(own, 700, 703, -850).faults())
+                .singleElement()
+                .asString()
+                .startsWith("phase 'min 10 to 15': 100 s");
+        assertThatThrownBy(() -> GERMAN.following(file)).hasMessageContaining("cannot judge a signal");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            0,1 600,1         | from t_s 0 to 2400
+            2,1 2400,1        | from t_s 0 to 2400
+            0,50 2400,1       | line 2
+            0,1 0,0.5 2400,1  | line 3
+            """)
+    void aWrongSignalIsRefusedWithItsCause(String rows, String cause, @TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("regd.csv"), "t_s,signal\n" + rows.replace(' ', '\n') + "\n");
+
+        assertThatThrownBy(() -> Profile.read("pjm").following(file))
+                .isInstanceOf(InputException.class)
+                .hasMessageContainingAll("regd.csv", cause);
     }
 
     @Test

@@ -81,7 +81,12 @@ public final class CatalogApi {
         tickets = new Tickets(clock);
     }
 
-    public static void mount(Router router, Catalog catalog, Clock clock) {
+    /** Orders are in each pool's own log, and not in the catalog. */
+    public interface Stops {
+        boolean isStopped(String pool) throws IOException, InterruptedException;
+    }
+
+    public static void mount(Router router, Catalog catalog, Clock clock, Stops stops) {
         var api = new CatalogApi(catalog, clock);
         router.get("/v1/pools", Access.READ_FILTERED, List.of("stale"), api::listPools)
                 .post("/v1/pools", Access.ADMINISTER, tableKeys("leap"), api::editPools)
@@ -105,7 +110,7 @@ public final class CatalogApi {
                         DRY_RUN,
                         request -> api.editNodes(request, NodeEdits.newBuilder().setRebalance(true)));
         api.tickets.mount(router);
-        new TrialRoutes(catalog, clock, api::ask, api::change).mount(router);
+        new TrialRoutes(catalog, clock, api::ask, api::change, stops).mount(router);
         new FleetRoutes(catalog, clock, api::ask).mount(router);
         new TreeMap<>(ACTIONS)
                 .forEach((action, state) -> router.action(

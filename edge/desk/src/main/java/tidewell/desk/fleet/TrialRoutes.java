@@ -21,7 +21,7 @@ import tidewell.web.Response;
 import tidewell.web.Router;
 
 /** The routes by which {@code tidewell prequalify} runs a pool's test. */
-record TrialRoutes(Catalog catalog, Clock clock, FleetRoutes.Asker asker, Changer changer) {
+record TrialRoutes(Catalog catalog, Clock clock, FleetRoutes.Asker asker, Changer changer, CatalogApi.Stops stops) {
     /** Sends a change to the catalog, and words the answer. */
     interface Changer {
         Response change(Request request, CatalogRequest.Builder change) throws IOException, InterruptedException;
@@ -37,11 +37,7 @@ record TrialRoutes(Catalog catalog, Clock clock, FleetRoutes.Asker asker, Change
         String route = "/v1/pools/{pool}/test";
         List<String> which = List.of("from_s", "dry_run");
         router.get(route, Access.READ, this::show)
-                .post(
-                        route,
-                        Access.ADMINISTER,
-                        List.of("dry_run"),
-                        request -> edit(request, TrialEdit.newBuilder().setBegin(trial(request.json(Wanted.class)))))
+                .post(route, Access.ADMINISTER, List.of("dry_run"), this::begin)
                 .action(
                         route + "/stop",
                         Access.ADMINISTER,
@@ -62,9 +58,25 @@ record TrialRoutes(Catalog catalog, Clock clock, FleetRoutes.Asker asker, Change
         return second;
     }
 
+    private Response begin(Request request) throws IOException, InterruptedException {
+        var edit = TrialEdit.newBuilder().setBegin(trial(request.json(Wanted.class)));
+        // A test from before the stop can still be taken up, and judged.
+        if (asker.ask(of(request, edit).setDryRun(true)).containsCounts("begun")
+                && stops.isStopped(request.path("pool"))) {
+            throw new InputException(
+                    "pool %1$s is stopped, so no unit would follow the test: see `tidewell pools order %1$s`"
+                            .formatted(request.path("pool")));
+        }
+        return edit(request, edit);
+    }
+
     private Response edit(Request request, TrialEdit.Builder edit) throws IOException, InterruptedException {
-        edit.setPool(request.path("pool")).setNowS(clock.wallSeconds());
-        return changer.change(request, CatalogRequest.newBuilder().setTrial(edit));
+        return changer.change(request, of(request, edit));
+    }
+
+    private CatalogRequest.Builder of(Request request, TrialEdit.Builder edit) {
+        return CatalogRequest.newBuilder()
+                .setTrial(edit.setPool(request.path("pool")).setNowS(clock.wallSeconds()));
     }
 
     private Response show(Request request) throws InterruptedException {

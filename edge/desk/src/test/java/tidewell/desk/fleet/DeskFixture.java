@@ -31,6 +31,7 @@ abstract class DeskFixture {
 
     Cluster cluster;
     WebServer server;
+    volatile boolean stopped;
     volatile Instant now = Instant.parse("2027-01-05T09:05:00Z");
 
     private final Clock clock = new Clock() {
@@ -50,7 +51,7 @@ abstract class DeskFixture {
     void start() throws IOException {
         cluster = new Cluster(root, 4, 1);
         var router = new Router();
-        CatalogApi.mount(router, cluster.node(3).catalog(), clock);
+        CatalogApi.mount(router, cluster.node(3).catalog(), clock, _ -> stopped);
         server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
                 .serve(router);
         time = Thread.ofPlatform().start(() -> {

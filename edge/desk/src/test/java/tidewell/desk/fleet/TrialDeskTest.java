@@ -63,6 +63,18 @@ class TrialDeskTest extends DeskFixture {
         assertThat(shown().path("back_s").asLong()).isEqualTo(now.getEpochSecond() + 21);
     }
 
+    @Test
+    void aStoppedPoolBeginsNoTestButKeepsTheOneThatItHas() {
+        stopped = true;
+        assertThat(post("", test("new", 5))).contains("pool north is stopped");
+        assertThat(shown().has("from_s")).isFalse();
+
+        stopped = false;
+        assertThat(post("", test("new", 5))).contains("begun");
+        stopped = true;
+        assertThat(post("", test("new", 5))).contains("unchanged");
+    }
+
     private static Map<String, Object> test(String group, double kw) {
         return Map.of("group", group, "seconds", List.of(60), "kw", List.of(kw));
     }

@@ -69,6 +69,13 @@ public final class PrequalifyCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--profile", paramLabel = "NAME", description = "de-afrr, pjm, or a YAML file of your own.")
     private @Nullable String profileName;
 
+    @Option(
+            names = "--signal",
+            paramLabel = "FILE",
+            description =
+                    "Follow the market's own signal in place of the profile's: a table of t_s, and signal from -1 to 1.")
+    private @Nullable Path signal;
+
     @Option(names = "--out", paramLabel = "DIR", description = "A new folder, for series.csv and report.html.")
     private @Nullable Path out;
 
@@ -88,7 +95,13 @@ public final class PrequalifyCommand implements Subcommand, Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         try (NodeClient client = node.client()) {
             var pool = new RemotePool(client, RemotePool.checked(name));
-            if (stop && group == null && power == null && profileName == null && out == null && !dryRun) {
+            if (stop
+                    && group == null
+                    && power == null
+                    && profileName == null
+                    && signal == null
+                    && out == null
+                    && !dryRun) {
                 stop(pool);
                 return 0;
             }
@@ -96,7 +109,8 @@ public final class PrequalifyCommand implements Subcommand, Callable<Integer> {
                 throw new InputException("give --kw, --profile and --out to run a test, or only --stop to end one");
             }
             double kw = Yaml.literal("--kw", power).number(LEAST_KW, MOST_KW);
-            return test(pool, Profile.read(profileName), kw, out);
+            Profile profile = Profile.read(profileName);
+            return test(pool, signal == null ? profile : profile.following(signal), kw, out);
         }
     }
 
@@ -153,21 +167,11 @@ public final class PrequalifyCommand implements Subcommand, Callable<Integer> {
         if (group != null) {
             wanted.put("group", group);
         }
-        if (change(pool, "test?dry_run=true", wanted).path("counts").has("begun")) {
-            requireNotStopped(pool);
-            if (group == null) {
-                requireOutOfMarket(pool);
-            }
+        if (group == null
+                && change(pool, "test?dry_run=true", wanted).path("counts").has("begun")) {
+            requireOutOfMarket(pool);
         }
         return change(pool, "test?dry_run=" + dryRun, wanted);
-    }
-
-    private void requireNotStopped(RemotePool pool) {
-        JsonNode order = pool.client().get(pool.path("order"), JsonNode.class);
-        if (order.path("action").asString().equals("stop")) {
-            throw new InputException("pool " + name
-                    + " is stopped, so no unit would follow the test: see `tidewell pools order " + name + "`");
-        }
     }
 
     private void requireOutOfMarket(RemotePool pool) throws IOException {

@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import tidewell.protocol.Shards;
 import tidewell.settlement.ledger.Tail;
 import tidewell.settlement.query.LogRecord;
 import tidewell.settlement.segment.Chain;
@@ -108,7 +109,7 @@ final class RemoteLog {
             }
             replicas.add(replicas.removeFirst());
         }
-        throw HttpException.unavailable(
-                "no replica of shard " + name + " can give its record now (" + problem + "): try again");
+        throw HttpException.unavailable("no replica of " + (Shards.isShard(name) ? "shard " : "pool ") + name
+                + " can give its record now (" + problem + "): try again");
     }
 }
