@@ -1,12 +1,13 @@
-# M19: A few batteries that reverse in an instant deliver more than a statement's high bound (open)
+# M19: A few batteries that reverse in an instant delivered more than a statement's high bound
 
 Found by: the node world's first check of statements.
 
-**Showed.** Pools of 6 to 10 batteries with a dead time and no ramp, under targets that are drawn anew every 2 or 4 s. Of 154 figures from 120 seeds, none was under `_low`, and 49 were above `_high`, by up to 3% (among those over 0.05 kWh).
-The stated figures were 1.6% too low in all.
+**Showed.** Pools of 6 to 10 batteries with a dead time and no ramp, under targets that are drawn anew every 2 or 4 s. A third of their figures were above `_high`, by up to 3%.
+200 such units without counters were paid 0.59% too little. In the audit's run 11028, a pool with a single turn lay 0.8% under `_low`.
 
-**Likely cause.** Both directions lack about as much, so no energy is missing: more seems to cancel than did. The model spreads out reversals that these batteries make in one instant, and `Envelope` allows only half of its margin at each turn upward (`MORE_SHARE_OF_TURNS`). That was not proved.
+**Causes.** The fit compared shapes only on its grid of lags, where a sharp step loses to any shape that smears it. And the pool's bounds had nothing for what cancels at a turn between two readings
+of a meter. They allowed a share of the energy in its place, which is too little where turns are many or the energy is small.
 
-**Not tried.** Raising that share. It widens the bounds of every pool, whose width is promised too, so it needs the [calibration](../decisions/bounds.md) again.
+**Fix.** Shapes are compared between the grid's lags, and [each turn has bounds of its own](../decisions/bounds.md#turns). Such a handful is still paid about 1.4% less than it gave, within its bounds. Its counters lack some of that.
 
-**Test.** `WholeNodeTest.noPoolDeliveredMoreThanItsStatementsHighBound`, which is expected to fail.
+**Tests.** `StatedEnergyTest`, and the node world's check `PAID`.

@@ -1,11 +1,8 @@
-# M20: A small pool's time in band is stated 5% too low (open)
+# M20: A small pool's time in band was stated 5% too low
 
 Found by: `StatedTimeInBandTest`, whose seed 6 began to show it when small pools came to be corrected less often.
 
-**Showed.** In one of nine runs of 30 real units, `in_band_s` is 5.1% of the requested time too low, where 4% is allowed. Its bounds hold.
+**Cause.** Each record is scaled to its own energy, so the rebuilt curve has a jag at every record's end. True power has none, and mostly lies inside the band, so jags leave the band more often than they enter it.
 
-**Cause.** Not traced. The figure rests on the model of where power lay within each record.
-
-**Test.** That seed keeps its limit, and is expected to fail. Another test holds it to 5.5%.
-
-**Beside it.** After the same change, 200 units with no ramp were paid 0.59% too little in `StatedEnergyTest`, with the truth 0.05% above the bound. That looks like [M19](M19-reversals-with-no-ramp.md), and is marked so.
+**Fix.** Time in band and shortfall are judged on the curve smoothed over half a second, by no more than its margin. On 48 fresh runs of 30 real units, the mean error went from -1.5 to -0.3% of the requested time.
+Three runs were over 4% off, and one still is, at 6.3%: no record says where power lay within it. The bounds are for that.

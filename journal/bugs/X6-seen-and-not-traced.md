@@ -38,6 +38,10 @@ The audit's runs were on 01682744, with a load of 40 to 60 on 32 cores.
 | B6 | `local`, 10019 | Commands seemed to come from a side with no majority, during a drain. | The check's fault. It cut off nodes 5 and 2, two of the replicas that the catalog wanted. Node 0's log shows that the voters were 0, 2 and 3 until after the election. The check now asks who votes. |
 | D15 | 10003 | A unit that seemed to have reported was listed as silent. | [X10](X10-a-report-that-never-left.md) |
 | C9, C24, C50, C54 | 10007, 10016, 10017, 10019, 10020 | A size of the wrong target, a mark during an alarm, two ids, and bounds that missed. | [One judge](../decisions/one-judge.md#mended-later) |
+| D2 | `orders`, 11028 | True downward energy lay under its low bound, by 0.4 Wh for a pool and 0.06 Wh for an owner. | The pool's is [M19](M19-reversals-with-no-ramp.md): stated again, it is within its bounds. The owner's counters are exact, while the audit's truth was a sum of samples. It now takes each battery's energy. That run's samples cannot show whether this was all. |
+| D6 | `schedule`, 11015 | A true shortfall of 0.028 kWh seemed to lie under its low bound of 0.040. | The check's fault. It took an epoch of the schedule alone for a target that stood for 10 s, which widened the next corridor. The truth was 0.071. |
+| D18 | `moves`, 11008 | PJM's accuracy was stated as 0.82 for a true 0.77, within its bounds. | One of a window's eleven samples with power fell on the first spike of the run, and was modelled as 403 kW for a true 274. No record shows that, as in [M7b](M7b-time-in-band.md). |
+| D80 | `rejoin`, 11029 | One `good` second lacked 118 kW. | Units had just fallen silent, as its available power shows. Its quality went by what the last survey presumed of silent units. It now also goes by what the count that makes the sum has just lost (`PlannerTest`). |
 | none | a calm pool on busy cores | Followers' timers gave marked notices seconds early. | [One judge](../decisions/one-judge.md#mended-later) |
 | C4 | the market's world, seeds 384, 478 and 931 | Two misses had no alarm, and a lapse had no warning for 5 s. | [N34](N34-three-ways-to-stay-quiet.md) |
 | none | 8704, 8706, 8711 | The audit's checks `3o`, `restated` and `1h` failed. | [X8](X8-three-checks-of-the-audit.md) |
@@ -58,10 +62,7 @@ None of these has a fix or a test.
 | C19 | drill `calm`, real, 9703 | Power overshot by 11.9% with no fault. | The simulator was up to 1.2 s behind. The run's files were not kept. |
 | none | the market's world, seed 462 | Power seemed to return after `operator_silent`. | 0.5.0 passes that seed. It looks like [P19](P19-beyond-the-schedule.md). |
 | none | `thousand-pools` | Two drills of three did not finish. | See [one judge](../decisions/one-judge.md). |
-| D2 | `orders`, 11028 | True downward energy lay below its low bound: 49.41 Wh against 49.79 for a pool, and 132.83 against 132.89 for an owner. | No node had a fault, but all were starved at first. It broke in no other run. |
 | D2, D6 | 11010, 11015, 11017, 11018 | Bounds were up to 25% too wide for owners, and 57% for a shortfall. | The truth lay within them. |
-| D6 | `schedule`, 11015 | A true shortfall of 0.028 kWh lay below its low bound of 0.040. | The run has a kill of all nodes under a schedule. |
-| D18 | `moves`, 11008 | PJM's accuracy was stated as 0.82 for a true 0.77. | Its bounds held. |
 | C15 | `staged`, 11027 | Two sound nodes streamed an `unconfirmed` for `seq` 83 under epoch 29, which went to `seq` 87. | It was raised 0.13 s after the third node woke with `seq` 83 in its socket, so it seems to be that node's, passed on. The promise allows that node the epoch. The check goes by the stream. |
 | C24 | `rejoin`, 11005 | A marked notice came 0.24 s after one that a shard's setpoints were not known to be stored. | Power stayed off its target for 8 s more. |
 | C50 | 11010, 11022 | One episode had two ids, 101 and 28 ms apart. | Each time a node raised `no_coordinator` with no fault near, on busy cores. |
@@ -70,7 +71,6 @@ None of these has a fix or a test.
 | C19 | `upgrade`, 11031 | Power passed a target of 479 kW by 8 kW. | The run kept every other check. It looks like [P3](P3-stray-power.md). |
 | C17 | `local`, 11024 | The streams of notices and of verdicts differed in 21 notices. | The three that were printed are a starting node's warnings under epoch 0. |
 | C55 | `local`, 11024 | Seven warnings of a coordinator had no alarm in time. | The nodes were starved, and the audit stalled for up to 0.4 s. |
-| D80 | `rejoin`, 11029 | One `good` second had a live power of -379 kW, where the meters could show -413 to -594. | Nothing more. It may be issue I18. |
 | C53 | `thousand-pools` | Two misses in each run had no alarm, and pools overshot by 169 to 325%. | Reported by the authors. |
 | none | by hand | Deleting `syncs/` on all nodes after a crash loses accepted targets, with no warning. | Reported by the authors. The manual says never to delete it. |
 

@@ -56,6 +56,31 @@ Every pool's energy, shortfall and PJM accuracy and precision lay within its bou
 For an owner of a single unit the median is 0.55%, and one in seven is over 1%. One direction in eight of such an owner was up to 2.2 Wh outside its bounds, and with trips up to 2.8 Wh. The largest seen were meters' noise, which counts by how often a meter is read, but they were not traced one by one.
 PJM's bounds are wide, with a median of 0.14, and the German figures' 4%. No test has a truth for the German figures, or for PJM's delay.
 
+## Turns
+
+[M19](../bugs/M19-reversals-with-no-ramp.md) broke the three fitted shares of energy. A pool's two directions are in doubt only where its power turns, so they are now bounded there.
+
+| option | result |
+| --- | --- |
+| Only what the record proves | It dates a step no better than to a fence window. Bounds 1% apart need about 25 ms, by arithmetic. |
+| Any shape with the same mean and extremes in half a second | 32 of the node world's 72 figures were still above `_high`. Counters lose energy at a turn, and the curve is scaled to them. |
+| That, plus what counters can cancel | All held, but ideal pools were up to 1.03% wide. |
+| **The larger of those two, or the margin on power if that is more** | Below. |
+
+The half second is the protocol's, and nothing in it was fitted. That the curve is right to within it is a premise, and the margin on power is still calibrated. So the bounds are not proved.
+The choice was made on seeds 1 to 3, the node world's first 64 and twelve pools of the audit. Both versions then stated the same records of seeds 4 to 9.
+
+| runs | figures | truth outside, before | after | median width, before | after |
+| --- | --- | --- | --- | --- | --- |
+| the node world, which it was chosen on | 72 | 25 | 0 | 4.2% | 8.2% |
+| 20 units with no ramp | 12 | 5 | 0 | 0.89% | 1.9% |
+| 200 such units, without counters | 12 | 2 | 0 | 1.4% | 3.2% |
+| 120 ideal units, late or flapping | 24 | 2 | 0 | 0.58% | 0.66% |
+| 120 real units, the same | 24 | 0 | 0 | 0.63% | 0.69% |
+
+The widest of those last two rows went from 1.3 to 1.8%, in a direction with little energy. Against the batteries' own power, and not their meters', 4 of 96 figures of 30 real units lay up to 0.15% under `_low`, where 2 lay outside before.
+Three of those seeds were run again, and held against their meters, which state no error.
+
 ## On real processes
 
 The audit, with `--hardware real` unless noted, and `--load-units 300`, on a machine with a load of 80 to 250. Each row has two pools of 120 units. Widths are of the true energy of a direction.

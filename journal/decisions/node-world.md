@@ -55,8 +55,7 @@ New features and checks kept coming, so no commit had enough seeds to show a rat
 
 ## Statements
 
-The first check asked for true energy between `_low` and `_high` in each direction, and found [M19](../bugs/M19-reversals-with-no-ramp.md), which is open.
-Until it is mended, a seed fails only by `_low`, or by the difference of the two directions, which lost or doubled records would move.
+The first check asked for true energy between `_low` and `_high` in each direction, and found [M19](../bugs/M19-reversals-with-no-ramp.md).
 
 ## Past bugs that it finds again
 

@@ -15,7 +15,6 @@ import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
-import tidewell.testkit.ExpectedToFail;
 
 /** For agents without counters. {@link CountedEnergyTest} has the others. */
 class StatedEnergyTest {
@@ -39,15 +38,11 @@ class StatedEnergyTest {
     }
 
     @Test
-    @ExpectedToFail("M19")
     void soItIsForUnitsThatWaitLongAndThenStepAtOnce() throws IOException {
-        expectPaid(run(LATE_AND_ABRUPT));
-    }
-
-    @Test
-    void theseArePaidWithinWhatIsStated() throws IOException {
         VirtualPool.Truth truth = run(LATE_AND_ABRUPT);
-        expectPaid(truth, 0.7);
+
+        expectPaid(truth);
+        stated().expectWithinBounds(truth, 0);
     }
 
     /**

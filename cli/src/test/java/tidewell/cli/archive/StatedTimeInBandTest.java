@@ -19,7 +19,6 @@ import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
-import tidewell.testkit.ExpectedToFail;
 
 /** A statement's time in band and shortfall, against what true power did. */
 class StatedTimeInBandTest {
@@ -28,11 +27,6 @@ class StatedTimeInBandTest {
 
     /** Bounds so wide say little, so the figure itself is held to this share. */
     private static final double FURTHEST_SHARE = 0.04;
-
-    /** One run is known to be further off, and is held to what the README says. */
-    private static final int FAR_SEED = 6;
-
-    private static final double STATED_SHARE = 0.055;
 
     @TempDir
     Path root;
@@ -45,17 +39,9 @@ class StatedTimeInBandTest {
             ArchiveFigures.Range inBand = ArchiveFigures.statedRange(run.chain, "in_band_s");
 
             assertThat(run.trueSeconds()).as("seed %d", seed).isBetween(inBand.low(), inBand.high());
-            assertThat(run.offShare())
-                    .as("seed %d", seed)
-                    .isLessThanOrEqualTo(seed == FAR_SEED ? STATED_SHARE : FURTHEST_SHARE);
+            assertThat(run.offShare()).as("seed %d", seed).isLessThanOrEqualTo(FURTHEST_SHARE);
             assertThat(inBand.width()).as("seed %d", seed).isLessThan(WIDEST_SHARE * run.stated("requested_s"));
         }
-    }
-
-    @Test
-    @ExpectedToFail("M20")
-    void itsFigureIsNearTheTruthInEveryRun() throws IOException {
-        assertThat(run(FAR_SEED, root).offShare()).isLessThanOrEqualTo(FURTHEST_SHARE);
     }
 
     @Test

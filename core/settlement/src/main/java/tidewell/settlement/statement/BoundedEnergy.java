@@ -3,7 +3,7 @@ package tidewell.settlement.statement;
 /** Delivered energy each way, and how far the truth may lie from it. */
 class BoundedEnergy {
     /** Calibrated: counters are rounded, and split by sign only now and then. */
-    private static final double ROUNDED_SHARE = 0.001;
+    static final double ROUNDED_SHARE = 0.001;
 
     final Energy delivered = new Energy();
 

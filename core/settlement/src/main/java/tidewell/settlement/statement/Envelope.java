@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * settles, and it adds up. <em>Scatter</em> is the model's error in placing a record's energy in time. It makes no
  * energy, and so bears on the pay only where it could turn the pool's sign.
  *
- * <p>The constants are calibrated, not proved: see journal/decisions/bounds.md.
+ * <p>The shares of the scatter are calibrated, not proved: see journal/decisions/bounds.md.
  */
 final class Envelope {
     /** Of the root of the summed squares of the units' steps. Their errors mostly cancel. */
@@ -22,11 +22,8 @@ final class Envelope {
     /** Of the change to a neighbouring tick. */
     private static final double SLOPE_SHARE = 0.5;
 
-    /** The model is smoother than the truth, which pays too little. A slow link is dated early, which pays too much at each turn. */
-    private static final double LESS_SHARE = 0.001;
-
-    private static final double MORE_SHARE = 0.003;
-    private static final double MORE_SHARE_OF_TURNS = 0.5;
+    /** Half a second, within which an agent need not read its meter. So no record shows how power turned within it. */
+    private static final int UNRESOLVED_TICKS = 5;
 
     /** Counters split each unit's energy where its own sign turns. Under a schedule the pool's turns elsewhere. */
     private static final double SCHEDULED_MARGIN = 2;
@@ -54,16 +51,43 @@ final class Envelope {
 
     private double scatterWatts(int tick) {
         double watts = power.watts(tick);
-        double slopeWatts = Math.max(
-                Math.abs(power.watts(Math.max(0, tick - 1)) - watts),
-                Math.abs(power.watts(Math.min(power.ticks() - 1, tick + 1)) - watts));
-        return (scatterWatts[tick] + SLOPE_SHARE * slopeWatts) * (scheduled.watts(tick) == 0 ? 1 : SCHEDULED_MARGIN);
+        double slopeWatts = Math.max(Math.abs(wattsNear(tick - 1) - watts), Math.abs(wattsNear(tick + 1) - watts));
+        return (scatterWatts[tick] + SLOPE_SHARE * slopeWatts) * margin(tick);
+    }
+
+    private double margin(int tick) {
+        return scheduled.watts(tick) == 0 ? 1 : SCHEDULED_MARGIN;
     }
 
     Bounds watts(int tick) {
         double watts = power.watts(tick);
         double scatter = scatterWatts(tick);
         return new Bounds(watts - belowWatts[tick] - scatter, watts, watts + aboveWatts[tick] + scatter);
+    }
+
+    /** The curve has a jag at each record's end, which would take it out of a band that power stayed in. This is without them. */
+    Bounds smoothWatts(int tick) {
+        double sum = 0;
+        for (int off = 1 - UNRESOLVED_TICKS; off < UNRESOLVED_TICKS; off++) {
+            sum += (UNRESOLVED_TICKS - Math.abs(off)) * (wattsNear(tick + off) - power.watts(tick));
+        }
+        Bounds watts = watts(tick);
+        double jagWatts =
+                Math.clamp(sum / (UNRESOLVED_TICKS * UNRESOLVED_TICKS), -scatterWatts[tick], scatterWatts[tick]);
+        return new Bounds(watts.low(), watts.best() + jagWatts, watts.high());
+    }
+
+    /** How near to zero the curve comes in the unresolved time around a tick. */
+    private double leastWattsAround(int tick) {
+        double least = Math.abs(power.watts(tick));
+        for (int off = -UNRESOLVED_TICKS / 2; off <= UNRESOLVED_TICKS / 2; off++) {
+            least = Math.clamp(Math.signum(power.watts(tick)) * wattsNear(tick + off), 0, least);
+        }
+        return least;
+    }
+
+    private double wattsNear(int tick) {
+        return power.watts(Math.clamp(tick, 0, power.ticks() - 1));
     }
 
     /** The means over a second. */
@@ -82,21 +106,50 @@ final class Envelope {
 
     /** In the direction of the sign, and without one. */
     Bounds wattMillis(IntStream ticks, int sign) {
-        double low = 0;
-        double best = 0;
-        double high = 0;
-        double turns = 0;
-        for (int tick : ticks.toArray()) {
-            double watts = sign * power.watts(tick);
-            low += Math.max(0, watts - (sign > 0 ? belowWatts : aboveWatts)[tick]);
-            best += Math.max(0, watts);
-            high += Math.max(0, watts + (sign > 0 ? aboveWatts : belowWatts)[tick]);
-            turns += Math.max(0, scatterWatts(tick) - Math.abs(watts));
-        }
+        return ticks.mapToObj(tick -> oneWay(tick, sign))
+                .reduce(Bounds.ZERO, Bounds::plus)
+                .map(sum -> Math.max(0, sum) * TICK_MILLIS);
+    }
+
+    private Bounds oneWay(int tick, int sign) {
+        double watts = sign * power.watts(tick);
+        double scatter = scatterWatts[tick] * margin(tick);
+        double acrossZero = Math.max(0, scatter - Math.abs(watts));
+        double rounded = BoundedEnergy.ROUNDED_SHARE * Math.max(0, watts);
+        Bounds turn = turning(tick);
         return new Bounds(
-                        Math.max(0, low - LESS_SHARE * best - turns),
-                        best,
-                        high + MORE_SHARE * best + MORE_SHARE_OF_TURNS * turns)
-                .map(sum -> sum * TICK_MILLIS);
+                Math.max(0, watts - (sign > 0 ? belowWatts : aboveWatts)[tick])
+                        - rounded
+                        - Math.max(acrossZero, -turn.low()),
+                Math.max(0, watts),
+                Math.max(0, watts + (sign > 0 ? aboveWatts : belowWatts)[tick])
+                        + rounded
+                        + acrossZero
+                        + Math.max(turn.high(), scatter - leastWattsAround(tick)));
+    }
+
+    /**
+     * What both directions lose or gain by the shape of a turn. Of all power with the same mean and extremes in the
+     * unresolved time around a tick, the flat one has the least of each, and a jump between the extremes the most.
+     * Counters may have lost what cancels in that time, which at their worst phase is twice as much as on average.
+     */
+    private Bounds turning(int tick) {
+        double up = 0;
+        double down = 0;
+        double peakUp = 0;
+        double peakDown = 0;
+        for (int off = -UNRESOLVED_TICKS / 2; off <= UNRESOLVED_TICKS / 2; off++) {
+            double watts = wattsNear(tick + off);
+            up += Math.max(0, watts) / UNRESOLVED_TICKS;
+            down += Math.max(0, -watts) / UNRESOLVED_TICKS;
+            peakUp = Math.max(peakUp, watts);
+            peakDown = Math.max(peakDown, -watts);
+        }
+        double cancelled = Math.min(up, down);
+        if (cancelled == 0) {
+            return Bounds.ZERO;
+        }
+        double upOfAJump = peakUp * (up - down + peakDown) / (peakUp + peakDown);
+        return new Bounds(-cancelled, 0, Math.max(upOfAJump - up, 2 * cancelled));
     }
 }

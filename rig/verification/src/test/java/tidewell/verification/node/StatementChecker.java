@@ -19,8 +19,12 @@ record StatementChecker(Town town, Books books) {
             return new Energy(truth, sum(quarters, column + "_low"), sum(quarters, column + "_high"));
         }
 
+        boolean holds() {
+            return truth >= low - ROUNDING_KWH && truth <= high + ROUNDING_KWH;
+        }
+
         boolean isBorneOutBeside(Energy other) {
-            return truth >= low - ROUNDING_KWH && truth - other.truth <= high - other.low + ROUNDING_KWH;
+            return holds() && truth - other.truth <= high - other.low + ROUNDING_KWH;
         }
     }
 
@@ -38,14 +42,7 @@ record StatementChecker(Town town, Books books) {
         }
     }
 
-    /**
-     * These batteries all reverse in one instant, which no model of a ramp follows. More then seems to cancel than truly
-     * did, in both directions alike, so the high bounds are held only against their difference (the known issue M19).
-     */
     private void check(Energy up, Energy down) {
-        if (Math.max(up.truth - up.high, down.truth - down.high) > ROUNDING_KWH) {
-            town.count("statements whose high bound is too low");
-        }
         town.timeline.require(
                 up.isBorneOutBeside(down) && down.isBorneOutBeside(up),
                 Check.PAID,
