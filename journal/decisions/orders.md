@@ -18,4 +18,4 @@ One long epoch would have been cheaper, but its age is lost in a restart, and th
 A stop is a target of zero that has run out already. A standing zero would have gone on with test loads and with log entries.
 At first the planner wound it down as usual. In 2 of some 900 seeds of the node world units still pulled against each other 20 s later, so every setpoint under a stop is now zero. Quick units then no longer make up for slow ones.
 
-Refused targets are not logged, so a statement cannot say what a stop left undelivered. None of these options was measured.
+Refused targets are not logged, so a statement cannot say what a stop left undelivered. It gives `stopped_s`. A stopped pool logs nothing, so past the record's end that is empty: zero would be wrong for yesterday, and 900 for tomorrow. None of these options was measured.

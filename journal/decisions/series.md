@@ -41,4 +41,4 @@ These are single runs in one process, on two cores of a busy AMD EPYC, with the 
 - Live figures sum the units that answer. One silent unit of 16 held 37 kW of a 44 kW test, and the second was still `good` by the count. So expected power of silent units now makes it `partial` too, and for 7 s more: a slow unit that was still falling failed a sound test. So do a split and a unit that leaves.
 - While a pool is down, a statement leaves what its schedule lacked out of the delivery, with narrow bounds. The node world found the truth outside them, so the series' bounds take that in.
 - It also found single seconds outside a statement's bounds. They now have the threefold margin of PJM's samples, and a counted fall that the model cannot place widens them.
-- Exports do not have the series. Only a backup gives it with a checkpoint.
+- An export's series reads no rows, since a later release must make the same bytes of it. So a quarter-hour without a page is not settled there. The node finds its evidence by reading it once.

@@ -78,7 +78,7 @@ public enum Document {
             case UNMATCHED -> CsvExport.unmatched(scanner.scan(question.selection()), out);
             case AVAILABILITY -> CsvExport.availability(scanner.scan(question.selection()), out);
             case SERIES ->
-                new Series(scanner, question.flag("tested"), question.flag("resettle"))
+                new Series(scanner, question.flag("tested"), readsRows(question))
                         .write(question.selection(), question.stepSeconds(), out);
             case STATEMENT -> PoolStatement.write(scanner, question.day(), out);
             case OWNERS -> OwnerStatement.write(scanner, question.day(), question.text("owner"), out);
@@ -92,6 +92,13 @@ public enum Document {
                         out);
             case EPOCH -> epoch(scanner, question, out);
         }
+    }
+
+    private static Series.ReadsRows readsRows(Question question) {
+        if (question.flag("sealed_only")) {
+            return Series.ReadsRows.NEVER;
+        }
+        return question.flag("resettle") ? Series.ReadsRows.ALWAYS : Series.ReadsRows.IF_A_PAGE_IS_OVERDUE;
     }
 
     private static void epoch(Scanner scanner, Question question, OutputStream out) throws IOException {

@@ -115,6 +115,10 @@ public record Question(Map<String, String> parameters, Optional<Map<String, Stri
         return text("unit").map(units::ofUnit).orElse(units);
     }
 
+    public boolean selectsAllOfAPeriod() {
+        return Collections.disjoint(parameters.keySet(), names("epoch unit"));
+    }
+
     public long epoch() {
         return number("epoch", 1, Selection.MAX_EPOCH)
                 .orElseThrow(() -> new InputException("name the epoch with --epoch"));

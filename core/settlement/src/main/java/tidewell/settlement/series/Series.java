@@ -22,6 +22,14 @@ public final class Series {
     /** A quarter-hour that has no page when the record has gone on for this long is not waiting for one. */
     private static final int PAGE_OVERDUE_SECONDS = 3_600;
 
+    /** When the settled columns are worked out from the units' rows as they stand. */
+    public enum ReadsRows {
+        /** What is sealed reads the same in every release, as an export must. */
+        NEVER,
+        IF_A_PAGE_IS_OVERDUE,
+        ALWAYS
+    }
+
     private enum Source {
         PAGE,
         ROWS,
@@ -32,17 +40,14 @@ public final class Series {
     private final Scanner scanner;
     private final Calendar calendar;
     private final boolean tested;
-    private final boolean resettle;
+    private final ReadsRows readsRows;
     private final long lastSecond;
 
-    /**
-     * @param tested that of the units under test, in place of the pool's. It has no pages
-     * @param resettle every second is worked out from the rows as they stand, whatever pages there are
-     */
-    public Series(Scanner scanner, boolean tested, boolean resettle) throws IOException {
+    /** @param tested that of the units under test, in place of the pool's. It has no pages */
+    public Series(Scanner scanner, boolean tested, ReadsRows readsRows) throws IOException {
         this.tested = tested;
         this.scanner = scanner;
-        this.resettle = resettle;
+        this.readsRows = readsRows;
         calendar = new Calendar(scanner.scan(Selection.ALL).own());
         lastSecond = calendar.lastMicros().orElse(0L) / SECOND_MICROS;
     }
@@ -71,7 +76,8 @@ public final class Series {
 
     /** All is read before any is written, so a day that lacks a segment is refused with its cause, and not broken off. */
     private void write(long fromSecond, long toSecond, SeriesTable table) throws IOException {
-        Map<Long, PagePlace> places = resettle || tested ? Map.of() : calendar.placesBefore(toSecond);
+        Map<Long, PagePlace> places =
+                readsRows == ReadsRows.ALWAYS || tested ? Map.of() : calendar.placesBefore(toSecond);
         var stretches = new ArrayList<Stretch>();
         for (long from = fromSecond; from < toSecond; ) {
             PagePlace place = places.get(from);
@@ -93,11 +99,13 @@ public final class Series {
             return new Stretch(fromSecond, seconds);
         }
         var reckoning = new Reckoning(scanner, fromSecond, seconds / Quarters.SECONDS);
-        return tested ? reckoning.ofTrials(resettle) : reckoning.ofPool(calendar, source == Source.ROWS);
+        return tested
+                ? reckoning.ofTrials(readsRows == ReadsRows.ALWAYS)
+                : reckoning.ofPool(calendar, source == Source.ROWS);
     }
 
     private Source source(long fromSecond, Map<Long, PagePlace> places) throws IOException {
-        if (resettle) {
+        if (readsRows == ReadsRows.ALWAYS) {
             return Source.ROWS;
         }
         if (places.containsKey(fromSecond)) {
@@ -106,6 +114,8 @@ public final class Series {
         if (!calendar.touches(fromSecond)) {
             return Source.NOTHING;
         }
-        return lastSecond - fromSecond > PAGE_OVERDUE_SECONDS ? Source.ROWS : Source.REVISIONS;
+        return readsRows != ReadsRows.NEVER && lastSecond - fromSecond > PAGE_OVERDUE_SECONDS
+                ? Source.ROWS
+                : Source.REVISIONS;
     }
 }

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tidewell.input.TableWriter;
 import tidewell.protocol.Award;
+import tidewell.protocol.log.Order;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Scanner;
 
@@ -27,7 +28,7 @@ public final class PoolStatement {
             + Bounds.header("delivered_up_kwh", "delivered_down_kwh", "in_band_s", "shortfall_kwh")
             + Bounds.header("pjm_accuracy", "pjm_delay", "pjm_precision", "pjm_score", "de_in_channel_s")
             + Bounds.header("de_accepted_up_kwh", "de_accepted_down_kwh", "de_lacking_up_kwh", "de_lacking_down_kwh")
-            + Bounds.header("off_schedule_kwh");
+            + Bounds.header("off_schedule_kwh") + ",stopped_s,manual_s";
 
     private final String pool;
     private final PoolDay day;
@@ -36,6 +37,7 @@ public final class PoolStatement {
     private final PowerCurve scheduled;
     private final List<Energy> requested;
     private final Corridors corridors;
+    private final Overrides overrides;
     /** The rest are by second. */
     private final double[] scheduledWatts;
 
@@ -54,6 +56,7 @@ public final class PoolStatement {
         pool = scan.pool();
         day = new PoolDay(quarters);
         PowerCurve.Parts parts = day.read(scan);
+        overrides = new Overrides(scan);
         power = parts.delivered();
         requested = Stream.generate(Energy::new).limit(day.quarters).toList();
         envelope = parts.envelope();
@@ -158,6 +161,9 @@ public final class PoolStatement {
                     .forEach(figure -> figure.write(table));
             market.forEach(figure -> figure.write(table));
             offSchedule.write(table);
+            long fromMicros = day.fromMicros + quarter * Quarters.MICROS;
+            table.number(overrides.seconds(Order.Kind.STOP, fromMicros))
+                    .number(overrides.seconds(Order.Kind.MANUAL, fromMicros));
             table.endRow();
         }
         table.flush();
@@ -171,7 +177,7 @@ public final class PoolStatement {
                 .mapToObj(t -> {
                     boolean counts = soldWatts[t / TICKS_PER_SECOND] > 0;
                     boolean asked = corridors.isAsked(t);
-                    Bounds holds = corridors.at(t).holds(envelope.watts(t));
+                    Bounds holds = corridors.at(t).holds(envelope.smoothWatts(t));
                     return new Bounds(asked ? holds.low() : 0, counts ? holds.best() : 0, asked ? holds.high() : 0);
                 })
                 .reduce(Bounds.ZERO, Bounds::plus)
@@ -183,7 +189,7 @@ public final class PoolStatement {
         return Energy.kwh(seconds(quarter)
                 .flatMap(PoolStatement::ticks)
                 .filter(corridors::isAsked)
-                .mapToObj(t -> corridors.at(t).shortWatts(envelope.watts(t)))
+                .mapToObj(t -> corridors.at(t).shortWatts(envelope.smoothWatts(t)))
                 .reduce(Bounds.ZERO, Bounds::plus)
                 .map(watts -> watts * TICK_MILLIS));
     }

@@ -2,6 +2,7 @@ package tidewell.desk.record.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,17 +49,29 @@ public final class ExportCommand extends ClusterCommand {
             throw new InputException("pool " + pool + " has had no target, so there is nothing to export");
         }
         remote.export(question, checkpoint, Manifest.evidence(folder), progress("fetching segments"));
-        var documents = List.of(
+        var documents = new ArrayList<>(List.of(
                 format == Format.CSV ? Document.COMMANDS : Document.PARQUET,
                 Document.REVISIONS,
                 Document.NOTICES,
-                Document.UNMATCHED);
+                Document.UNMATCHED));
         var manifest = new Manifest(Manifest.FORMAT, question.parameters(), documents);
         for (Document document : documents) {
-            Progress writing = progress("writing " + document.path());
-            Outputs.file(folder.resolve(document.path()), stream -> manifest.write(folder, document, writing, stream));
+            write(manifest, document, folder);
+        }
+        if (question.selectsAllOfAPeriod()) {
+            try {
+                write(manifest, Document.SERIES, folder);
+                documents.add(Document.SERIES);
+            } catch (InputException refused) {
+                say("It has no " + Document.SERIES.path() + ": " + refused.getMessage());
+            }
         }
         Outputs.file(folder.resolve(Manifest.FILE), stream -> stream.write(Json.MAPPER.writeValueAsBytes(manifest)));
         return true;
+    }
+
+    private void write(Manifest manifest, Document document, Path folder) throws IOException {
+        Progress writing = progress("writing " + document.path());
+        Outputs.file(folder.resolve(document.path()), stream -> manifest.write(folder, document, writing, stream));
     }
 }

@@ -47,6 +47,6 @@ record Manifest(int format, Map<String, String> question, List<Document> documen
     void write(Path export, Document document, DoubleConsumer progress, OutputStream out) throws IOException {
         PoolRecord record = StoredRecord.open(evidence(export), Question.EVERYTHING);
         Scanner scanner = selection -> record.scan(selection).reportingTo(progress);
-        document.write(scanner, new Question(question), Edition.numbered(format), out);
+        document.write(scanner, new Question(question).with("sealed_only", true), Edition.numbered(format), out);
     }
 }

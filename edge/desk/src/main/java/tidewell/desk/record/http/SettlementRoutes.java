@@ -30,6 +30,7 @@ import tidewell.settlement.query.PoolRecord;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.segment.SegmentFile;
+import tidewell.settlement.series.SeriesEvidence;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
 import tidewell.web.Request;
@@ -250,6 +251,11 @@ public final class SettlementRoutes {
             var notices = new NoticeScan(LogRecord.sealed(chain), question.selection());
             needed.addAll(notices.segments());
             first = Math.min(first, notices.lowestConsulted());
+            if (question.selectsAllOfAPeriod()) {
+                var series = SeriesEvidence.of(chain, question.selection());
+                needed.addAll(series.segments());
+                first = Math.min(first, series.lowestLink());
+            }
         }
         if (name.equals(asked.record().pool())
                 && asked.record().hasShardHeads()

@@ -1,0 +1,82 @@
+package tidewell.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.protocol.log.Second;
+import tidewell.settlement.ledger.LedgerView;
+import tidewell.settlement.query.LogRecord;
+import tidewell.settlement.query.PoolRecord;
+import tidewell.settlement.series.Settling;
+
+/** A pool works for some seconds of each hour from 08:00 on, and each page is sealed an hour after its rows. */
+class ExportedSeriesTest {
+    private static final int HOURS = 9;
+
+    private final Books books;
+    private final Path export;
+
+    ExportedSeriesTest(@TempDir Path root) throws IOException {
+        books = new Books(root, Books.POOL, "Ada");
+        export = root.resolve("export");
+        for (int hour = 0; hour < HOURS; hour++) {
+            long millis = hour * 3_600_000L;
+            long second = Books.micros(millis) / 1_000_000;
+            books.command(2L * hour + 1, millis, 5_000, 5_000);
+            books.report(0, 2L * hour + 1, 5_000, 5_000);
+            books.revise(Books.epoch(2L * hour + 2, millis + 4_000)
+                    .addSeconds(Second.newBuilder().setAtS(second + 3).setDeliveredW(4_321)));
+            books.replicas.pass(500);
+            LedgerView view = books.replicas.view(2);
+            var log = new LogRecord(view, Optional.of(view.tail()));
+            books.replicas.ledger(0).file(Settling.pagesDue(new PoolRecord(log, List.of(), _ -> log), second));
+            books.replicas.sealAll();
+        }
+    }
+
+    @Test
+    void anExportHasItsPeriodsSeriesAndVerifyGuardsIt() throws IOException {
+        export("--from=2027-01-15T14:00Z", "--to=2027-01-15T14:01Z");
+        Path series = export.resolve("series.csv");
+
+        assertThat(Files.readAllLines(series))
+                .hasSize(61)
+                .anyMatch(row -> row.matches(".*14:00:03Z,.*,4.321,0,0,5,.*,good"));
+        assertThat(export.resolve("evidence/0000000001.segment")).doesNotExist();
+        assertThat(Desk.offline("verify", export).text()).contains("ok series.csv");
+
+        Files.writeString(series, Files.readString(series).replace("4.321", "4.999"));
+        assertThat(Desk.offline("verify", export).text()).containsPattern("FAILED .*series.csv");
+    }
+
+    @Test
+    void whatHasNoPageYetIsNotSettledInIt() throws IOException {
+        export("--from=2027-01-15T16:00Z");
+
+        assertThat(export.resolve("series.csv")).content().contains(",4.321,0,0,,,,good");
+    }
+
+    @Test
+    void aPeriodThatIsTooLongForASeriesIsExportedWithoutOne() throws IOException {
+        assertThat(export("--from=2020-01-01T00:00Z")).contains("It has no series.csv", "400 days at most");
+
+        assertThat(Desk.offline("verify", export).status()).isZero();
+    }
+
+    private String export(String... period) throws IOException {
+        try (var desk = new Desk(books.replicas)) {
+            Desk.Run run =
+                    desk.run(Stream.concat(Stream.of("export", "--pool=p01", "--out=" + export), Stream.of(period))
+                            .toArray());
+            assertThat(run.status()).as(run.text()).isZero();
+            return run.text();
+        }
+    }
+}
