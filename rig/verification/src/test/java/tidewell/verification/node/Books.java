@@ -22,6 +22,9 @@ final class Books {
     static final int MOST_BAND_PCT = 5;
     static final long NEVER = Long.MAX_VALUE;
 
+    /** A market's deadline of five minutes is longer than any chore may take. */
+    static final int LONGEST_AWAITED_MILLIS = 30_000;
+
     /** Clocks that agree may be half a second apart, and are compared over links that take a second. */
     static final long CLOCKS_APART_MICROS = 1_500_000;
 
@@ -104,6 +107,7 @@ final class Books {
     }
 
     final String name;
+    final Terms terms;
     final int periodMillis;
     final int deadlineMillis;
 
@@ -139,14 +143,29 @@ final class Books {
     Books(Town town, String name) {
         Timeline timeline = town.timeline;
         this.name = name;
-        periodMillis = timeline.anyOf(List.of(2_000, 2_000, 4_000));
-        deadlineMillis = timeline.anyOf(List.of(4_000, 4_000, 6_000));
+        terms = town.inMarkets
+                ? timeline.anyOf(Terms.MARKETS)
+                : new Terms(
+                        "",
+                        timeline.anyOf(List.of(2_000, 2_000, 4_000)),
+                        timeline.anyOf(List.of(4_000, 4_000, 6_000)),
+                        MOST_BAND_PCT,
+                        10);
+        periodMillis = terms.periodMillis();
+        deadlineMillis = terms.deadlineMillis();
         offtakePositive = timeline.chance(0.3);
         fence = new FenceChecker(timeline, town::count);
     }
 
     boolean mayBeLost(long trueMicros) {
         return losses.stream().anyMatch(loss -> loss.meets(trueMicros, trueMicros));
+    }
+
+    /** Within a market's long deadline, a pool can lose every disk and be restored. */
+    boolean mayHaveLostItsVerdict(Asked target) {
+        long toMicros = deadlineMicros(target);
+        long fromMicros = deadlineMillis > LONGEST_AWAITED_MILLIS ? target.dueMicros : toMicros;
+        return losses.stream().anyMatch(loss -> loss.meets(fromMicros, toMicros));
     }
 
     long lastLossMicros() {
@@ -182,15 +201,18 @@ final class Books {
         return target.dueMicros + deadlineMillis * 1_000L;
     }
 
-    static double bandWatts(long targetWatts, int bandPct) {
-        return bandPct / 100.0 * Math.max(Math.abs(targetWatts), SOLD_WATTS / 10);
+    double widestBandWatts(long targetWatts) {
+        return bandWatts(targetWatts, terms.mostBandPct());
+    }
+
+    double bandWatts(long targetWatts, double bandPct) {
+        return bandPct / 100.0 * Math.max(Math.abs(targetWatts), SOLD_WATTS * terms.floorPct() / 100);
     }
 
     /** By the widest band that the pool ever has. Power that steps from one side of it to the other has passed through. */
     boolean touches(Asked target, long scheduledWatts, long fromMicros, long toMicros) {
         LongSummaryStatistics power = power(fromMicros, toMicros);
         long watts = target.watts + scheduledWatts;
-        return Math.abs(Math.clamp(watts, power.getMin(), power.getMax()) - watts)
-                <= bandWatts(target.watts, MOST_BAND_PCT);
+        return Math.abs(Math.clamp(watts, power.getMin(), power.getMax()) - watts) <= widestBandWatts(target.watts);
     }
 }

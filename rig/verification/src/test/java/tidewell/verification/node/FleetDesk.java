@@ -52,6 +52,9 @@ final class FleetDesk {
                 this::addPool);
         all.stream().filter(_ -> timeline.chance(0.4)).forEach(menu::add);
         menu.add(timeline.anyOf(all));
+        if (town.inMarkets) {
+            menu.addAll(List.of(this::bid, this::label));
+        }
     }
 
     void found(Person person) {
@@ -91,6 +94,13 @@ final class FleetDesk {
     }
 
     String poolsTable() {
+        if (town.inMarkets) {
+            return town.pools.values().stream()
+                    .map(books -> "%s,%d,%s,%s\n"
+                            .formatted(
+                                    books.name, Books.SOLD_WATTS / 1_000, books.terms.market(), books.offtakePositive))
+                    .collect(Collectors.joining("", "pool,sold_kw,market,offtake_positive\n", ""));
+        }
         return town.pools.values().stream()
                 .map(books -> books.name + "," + Books.SOLD_WATTS / 1_000 + "," + books.periodMillis + ","
                         + books.deadlineMillis + "," + books.offtakePositive + "\n")
@@ -130,6 +140,8 @@ final class FleetDesk {
         town.pools.put(books.name, books);
         onNewPool.accept(books);
         require(person.insist("pools apply " + person.save("pools.csv", poolsTable())));
+        confirmed(books.name)
+                .putAll(Map.of("period_ms", "" + books.periodMillis, "deadline_ms", "" + books.deadlineMillis));
         set(person, books.name, "schedule_ramp_ms=" + timeline.anyOf(List.of(0, 10_000, 60_000)));
         return books;
     }
@@ -276,6 +288,9 @@ final class FleetDesk {
     /** A target that is on its way may be read by either sign, so the desk waits until none is of any use. */
     private void changeSign(Person person) {
         Books books = town.books(town.anyPool());
+        if (books.deadlineMillis > Books.LONGEST_AWAITED_MILLIS) {
+            return;
+        }
         town.troubles.add(new Spell(timeline.nowMicros(), timeline.nowMicros()));
         books.signIsChanging = true;
         person.sleep(books.deadlineMillis + 1_000);
@@ -300,6 +315,29 @@ final class FleetDesk {
                 "up_kw,down_kw",
                 timeline.random().nextInt(31) + ".0," + timeline.random().nextInt(31) + ".0");
         set(person, pool, "limit_to_award=" + timeline.chance(0.7));
+    }
+
+    private void bid(Person person) {
+        Books books = town.books(town.anyPool());
+        books.limitedMicros = Math.min(books.limitedMicros, timeline.nowMicros());
+        int[] kw = timeline.random().ints(3, 1, 11).toArray();
+        String table = IntStream.range(0, kw.length)
+                .mapToObj(
+                        i -> "%s,2027-03-01T08:00Z,2027-03-01T09:00Z,b%d,0.%03d,0.01\n".formatted(books.name, i, kw[i]))
+                .collect(Collectors.joining("", "pool,from,until,bid,up_mw,down_mw\n", ""));
+        change(
+                person,
+                "awards of several bids",
+                SCHEDULE_OF + books.name,
+                "schedule apply " + person.save("bids.csv", table),
+                "down_kw=30 up_kw=" + IntStream.of(kw).sum());
+    }
+
+    private void label(Person person) {
+        Home home = timeline.anyOf(town.homes);
+        String value = timeline.anyOf(List.of("connection_id", "tag_feeder")) + "=x"
+                + timeline.random().nextInt(3);
+        change(person, "changes of a label", home.name, "units change " + home.name + " " + value, value);
     }
 
     private void trade(Person person) {
@@ -428,7 +466,7 @@ final class FleetDesk {
                     ? !value.equals("retired")
                     : row.path("moving_to").asString().equals(value);
         }
-        JsonNode cell = row.path(column);
+        JsonNode cell = (row.has(column) ? row : row.path("labels")).path(column);
         return cell.isNumber()
                 ? cell.asDouble() == Double.parseDouble(value)
                 : cell.asString("").equals(value);

@@ -20,7 +20,7 @@ public final class NodeSeeds implements LongFunction<Run> {
     public NodeSeeds(Optional<Path> changedClasses) {
         var loader = new Rewiring(List.of(VirtualJdk.class, CommandChecker.class), changedClasses);
         try {
-            world = loader.loadClass(NodeWorld.class.getName()).getMethod("run", long.class);
+            world = loader.loadClass(NodeWorld.class.getName()).getMethod("run", long.class, boolean.class);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("the world cannot be loaded", e);
         }
@@ -28,8 +28,16 @@ public final class NodeSeeds implements LongFunction<Run> {
 
     @Override
     public Run apply(long seed) {
+        return run(seed, false);
+    }
+
+    public Run inMarkets(long seed) {
+        return run(seed, true);
+    }
+
+    private Run run(long seed, boolean inMarkets) {
         try {
-            return (Run) world.invoke(null, seed);
+            return (Run) world.invoke(null, seed, inMarkets);
         } catch (IllegalAccessException | InvocationTargetException e) {
             throw new IllegalStateException("seed " + seed + " broke the world itself", e);
         }

@@ -45,8 +45,9 @@ public final class NodeWorld {
     private boolean busy;
     private String stage = "the founding";
 
-    private NodeWorld(long seed, Path folder) {
+    private NodeWorld(long seed, Path folder, boolean inMarkets) {
         town = new Town(seed, folder);
+        town.inMarkets = inMarkets;
         timeline = town.timeline;
         faults = new Faults(town);
         homeFaults = new HomeFaults(town);
@@ -59,12 +60,12 @@ public final class NodeWorld {
     }
 
     /** Only on classes that {@link NodeSeeds} has loaded. */
-    public static Run run(long seed) {
+    public static Run run(long seed, boolean inMarkets) {
         try {
             // A sync costs nothing there.
             Path folder = Files.createTempDirectory(Path.of("/dev/shm"), "tidewell-world");
             try {
-                return new NodeWorld(seed, folder).run(seed, Thread.currentThread());
+                return new NodeWorld(seed, folder, inMarkets).run(seed, Thread.currentThread());
             } finally {
                 Folders.delete(folder);
             }
@@ -296,11 +297,13 @@ public final class NodeWorld {
                                 .filter(home -> home.pool().equals(books.name))
                                 .count()
                         >= 4;
+        long givenMicros = Math.min(books.deadlineMillis, Books.LONGEST_AWAITED_MILLIS) * 1_000L;
         return books.targets.reversed().stream()
-                        .dropWhile(target -> books.deadlineMicros(target) > timeline.nowMicros())
+                        .dropWhile(target -> target.dueMicros + givenMicros > timeline.nowMicros())
                         .takeWhile(target -> target.dueMicros > sinceMicros
                                 && target.epoch > 0
-                                && (!able || books.touches(target, 0, target.dueMicros, books.deadlineMicros(target))))
+                                && (!able
+                                        || books.touches(target, 0, target.dueMicros, target.dueMicros + givenMicros)))
                         .count()
                 >= 3;
     }
@@ -348,6 +351,12 @@ public final class NodeWorld {
 
     private void audit() {
         stage = "the audit";
+        if (town.inMarkets) {
+            boss.sleep(town.pools.values().stream()
+                    .mapToInt(books -> books.deadlineMillis)
+                    .max()
+                    .orElseThrow());
+        }
         for (Books books : town.pools.values()) {
             for (int node : town.nodes.ids()) {
                 inTime(
@@ -365,6 +374,9 @@ public final class NodeWorld {
             boss.insist(() -> series.read(boss, ""));
             boss.insist(() -> series.read(boss, "?resettle=true"));
             new StatementChecker(town, books).check(boss);
+            if (town.inMarkets) {
+                series.checkExport(boss);
+            }
         }
         inTime(Check.RECOVERS, "the refusal of listings", () -> fleet.checkListings(boss, town.nodes.any()));
         inTime(Check.RECOVERS, "the refusal of schedules", () -> fleet.checkSchedules(boss, town.nodes.any()));

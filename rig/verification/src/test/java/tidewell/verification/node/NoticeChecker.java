@@ -60,7 +60,7 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
         LongSummaryStatistics power = books.power(deadlineMicros - HELD_MICROS, deadlineMicros);
         long watts = target.watts + scheduledWatts;
         boolean held = Math.max(power.getMax() - watts, watts - power.getMin())
-                <= Books.bandWatts(target.watts, Books.LEAST_BAND_PCT);
+                <= books.bandWatts(target.watts, Books.LEAST_BAND_PCT);
         town.timeline.require(
                 !held
                         || !books.hasItsFirstUnits(deadlineMicros)
@@ -82,7 +82,7 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
 
     /** Of a target's verdict. A unit that the desk has added or taken away since is in no bounds. */
     private void checkBounds(Told told, Asked target, double gapWatts) {
-        double bandWatts = Books.bandWatts(target.watts, Books.MOST_BAND_PCT);
+        double bandWatts = books.widestBandWatts(target.watts);
         if (told.repeat() <= 1
                 && told.bounds().isPresent()
                 && books.hasItsFirstUnits(Math.max(told.atMicros(), books.deadlineMicros(target)))) {
@@ -130,7 +130,7 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
                 target,
                 said);
         timeline.require(
-                warningIsLogged || !said.isEmpty() || books.mayBeLost(deadlineMicros),
+                warningIsLogged || !said.isEmpty() || books.mayHaveLostItsVerdict(target),
                 Check.NEVER_SILENT,
                 "%s: %s never got a verdict",
                 books.name,
@@ -158,11 +158,11 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
             boolean warned = books.notices.stream().anyMatch(told -> told.warns() && isInTime(told, target));
             timeline.require(warned, Check.NEVER_SILENT, "%s, with no warning in time: %s", miss, said);
             if (wereReportsPrompt(target)
-                    && Math.abs(gapWatts) > PLAIN_MISS_BANDS * Books.bandWatts(target.watts, Books.MOST_BAND_PCT)) {
+                    && Math.abs(gapWatts) > PLAIN_MISS_BANDS * books.widestBandWatts(target.watts)) {
                 town.count("plain misses");
                 timeline.require(hadAnAlarm(target), Check.NEVER_SILENT, "%s, with no alarm near it: %s", miss, said);
             }
-        } else if (!books.mayBeLost(deadlineMicros)) {
+        } else if (!books.mayHaveLostItsVerdict(target)) {
             town.count("misses with no watcher");
             timeline.require(
                     warningIsLogged || said.stream().anyMatch(Told::warns),

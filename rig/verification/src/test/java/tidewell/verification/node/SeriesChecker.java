@@ -1,5 +1,9 @@
 package tidewell.verification.node;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -32,6 +36,24 @@ record SeriesChecker(Town town, Books books) {
             town.count("series with sealed pages");
         }
         return series;
+    }
+
+    void checkExport(Person person) {
+        Path export = town.folder.resolve("export-" + books.name);
+        Person.Result made = person.insist("export --pool " + books.name + " --out " + export);
+        Person.Result verified = made.done() ? person.run("verify " + export) : made;
+        boolean sound = verified.done() && verified.text().contains("ok series.csv");
+        town.timeline.require(sound, Check.RECORDED, "%s has no sound export: %s", books.name, verified.text());
+        if (sound) {
+            town.count("exported series");
+            try {
+                Rows.of(Files.readString(export.resolve("series.csv"))).stream()
+                        .filter(_ -> town.timesAreSure)
+                        .forEach(this::check);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
     }
 
     static long micros(Row row) {

@@ -32,6 +32,9 @@ final class Town {
     /** False once a node has started beside a wrong clock, after which no majority of clocks need say what is right. */
     boolean timesAreSure = true;
 
+    /** Pools take their settings from a market, awards come as bids, and each record is exported. */
+    boolean inMarkets;
+
     Runnable onCommand = () -> {};
 
     Town(long seed, Path folder) {
