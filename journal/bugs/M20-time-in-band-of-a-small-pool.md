@@ -4,5 +4,5 @@ Found by: `StatedTimeInBandTest`, whose seed 6 began to show it when small pools
 
 **Cause.** Each record is scaled to its own energy, so the rebuilt curve has a jag at every record's end. True power has none, and mostly lies inside the band, so jags leave the band more often than they enter it.
 
-**Fix.** Time in band and shortfall are judged on the curve smoothed over half a second, by no more than its margin. On 48 fresh runs of 30 real units, the mean error went from -1.5 to -0.3% of the requested time.
+**Fix.** Time in band is judged on the curve smoothed over half a second, by no more than its margin. On 48 fresh runs of 30 real units, the mean error went from -1.5 to -0.3% of the requested time.
 Three runs were over 4% off, and one still is, at 6.3%: no record says where power lay within it. The bounds are for that.

@@ -72,7 +72,7 @@ The choice was made on seeds 1 to 3, the node world's first 64 and twelve pools 
 
 | runs | figures | truth outside, before | after | median width, before | after |
 | --- | --- | --- | --- | --- | --- |
-| the node world, which it was chosen on | 72 | 25 | 0 | 4.2% | 8.2% |
+| the node world, which it was chosen on | 72 | 25 | 0 | 4.2% | 7.5% |
 | 20 units with no ramp | 12 | 5 | 0 | 0.89% | 1.9% |
 | 200 such units, without counters | 12 | 2 | 0 | 1.4% | 3.2% |
 | 120 ideal units, late or flapping | 24 | 2 | 0 | 0.58% | 0.66% |

@@ -77,15 +77,6 @@ final class Envelope {
         return new Bounds(watts.low(), watts.best() + jagWatts, watts.high());
     }
 
-    /** How near to zero the curve comes in the unresolved time around a tick. */
-    private double leastWattsAround(int tick) {
-        double least = Math.abs(power.watts(tick));
-        for (int off = -UNRESOLVED_TICKS / 2; off <= UNRESOLVED_TICKS / 2; off++) {
-            least = Math.clamp(Math.signum(power.watts(tick)) * wattsNear(tick + off), 0, least);
-        }
-        return least;
-    }
-
     private double wattsNear(int tick) {
         return power.watts(Math.clamp(tick, 0, power.ticks() - 1));
     }
@@ -125,7 +116,7 @@ final class Envelope {
                 Math.max(0, watts + (sign > 0 ? aboveWatts : belowWatts)[tick])
                         + rounded
                         + acrossZero
-                        + Math.max(turn.high(), scatter - leastWattsAround(tick)));
+                        + (turn.high() > 0 ? Math.max(turn.high(), scatter) : 0));
     }
 
     /**

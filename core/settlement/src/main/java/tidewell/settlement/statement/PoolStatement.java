@@ -189,7 +189,7 @@ public final class PoolStatement {
         return Energy.kwh(seconds(quarter)
                 .flatMap(PoolStatement::ticks)
                 .filter(corridors::isAsked)
-                .mapToObj(t -> corridors.at(t).shortWatts(envelope.smoothWatts(t)))
+                .mapToObj(t -> corridors.at(t).shortWatts(envelope.watts(t)))
                 .reduce(Bounds.ZERO, Bounds::plus)
                 .map(watts -> watts * TICK_MILLIS));
     }
