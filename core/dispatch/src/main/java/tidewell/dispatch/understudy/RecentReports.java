@@ -10,6 +10,9 @@ final class RecentReports {
     /** These prove the targets that are still open, and show what has happened since the checkpoint. */
     static final int WHOLE_MILLIS = 8_000;
 
+    /** A tenth of a second's reading. A successor in a large log does without the rest, and proves fewer of those targets. */
+    static final int MOST_WHOLE = 65_536;
+
     /** The first only dates the unit and anchors its power. */
     static final int LAST_FEW = 3;
 
@@ -56,15 +59,19 @@ final class RecentReports {
     void dropOld(long nowMillis) {
         while (!newer.isEmpty()
                 && (newer.oldest().heardMillis() < nowMillis - WHOLE_MILLIS || newer.heldBytes() > roomBytes())) {
-            if (isAmongLastFew(newer.oldest())) {
-                older.add(newer.oldest());
-            }
-            newer.removeOldest();
+            thinOldest();
         }
         while (!older.isEmpty()
                 && (older.oldest().heardMillis() < nowMillis - KEPT_MILLIS || older.heldBytes() > roomBytes())) {
             older.removeOldest();
         }
+    }
+
+    private void thinOldest() {
+        if (isAmongLastFew(newer.oldest())) {
+            older.add(newer.oldest());
+        }
+        newer.removeOldest();
     }
 
     private boolean isAmongLastFew(Cursor report) {
@@ -88,8 +95,17 @@ final class RecentReports {
         }
     }
 
-    /** Leaves out the old ones that have been overtaken since they were kept, as their successors may have been dropped. */
-    void dropOvertaken() {
+    /** Leaves only those that a successor is to read. */
+    void cut(long nowMillis) {
+        dropOld(nowMillis);
+        dropOvertaken();
+        while (!newer.isEmpty() && newer.oldest().number() < added - MOST_WHOLE) {
+            thinOldest();
+        }
+    }
+
+    /** An old one that has been overtaken since it was kept may have a gap behind it. */
+    private void dropOvertaken() {
         ReportRing all = older;
         older = new ReportRing();
         for (Cursor report = all.fromOldest(); report.hasReport(); report.advance()) {

@@ -25,8 +25,7 @@ final class Replay {
         this.checkpoint = checkpoint;
         List<Script.Line> whole = script.whole();
         lines = new ArrayDeque<>(whole);
-        recent.dropOld(nowMillis);
-        recent.dropOvertaken();
+        recent.cut(nowMillis);
         reports = recent.new Reader();
         needed = new NeededCommands(recent, whole, nowMillis);
     }
