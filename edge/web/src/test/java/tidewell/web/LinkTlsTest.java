@@ -11,7 +11,21 @@ import java.nio.file.Path;
 import java.security.cert.Certificate;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.KeyStore;
+import java.util.Base64;
+import java.util.Date;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.KeyManagerFactory;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -78,6 +92,46 @@ class LinkTlsTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
+    void anotherAuthoritysUnitMayHaveAnyKeyAndOneThatMakesNoUnitsCostsNoSpeed() throws Exception {
+        KeyPair pair = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+        var name = new X500Principal("CN=u1,O=unit");
+        var draft = new JcaX509v3CertificateBuilder(
+                name, BigInteger.ONE, Date.from(Instant.EPOCH), Date.from(node.expiry()), name, pair.getPublic());
+        Certificate own = new JcaX509CertificateConverter()
+                .getCertificate(draft.build(new JcaContentSignerBuilder("Ed25519").build(pair.getPrivate())));
+        var store = KeyStore.getInstance("JKS");
+        store.load(null, null);
+        store.setKeyEntry("own", pair.getPrivate(), new char[0], new Certificate[] {own});
+        var keys = KeyManagerFactory.getInstance("SunX509");
+        keys.init(store, new char[0]);
+        Path folder = authority.folder(Identity.node(0));
+        String pem = "-----BEGIN CERTIFICATE-----\n%s\n-----END CERTIFICATE-----\n"
+                .formatted(Base64.getMimeEncoder().encodeToString(own.getEncoded()));
+        Files.writeString(folder.resolve("ca.pem"), pem, StandardOpenOption.APPEND);
+
+        assertThat(node.refresh()).isTrue();
+        assertThat(link(showing(keys.getKeyManagers())).client()).contains(UNIT);
+
+        String table = "issuer;subject;role;name\nCN=u1,O=unit;CN=u1,O=unit;";
+        Files.writeString(folder.resolve("identities.csv"), table + "unit;u1\n");
+        assertThat(node.refresh()).isTrue();
+        assertThat(link(showing(keys.getKeyManagers())).client()).contains(UNIT);
+
+        Files.writeString(folder.resolve("identities.csv"), table + "viewer;ann\n");
+        assertThat(node.refresh()).isTrue();
+        itIsNative();
+    }
+
+    private SSLEngine showing(KeyManager[] keys) throws GeneralSecurityException {
+        var context = SSLContext.getInstance("TLSv1.3");
+        context.init(keys, node.trustManagers().getTrustManagers(), null);
+        SSLEngine engine = context.createSSLEngine();
+        engine.setUseClientMode(true);
+        return engine;
+    }
+
+    @Test
     void aUnitThatComesBackIsKnownUntilItIsRevoked() throws SSLException {
         Credentials unit = Credentials.load(authority.issue(UNIT, List.of()));
         for (int again = 0; again < 3; again++) {
@@ -117,14 +171,9 @@ class LinkTlsTest {
     @Test
     void anotherAuthoritysUnitAClientWithNoCertificateAndOlderTlsAreRefused(@TempDir Path elsewhere) throws Exception {
         assertThat(link(authority.credentials(UNIT).clientEngine()).client()).contains(UNIT);
-        var strangers = SSLContext.getInstance("TLSv1.3");
-        for (var keys : Arrays.asList(
-                Authority.create(elsewhere).credentials(UNIT).keyManagers().getKeyManagers(), null)) {
-            strangers.init(keys, node.trustManagers().getTrustManagers(), null);
-            SSLEngine stranger = strangers.createSSLEngine();
-            stranger.setUseClientMode(true);
-            assertThatThrownBy(() -> link(stranger)).hasStackTraceContaining("HandshakeException");
-        }
+        KeyManager[] stranger = Authority.create(elsewhere).credentials(UNIT).keyManagers().getKeyManagers();
+        assertThatThrownBy(() -> link(showing(stranger))).hasStackTraceContaining("HandshakeException");
+        assertThatThrownBy(() -> link(showing(new KeyManager[0]))).hasStackTraceContaining("HandshakeException");
 
         SSLEngine older = authority.credentials(UNIT).clientEngine();
         older.setEnabledProtocols(new String[] {"TLSv1.2"});

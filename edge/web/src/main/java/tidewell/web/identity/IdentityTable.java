@@ -110,6 +110,12 @@ record IdentityTable(Map<String, Map<String, Identity>> byIssuer) {
         return name.getName(X500Principal.RFC2253, KEYWORDS_BY_OID).toLowerCase(Locale.ROOT);
     }
 
+    /** Whether this authority can make a unit or a maker. */
+    boolean mayLink(X509Certificate authority) {
+        Map<String, Identity> rows = byIssuer.get(asText(authority.getSubjectX500Principal()));
+        return rows == null || rows.values().stream().anyMatch(it -> it.role() == Role.UNIT || it.role() == Role.MAKER);
+    }
+
     /** Of a certificate that a handshake has checked. */
     Optional<Identity> identify(X509Certificate certificate, List<X509Certificate> authorities) {
         if (byIssuer.isEmpty()) {

@@ -4,6 +4,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSslCachingX509KeyManagerFactory;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.UncheckedIOException;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -16,6 +17,7 @@ record LinkTls(KeySet keys, SslContext context) {
             return new LinkTls(
                     keys,
                     SslContextBuilder.forServer(new OpenSslCachingX509KeyManagerFactory(keys.keyManagers()))
+                            .sslProvider(provider(keys))
                             .trustManager(new CheckedChains(checks))
                             .clientAuth(ClientAuth.REQUIRE)
                             .protocols("TLSv1.3")
@@ -23,5 +25,11 @@ record LinkTls(KeySet keys, SslContext context) {
         } catch (SSLException unusable) {
             throw new UncheckedIOException(unusable);
         }
+    }
+
+    /** BoringSSL takes no client with an Ed25519, P-521 or RSA-PSS key, and another's authority may have certified those. */
+    private static SslProvider provider(KeySet keys) {
+        boolean anyKey = keys.authorities().stream().anyMatch(it -> !Signer.made(it) && keys.table().mayLink(it));
+        return anyKey ? SslProvider.JDK : SslContext.defaultServerProvider();
     }
 }

@@ -44,6 +44,7 @@ record Signer(X509Certificate certificate, PrivateKey key) {
     private static final Duration BACKDATING = Duration.ofDays(1);
 
     private static final int SERIAL_BITS = 127;
+    private static final String NAME_START = "CN=Tidewell authority ";
     private static final SecureRandom RANDOM = new SecureRandom();
 
     static KeyPair newKeys() throws GeneralSecurityException {
@@ -52,9 +53,13 @@ record Signer(X509Certificate certificate, PrivateKey key) {
         return generator.generateKeyPair();
     }
 
+    static boolean made(X509Certificate authority) {
+        return authority.getSubjectX500Principal().getName().startsWith(NAME_START);
+    }
+
     static Signer create() throws GeneralSecurityException, IOException {
         KeyPair keys = newKeys();
-        var name = new X500Principal("CN=Tidewell authority " + HexFormat.of().toHexDigits(RANDOM.nextLong()));
+        var name = new X500Principal(NAME_START + HexFormat.of().toHexDigits(RANDOM.nextLong()));
         var draft = draft(name, name, keys.getPublic(), AUTHORITY_LIFE)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
