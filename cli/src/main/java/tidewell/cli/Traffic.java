@@ -19,7 +19,10 @@ import tidewell.drill.support.Tasks;
 import tidewell.drill.support.WallClock;
 import tidewell.input.Folders;
 import tidewell.input.Yaml;
+import java.util.function.Predicate;
+import tidewell.scenario.FleetTable;
 import tidewell.scenario.Recipe;
+import tidewell.scenario.SimUnit;
 import tidewell.scenario.Scenario;
 import tidewell.web.NodeClient;
 import tidewell.web.NodeOptions;
@@ -49,12 +52,13 @@ public final class Traffic {
 
         /** Code is compiled for the branches that it has taken, so faults come early. */
         static final Script THOROUGH = new Script("""
-                units: 4000
+                units: 12000
                 pools: 8
                 hardware: real
                 shape: sharp
                 duration_s: 20
                 period_s: 0.5
+                direct_share: 0.02
                 drops_per_h: 5
                 activations: [{from_s: 3, to_s: 12, level: 0.95}]
                 events:
@@ -109,11 +113,11 @@ public final class Traffic {
     }
 
     void play() throws IOException, InterruptedException {
-        Path scenarioFile = Recipe.parse(script.recipe).writeTo(folder);
+        Path scenarioFile = writeScenario();
         if (tls) {
             String hosts = String.join(",", Collections.nCopies(Stage.NODES, Ports.HOST));
             Path pools = folder.resolve("pools.csv");
-            run("pki", "init", pki, "--hosts", hosts, "--pools", pools, "--fleet", folder.resolve("fleet.csv"));
+            run("pki", "init", pki, "--hosts", hosts, "--pools", pools);
         }
         for (int node = 0; node < Stage.NODES; node++) {
             startOrStop.accept(node);
@@ -127,6 +131,20 @@ public final class Traffic {
         startFleet(scenarioFile);
         DrillFailure.unlessSupplied(STEP_TIMEOUT, () -> lackOfUnits(cluster));
         operate(cluster, scenario);
+    }
+
+    /** Plain meters and inverters take other branches than real ones, so one pool has those. */
+    private Path writeScenario() {
+        Recipe recipe = Recipe.parse(script.recipe);
+        Path file = recipe.writeTo(folder);
+        Predicate<SimUnit> plain = unit -> unit.nameplate().pool().equals("p02");
+        FleetTable.write(
+                folder.resolve("fleet.csv"),
+                Stream.concat(
+                                recipe.generate().fleet().stream().filter(plain.negate()),
+                                recipe.with("hardware", "ideal").generate().fleet().stream().filter(plain))
+                        .toList());
+        return file;
     }
 
     /** The faults have begun by then, so no share of the fleet can be waited for. */

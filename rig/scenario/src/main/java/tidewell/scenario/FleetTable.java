@@ -8,10 +8,10 @@ import tidewell.input.FleetRow;
 import tidewell.input.TableWriter;
 
 /** Writes a fleet. Columns about hardware are left out where all units have the default, so older versions read it. */
-final class FleetTable {
+public final class FleetTable {
     private FleetTable() {}
 
-    static void write(Path file, List<SimUnit> fleet) {
+    public static void write(Path file, List<SimUnit> fleet) {
         boolean hasDataSheets = fleet.stream()
                 .map(SimUnit::nameplate)
                 .anyMatch(
