@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tidewell.drill.client.Operator;
 import tidewell.drill.client.RemoteCluster;
@@ -19,11 +20,10 @@ import tidewell.drill.support.Tasks;
 import tidewell.drill.support.WallClock;
 import tidewell.input.Folders;
 import tidewell.input.Yaml;
-import java.util.function.Predicate;
 import tidewell.scenario.FleetTable;
 import tidewell.scenario.Recipe;
-import tidewell.scenario.SimUnit;
 import tidewell.scenario.Scenario;
+import tidewell.scenario.SimUnit;
 import tidewell.web.NodeClient;
 import tidewell.web.NodeOptions;
 import tools.jackson.databind.JsonNode;
@@ -34,11 +34,10 @@ public final class Traffic {
     static final String CUE = "cue ";
 
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
-    private static final Duration BETWEEN_RESTARTS = Duration.ofMillis(1_500);
     private static final Duration DOWN = Duration.ofMillis(700);
 
-    /** A recipe, and how often a node is restarted during it. */
-    record Script(String recipe, int restarts) {
+    /** A recipe, and the time before each restart of a node. */
+    record Script(String recipe, List<Integer> restartGapsMillis) {
         /** Enough to load the classes. */
         static final Script BRIEF = new Script("""
                 units: 2000
@@ -48,9 +47,9 @@ public final class Traffic {
                 direct_share: 0.003
                 events:
                   - {at_s: 2, do: silence, units: {maker: m1}}
-                """, 1);
+                """, List.of(1_500));
 
-        /** Code is compiled for the branches that it has taken, so faults come early. */
+        /** Code is compiled for the branches that it has taken, so faults come early. A late successor has more to take over. */
         static final Script THOROUGH = new Script("""
                 units: 12000
                 pools: 8
@@ -66,7 +65,7 @@ public final class Traffic {
                   - {at_s: 2, do: freeze, units: {maker: m3}, for_s: 8}
                   - {at_s: 4, do: drain, units: {maker: m3, share: 0.5}, to_pct: 1}
                   - {at_s: 4, do: trip, units: {share: 0.03}, for_s: 2}
-                """, 2);
+                """, List.of(1_500, 7_000, 4_000));
     }
 
     private final Path folder;
@@ -142,7 +141,8 @@ public final class Traffic {
                 folder.resolve("fleet.csv"),
                 Stream.concat(
                                 recipe.generate().fleet().stream().filter(plain.negate()),
-                                recipe.with("hardware", "ideal").generate().fleet().stream().filter(plain))
+                                recipe.with("hardware", "ideal").generate().fleet().stream()
+                                        .filter(plain))
                         .toList());
         return file;
     }
@@ -167,8 +167,8 @@ public final class Traffic {
         try (var operator = new Operator(clients("operator"), cluster.watch(), List::of);
                 var tasks = Tasks.dedicated("rehearsal")) {
             tasks.start(() -> operator.send(scenario.targets(), WallClock.after(Duration.ZERO)));
-            for (int node = 0; node < script.restarts; node++) {
-                Thread.sleep(BETWEEN_RESTARTS);
+            for (int node = 0; node < script.restartGapsMillis.size(); node++) {
+                Thread.sleep(script.restartGapsMillis.get(node));
                 startOrStop.accept(node);
                 Thread.sleep(DOWN);
                 startOrStop.accept(node);

@@ -11,14 +11,19 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import tidewell.catalog.Directory;
 import tidewell.catalog.NodeAddress;
+import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.PoolRow;
 import tidewell.web.NodeClient;
 
 /** The nodes with which one that has not started makes majorities. They are asked as any client would ask them. */
 final class Partners implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-    /** Fewer have no majority without one of them. */
-    private static final int LEAST_REPLICAS = 3;
+    /** With these a pool can lose a second node meanwhile. After one fault, another is likely. */
+    private static final int LEAST_REPLICAS = 5;
+
+    /** A node that a person has rested is being restarted in calm, so a bare majority will do. */
+    private static final int LEAST_REPLICAS_IF_RESTED = 3;
 
     private enum Answer {
         READY,
@@ -27,19 +32,14 @@ final class Partners implements AutoCloseable {
     }
 
     private final boolean knowsNoPool;
-    private final boolean indispensable;
     private final List<URI> addresses;
     private final HttpClient client;
 
     Partners(NodeConfig config, Directory stored) {
         int self = config.self().id();
-        List<List<Integer>> groups = stored.poolRows().stream()
-                .map(Directory::hosts)
-                .filter(hosts -> hosts.contains(self))
-                .toList();
         knowsNoPool = stored.poolRows().isEmpty();
-        indispensable = groups.stream().anyMatch(hosts -> hosts.size() < LEAST_REPLICAS);
-        List<Integer> partners = Stream.concat(groups.stream().flatMap(List::stream), stored.seats().stream())
+        List<Integer> partners = Stream.concat(
+                        groupsOf(self, stored).flatMap(pool -> Directory.hosts(pool).stream()), stored.seats().stream())
                 .distinct()
                 .toList();
         addresses = stored.nodes().stream()
@@ -50,15 +50,25 @@ final class Partners implements AutoCloseable {
                 Node.credentials(config, new RevokedSerials(config.data())).orElse(null));
     }
 
+    /** Whether the node's pools would have enough replicas without it, if all others were well. */
+    static boolean areEnough(int self, Directory stored) {
+        boolean rested = stored.nodeRow(self)
+                .filter(row -> row.getState() == NodeRow.State.RESTING)
+                .isPresent();
+        int least = rested ? LEAST_REPLICAS_IF_RESTED : LEAST_REPLICAS;
+        return groupsOf(self, stored).allMatch(pool -> pool.getReplicasCount() >= least);
+    }
+
+    private static Stream<PoolRow> groupsOf(int self, Directory stored) {
+        return stored.poolRows().stream().filter(pool -> Directory.hosts(pool).contains(self));
+    }
+
     private static URI readiness(NodeConfig config, NodeAddress node) {
         return config.httpAddress(node).resolve("/v1/ready");
     }
 
     /** They can while all of them are ready, and in a new cluster until the first of them is up. */
     boolean canDoWithout() {
-        if (indispensable) {
-            return false;
-        }
         List<CompletableFuture<Answer>> answers =
                 addresses.stream().map(this::ask).toList();
         return all(answers, Answer.READY) || (knowsNoPool && all(answers, Answer.NONE));

@@ -35,7 +35,8 @@ final class WarmUp {
 
     static void before(NodeConfig config, Supplier<Optional<Rehearsal>> source) throws InterruptedException {
         Directory stored = StoredNodes.directoryIn(config.data().resolve("catalog"), config.founders());
-        if (!config.warmUp().orElse(units(stored) >= WORTHWHILE_UNITS)) {
+        if (!config.warmUp().orElse(units(stored) >= WORTHWHILE_UNITS)
+                || !Partners.areEnough(config.self().id(), stored)) {
             return;
         }
         // A start that will be refused its folder is refused now.

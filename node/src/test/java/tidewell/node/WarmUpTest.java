@@ -17,6 +17,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidewell.catalog.Directory;
 import tidewell.catalog.StoredNodes;
 
 @Isolated
@@ -71,10 +74,11 @@ class WarmUpTest {
     }
 
     @Test
-    void aNodeWithALargeFleetWarmsUpUntilAnotherIsLostEvenIfItsRehearsalHangs() throws Exception {
+    void aRestedNodeWithALargeFleetWarmsUpUntilAnotherIsLostEvenIfItsRehearsalHangs() throws Exception {
         try (var cluster = new TestCluster(folder, 3, null)) {
             cluster.start(0, 1, 2);
             enrolLargeFleet(cluster);
+            rest(cluster);
             cluster.stop(0);
             Eventually.holds(
                     "the others go on without it",
@@ -94,6 +98,47 @@ class WarmUpTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, false", "5, true"})
+    void afterAFaultItWarmsUpOnlyIfItsPoolsCanLoseAnotherNode(int replicas, boolean warmsUp) throws Exception {
+        try (var cluster = new TestCluster(folder, replicas, null)) {
+            cluster.start(IntStream.range(0, replicas).toArray());
+            String pool = "pool,sold_kw,replicas\nnorth,100," + replicas + "\n";
+            Eventually.holds(
+                    "it is created",
+                    () -> cluster.send(0, "POST", "/v1/pools", "text/csv", pool).statusCode() == 200);
+            Eventually.holds(
+                    "its disk knows it", () -> stored(cluster).poolRow("north").isPresent());
+            cluster.stop(0);
+
+            cluster.accepted(1, "north", 1, 0);
+            Eventually.holds("the others are ready", () -> othersAreReady(cluster));
+
+            Eventually.holds(
+                    "it starts as it should", () -> warmUp(cluster, ON, INSTANT).isEmpty() != warmsUp);
+        }
+    }
+
+    private static boolean othersAreReady(TestCluster cluster) {
+        try (var partners = new Partners(NodeConfig.read(cluster.config(0)), stored(cluster))) {
+            return partners.canDoWithout();
+        }
+    }
+
+    private static Directory stored(TestCluster cluster) {
+        NodeConfig config = NodeConfig.read(cluster.config(0));
+        return StoredNodes.directoryIn(config.data().resolve("catalog"), config.founders());
+    }
+
+    private static void rest(TestCluster cluster) throws Exception {
+        Eventually.holds(
+                "it is rested",
+                () -> cluster.send(0, "POST", "/v1/nodes/0/rest", "application/json", "")
+                                .statusCode()
+                        == 200);
+        Eventually.holds("its disk knows that", () -> Partners.areEnough(0, stored(cluster)));
+    }
+
     private static void enrolLargeFleet(TestCluster cluster) throws Exception {
         cluster.enrol(null);
         String units = IntStream.range(0, 30_000)
@@ -102,11 +147,9 @@ class WarmUpTest {
         Eventually.holds(
                 "they are enrolled",
                 () -> cluster.send(0, "POST", "/v1/units", "text/csv", units).statusCode() == 200);
-        NodeConfig config = NodeConfig.read(cluster.config(0));
         Eventually.holds(
                 "its disk knows them",
-                () -> StoredNodes.directoryIn(config.data().resolve("catalog"), config.founders()).poolRows().stream()
-                        .anyMatch(pool -> pool.getUnits() > 30_000));
+                () -> stored(cluster).poolRows().stream().anyMatch(pool -> pool.getUnits() > 30_000));
     }
 
     @Test

@@ -7,31 +7,31 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslHandler;
-import java.nio.file.Path;
-import java.security.cert.Certificate;
-import java.time.Duration;
-import java.time.Instant;
 import java.math.BigInteger;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -87,6 +87,10 @@ class LinkTlsTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void itIsNative() {
+        assertNative();
+    }
+
+    private void assertNative() {
         SslHandler tls = node.linkServer(ByteBufAllocator.DEFAULT, Runnable::run);
         assertThat(tls.engine()).isInstanceOf(ReferenceCountedOpenSslEngine.class);
     }
@@ -120,7 +124,7 @@ class LinkTlsTest {
 
         Files.writeString(folder.resolve("identities.csv"), table + "viewer;ann\n");
         assertThat(node.refresh()).isTrue();
-        itIsNative();
+        assertNative();
     }
 
     private SSLEngine showing(KeyManager[] keys) throws GeneralSecurityException {
@@ -171,7 +175,8 @@ class LinkTlsTest {
     @Test
     void anotherAuthoritysUnitAClientWithNoCertificateAndOlderTlsAreRefused(@TempDir Path elsewhere) throws Exception {
         assertThat(link(authority.credentials(UNIT).clientEngine()).client()).contains(UNIT);
-        KeyManager[] stranger = Authority.create(elsewhere).credentials(UNIT).keyManagers().getKeyManagers();
+        KeyManager[] stranger =
+                Authority.create(elsewhere).credentials(UNIT).keyManagers().getKeyManagers();
         assertThatThrownBy(() -> link(showing(stranger))).hasStackTraceContaining("HandshakeException");
         assertThatThrownBy(() -> link(showing(new KeyManager[0]))).hasStackTraceContaining("HandshakeException");
 
