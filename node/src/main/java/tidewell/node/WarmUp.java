@@ -39,6 +39,10 @@ final class WarmUp {
                 || !Partners.areEnough(config.self().id(), stored)) {
             return;
         }
+        // A node that has run may hold pools that its copy of the directory lacks.
+        if (stored.poolRows().isEmpty() && DataFolder.isClaimed(config)) {
+            return;
+        }
         // A start that will be refused its folder is refused now.
         try (var _ = DataFolder.hold(config);
                 var partners = new Partners(config, stored)) {

@@ -155,10 +155,12 @@ class WarmUpTest {
     @Test
     void aPoolsOnlyNodeNeverWarmsUpAndASecondProcessIsRefusedFirst() throws Exception {
         try (var cluster = new TestCluster(folder, 1, null)) {
+            try (var _ = DataFolder.hold(NodeConfig.read(cluster.config(0)))) {
+                assertThatThrownBy(() -> warmUp(cluster, ON, INSTANT)).hasMessageContaining("held by another node");
+            }
+
             cluster.start(0);
             cluster.enrol(null);
-            assertThatThrownBy(() -> warmUp(cluster, ON, INSTANT)).hasMessageContaining("held by another node");
-
             cluster.stop(0);
             assertThat(warmUp(cluster, ON, INSTANT)).isEmpty();
         }
