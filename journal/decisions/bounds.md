@@ -74,11 +74,11 @@ The choice was made on seeds 1 to 3, the node world's first 64 and twelve pools 
 | --- | --- | --- | --- | --- | --- |
 | the node world, which it was chosen on | 72 | 25 | 0 | 4.2% | 7.5% |
 | 20 units with no ramp | 12 | 5 | 0 | 0.89% | 1.9% |
-| 200 such units, without counters | 12 | 2 | 0 | 1.4% | 3.2% |
-| 120 ideal units, late or flapping | 24 | 2 | 0 | 0.58% | 0.66% |
-| 120 real units, the same | 24 | 0 | 0 | 0.63% | 0.69% |
+| 200 such units, without counters | 12 | 2 | 0 | 1.4% | 2.7% |
+| 120 ideal units, late or flapping | 24 | 2 | 0 | 0.58% | 0.65% |
+| 120 real units, the same | 24 | 0 | 0 | 0.63% | 0.64% |
 
-The widest of those last two rows went from 1.3 to 1.8%, in a direction with little energy. Against the batteries' own power, and not their meters', 4 of 96 figures of 30 real units lay up to 0.15% under `_low`, where 2 lay outside before.
+The widest of those last two rows went from 1.3 to 1.7%, in a direction with little energy. Against the batteries' own power, and not their meters', 4 of 96 figures of 30 real units lay up to 0.15% under `_low`, where 2 lay outside before.
 Three of those seeds were run again, and held against their meters, which state no error.
 
 ## On real processes

@@ -34,8 +34,10 @@ These are single runs in one process, on two cores of a busy AMD EPYC, with the 
 
 ## Costs, and what went wrong
 
-- Every row is read once more, by one node, on one thread. Settling 5,000 units with a command each every 2 s took 2.4 to 2.6 s of CPU for a quarter-hour, warm.
-  That is 3% of a core for 60,000 units. Scaled up, the thread falls behind near 2,000,000 units that one node coordinates, and pages then come late or never.
+- Every row is read once more, by one node. Settling 5,000 units with a command each every 2 s took 2.4 to 2.6 s of CPU for a quarter-hour, warm.
+  That is 3% of a core for 60,000 units. On records of simulated real hardware, a pool of 1,000 units took 0.7 s and one of 200 took 0.33 s, for 16 minutes. A thousand of those are 0.35 cores.
+  One thread would fall behind near 2,000,000 units, so a pool gets a thread for each twelve logs, on a quarter of the cores at most. Whole numbers sum alike in any order. That was not timed at such a size.
+  Pools take turns, so a node that coordinates some 2,000,000 units in pools of under 550,000 still falls behind. Fitting each step once and not for each record gained 15%, and was dropped.
 - A statement holds two minutes of commands for each unit, which a node could not afford unasked. So settling takes 8,192 units at a time, and statements now drop each shard's units when it is done.
 - A page fits each unit's response anew, so it can place energy a little otherwise than the day's statement.
 - Live figures sum the units that answer. One silent unit of 16 held 37 kW of a 44 kW test, and the second was still `good` by the count. So expected power of silent units now makes it `partial` too, and for 7 s more: a slow unit that was still falling failed a sound test. So do a split and a unit that leaves.

@@ -10,15 +10,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.input.InputException;
+import tidewell.protocol.Shards;
 import tidewell.protocol.Timeline;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Second;
 import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Shard;
 import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.query.LogRecord;
 import tidewell.settlement.query.PoolRecord;
@@ -150,6 +154,33 @@ class SeriesTest {
         books.command(1, 0, 10_000, IntStream.generate(() -> 1_000).limit(units).toArray());
         IntStream.range(0, units).forEach(slot -> books.report(slot, 1, 1_000, 10_000));
         assertThat(rows(period(5, 6).with("resettle", true)).getFirst()).contains(",8200,8200,8200,");
+    }
+
+    @Test
+    void shardsThatAreSettledSideBySideGiveTheSamePage() throws IOException {
+        deliver(true);
+        var shards = new TreeMap<String, LogRecord>();
+        for (int number = 0; number < 3; number++) {
+            var settings = Books.POOL.toBuilder()
+                    .setName(Shards.group(Replicas.POOL, number))
+                    .setShard(Shard.newBuilder().setNumber(number).setModulus(1));
+            Books shard = books.addShard(root, settings.build(), "Ash");
+            shard.command(1, 15_000, 10_000, 1_000);
+            if (number != 1) {
+                shard.report(0, 1, 1_000, 10_000);
+            }
+            shard.replicas.sealAll();
+            shards.put(settings.getName(), LogRecord.sealed(shard.replicas.view(2)));
+        }
+        var whole = new PoolRecord(
+                record().own(), List.copyOf(shards.keySet()), name -> Objects.requireNonNull(shards.get(name)));
+
+        List<Page> pages = Settling.pagesDue(whole, second(1_080), 2);
+
+        assertThat(pages)
+                .isEqualTo(Settling.pagesDue(whole, second(1_080), 1))
+                .isNotEqualTo(Settling.pagesDue(record(), second(1_080)));
+        assertThat(pages.getFirst().hasAgainS()).isTrue();
     }
 
     @Test

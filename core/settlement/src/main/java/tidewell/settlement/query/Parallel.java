@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
 
 /** Waits for many nodes at once. */
 public final class Parallel {
     /** Well within the requests that a node takes at a time. */
     private static final int MAX_AT_ONCE = 48;
 
-    /** Mostly waiting. */
     public interface Task<T, R> {
         R run(T item) throws IOException, InterruptedException;
     }
@@ -22,8 +22,16 @@ public final class Parallel {
 
     /** In the order of the items. The first failure in that order is thrown, and ends the rest. */
     public static <T, R> List<R> map(List<T> items, Task<T, R> task) throws IOException {
-        var threads =
-                Executors.newFixedThreadPool(MAX_AT_ONCE, Thread.ofVirtual().factory());
+        return map(items, task, Thread.ofVirtual().factory());
+    }
+
+    /** The same for a few tasks that keep a core busy, and would hold up the virtual threads that answer requests. */
+    public static <T, R> List<R> compute(List<T> items, Task<T, R> task) throws IOException {
+        return map(items, task, Thread.ofPlatform().name("settler-", 0).daemon().factory());
+    }
+
+    private static <T, R> List<R> map(List<T> items, Task<T, R> task, ThreadFactory factory) throws IOException {
+        var threads = Executors.newFixedThreadPool(MAX_AT_ONCE, factory);
         try {
             List<Future<R>> futures = items.stream()
                     .map(item -> threads.submit(() -> task.run(item)))

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.DamageException;
@@ -16,7 +17,7 @@ import tidewell.settlement.wire.ShardHead;
 
 /** A pool's whole record: its own log's, and then each of its shards'. One thread reads it. */
 public final class PoolRecord implements Scanner {
-    /** Finds what a shard has recorded, wherever that is kept. */
+    /** Finds what a shard has recorded, wherever that is kept. Threads may ask for different ones at once. */
     public interface ShardOpener {
         LogRecord open(String shard) throws IOException;
     }
@@ -84,6 +85,17 @@ public final class PoolRecord implements Scanner {
             opened.put(name, new SoftReference<>(record));
         }
         return record;
+    }
+
+    /** With every so many of its shards, for another thread. */
+    PoolRecord share(int number, int shares) {
+        return new PoolRecord(
+                own,
+                IntStream.range(0, shards.size())
+                        .filter(i -> i % shares == number)
+                        .mapToObj(shards::get)
+                        .toList(),
+                opener);
     }
 
     /** A shard's log that never had the unit, if one is selected, need not be read. */

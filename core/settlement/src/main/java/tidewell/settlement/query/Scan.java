@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.DoubleConsumer;
+import java.util.stream.IntStream;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Change;
@@ -32,6 +33,7 @@ public final class Scan {
     private final PoolRecord record;
     private final Selection selection;
     private DoubleConsumer progress = share -> {};
+    private boolean slicesOwnLog = true;
 
     Scan(PoolRecord record, Selection selection) {
         this.record = record;
@@ -69,7 +71,8 @@ public final class Scan {
 
     /** The same in passes over so many blocks of one log, for a reader that keeps something for each unit until its pass ends. */
     public void slices(PartReader reader, int blocks, Runnable afterPass) throws IOException {
-        for (String log : record.logs()) {
+        for (String log :
+                record.logs().subList(slicesOwnLog ? 0 : 1, record.logs().size())) {
             ChainScan scan = scanOf(log);
             boolean more = true;
             for (int fromBlock = 0; more; fromBlock += blocks) {
@@ -77,6 +80,19 @@ public final class Scan {
                 afterPass.run();
             }
         }
+    }
+
+    /** Scans that can be read side by side, and whose slices together are this one's. */
+    public List<Scan> split(int most) {
+        int shares = Math.clamp(record.logs().size() - 1L, 1, most);
+
+        return IntStream.range(0, shares)
+                .mapToObj(number -> {
+                    var share = new Scan(record.share(number, shares), selection);
+                    share.slicesOwnLog = number == 0;
+                    return share;
+                })
+                .toList();
     }
 
     /** By log, by segment, within it by slot, and then by stamp. */

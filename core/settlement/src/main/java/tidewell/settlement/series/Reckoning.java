@@ -34,6 +34,7 @@ final class Reckoning {
 
     private long lastRevisedSecond;
     private double unheardShare;
+    private int threads = 1;
 
     /** One of the two methods that give a stretch is then called, once. */
     Reckoning(Scanner scanner, long fromSecond, int quarters) {
@@ -46,6 +47,12 @@ final class Reckoning {
                 fromMicros - marginMicros, fromMicros + stretch.seconds * SECOND_MICROS + marginMicros);
     }
 
+    /** So many of the pool's shards are then read at once. */
+    Reckoning on(int mostThreads) {
+        threads = mostThreads;
+        return this;
+    }
+
     /** @param settled whether to read the units' rows, which takes time by the size of the fleet */
     Stretch ofPool(Calendar calendar, boolean settled) throws IOException {
         Scan revisions = scanner.scan(
@@ -55,7 +62,7 @@ final class Reckoning {
             take(revision.getAllocation(), Optional::of);
         });
         PoolSeconds stated = settled
-                ? PoolSeconds.settled(fromMicros, quarters, revisions, scanner.scan(period))
+                ? PoolSeconds.settled(fromMicros, quarters, revisions, scanner.scan(period), threads)
                 : PoolSeconds.asked(fromMicros, quarters, revisions);
         for (int t = 0; t < stretch.seconds; t++) {
             stretch.watts(Column.TARGET)[t] = stated.targetWatts(t);

@@ -31,6 +31,11 @@ public final class Settling {
 
     private static final int AGE_RATIO = 16;
 
+    /** One thread settles so many full shards in about a third of a quarter-hour. */
+    private static final int LOGS_PER_THREAD = 12;
+
+    private static final int CORES_PER_THREAD = 4;
+
     private Settling() {}
 
     /** The end of the newest quarter-hour that may be settled. */
@@ -40,6 +45,13 @@ public final class Settling {
 
     /** Newest first. */
     public static List<Page> pagesDue(PoolRecord record, long nowSecond) throws IOException {
+        int spare = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD);
+        return pagesDue(
+                record, nowSecond, Math.min(spare, Math.ceilDiv(record.logs().size(), LOGS_PER_THREAD)));
+    }
+
+    /** The number of threads changes no figure. */
+    public static List<Page> pagesDue(PoolRecord record, long nowSecond, int threads) throws IOException {
         var calendar = new Calendar(record.own());
         Map<Long, PagePlace> places = calendar.placesBefore(nowSecond);
         var pages = new ArrayList<Page>();
@@ -49,7 +61,7 @@ public final class Settling {
                 from -= Quarters.SECONDS) {
             PagePlace place = places.get(from);
             if (place == null ? calendar.touches(from) : place.hasAgainS() && place.getAgainS() <= nowSecond) {
-                var reckoning = new Reckoning(record, from, 1);
+                var reckoning = new Reckoning(record, from, 1).on(threads);
                 Page.Builder page = reckoning.ofPool(calendar, true).page();
                 if (reckoning.unheardShare() > UNHEARD_SHARE) {
                     page.setAgainS(from + Quarters.SECONDS + AGE_RATIO * (newest - from + RIPE_SECONDS));

@@ -2,6 +2,8 @@ package tidewell.settlement.statement;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
+import tidewell.settlement.query.Parallel;
 import tidewell.settlement.query.Scan;
 
 /** What a pool's statement rests on, by the second. Seconds count from the start of the first quarter-hour. */
@@ -41,18 +43,27 @@ public final class PoolSeconds {
     }
 
     /** @param rows reaches at most a quarter-hour beyond each end */
-    public static PoolSeconds settled(long fromMicros, int quarters, Scan revisions, Scan rows) throws IOException {
-        var day = new PoolDay(fromMicros, quarters, false);
-        day.readRows(rows, BLOCKS_AT_ONCE);
+    public static PoolSeconds settled(long fromMicros, int quarters, Scan revisions, Scan rows, int threads)
+            throws IOException {
+        List<Scan> shares = rows.split(threads);
+        List<PoolDay> days = shares.size() == 1
+                ? List.of(read(fromMicros, quarters, rows, false))
+                : Parallel.compute(shares, share -> read(fromMicros, quarters, share, false));
+        PoolDay day = days.getFirst();
+        days.stream().skip(1).forEach(day::addPowerOf);
         day.readTargets(revisions);
         return new PoolSeconds(day);
     }
 
     /** Only the delivery of the units under test, which have no part in the pool's targets and schedule. */
     public static PoolSeconds tested(long fromMicros, int quarters, Scan rows) throws IOException {
-        var day = new PoolDay(fromMicros, quarters, true);
+        return new PoolSeconds(read(fromMicros, quarters, rows, true));
+    }
+
+    private static PoolDay read(long fromMicros, int quarters, Scan rows, boolean tested) throws IOException {
+        var day = new PoolDay(fromMicros, quarters, tested);
         day.readRows(rows, BLOCKS_AT_ONCE);
-        return new PoolSeconds(day);
+        return day;
     }
 
     /** NaN while no target is in force. */

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import tidewell.input.InputException;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Shard;
@@ -31,7 +32,7 @@ import tidewell.web.HttpException;
 final class LiveRecord {
     private final Logs logs;
     private final LedgerView view;
-    private final List<LedgerView> shardsRead = new ArrayList<>();
+    private final List<LedgerView> shardsRead = new CopyOnWriteArrayList<>();
 
     LiveRecord(Logs logs, LedgerView view) {
         this.logs = logs;
