@@ -3,7 +3,6 @@ package tidewell.replication;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
@@ -35,7 +34,7 @@ record Leftovers(List<Extent> extents, boolean incomplete) {
         long mostBytes = mine.stream().mapToLong(Extent::end).reduce(own.size(), Math::max);
         var whole = new byte[Math.toIntExact(mostBytes + Frames.HEAD_BYTES)];
         own.copyTo(whole, 0);
-        Arrays.fill(whole, own.size(), whole.length, LOST);
+        markLost(whole, own.size());
         int end = own.size();
         for (Extent extent : mine) {
             if (extent.place().offset() > end && confirmedBytes <= end) {
@@ -48,5 +47,13 @@ record Leftovers(List<Extent> extents, boolean incomplete) {
             end = Math.max(end, (int) extent.end());
         }
         return UnsafeByteOperations.unsafeWrap(whole, 0, endInDoubt ? end + Frames.HEAD_BYTES : end);
+    }
+
+    /** By copies. A node's logs all do this at once as it starts, and a loop that is still being profiled is then very slow. */
+    private static void markLost(byte[] bytes, int from) {
+        bytes[from] = LOST;
+        for (int marked = 1; marked < bytes.length - from; marked *= 2) {
+            System.arraycopy(bytes, from, bytes, from + marked, Math.min(marked, bytes.length - from - marked));
+        }
     }
 }
