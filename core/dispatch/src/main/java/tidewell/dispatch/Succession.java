@@ -14,19 +14,33 @@ import tidewell.dispatch.wire.ShardNews;
  */
 final class Succession {
     private final Parts parts;
-    private final long token;
-    private final long ownEndMillis;
-    private final Map<Integer, Granted> openByShard;
+    private final FenceWait fence;
+    private final long term;
+    private long token = -1;
+    private long ownEndMillis;
+    private Map<Integer, Granted> openByShard = Map.of();
     private long closedEndMillis = Long.MIN_VALUE;
 
     Succession(Parts parts, FenceWait fence) {
         this.parts = parts;
-        token = parts.ledger().tokenBase() + parts.log().term();
+        this.fence = fence;
+        term = parts.log().term();
+        followToken();
+    }
+
+    /** A leap raises the token within a term, which fences out this leader's own earlier commands. So it waits again. */
+    private void followToken() {
+        long current = parts.ledger().tokenBase() + term;
+        if (current == token) {
+            return;
+        }
+        token = current;
         ownEndMillis = fence.endMillis(parts.state().largestFenceMillis());
         openByShard = fence.grants();
     }
 
     long endMillis() {
+        followToken();
         return openByShard.values().stream()
                 .mapToLong(Granted::endMillis)
                 .reduce(Math.max(ownEndMillis, closedEndMillis), Math::max);
