@@ -186,6 +186,10 @@ public final class ReportRow extends Row {
         return cell(Report.WITHDRAWN_FIELD_NUMBER) != 0;
     }
 
+    public void setPeriodMs(int millis) {
+        set(Report.PERIOD_MS_FIELD_NUMBER, millis);
+    }
+
     public int getPeriodMs() {
         return (int) cell(Report.PERIOD_MS_FIELD_NUMBER);
     }

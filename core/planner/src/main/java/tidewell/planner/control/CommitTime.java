@@ -8,6 +8,9 @@ final class CommitTime {
     /** A plan that has waited longer than a fence window was lost, and says nothing of the next. */
     private static final double LONGEST_SECONDS = 1.5;
 
+    /** From one plan to the next, on nodes that are short of processor. */
+    double leastGapSeconds;
+
     private double proposedSeconds = Double.NEGATIVE_INFINITY;
     private double newest = USUAL_SECONDS;
     private double before = USUAL_SECONDS;
