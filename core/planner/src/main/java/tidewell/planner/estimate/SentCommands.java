@@ -216,6 +216,7 @@ public final class SentCommands {
 
     private void confirm(long stamp, ReportRow report, UnitLink link) {
         double startSeconds = link.appliedSeconds(report);
+        int first = confirmed;
         while (confirmed < count && stamp(confirmed) < stamp) {
             if (!isExpected(confirmed)) {
                 remove(confirmed);
@@ -246,17 +247,20 @@ public final class SentCommands {
         }
         confirmed++;
         confirmedStamp = stamp;
-        joinRenewal();
+        joinRenewals(first);
     }
 
-    /** A setpoint that was renewed in time is kept as one command, so that a steady unit's list stays short. */
-    private void joinRenewal() {
-        int renewal = confirmed - 1;
-        if (renewal > 0
-                && get(renewal, WATTS) == get(renewal - 1, WATTS)
-                && get(renewal - 1, END) >= get(renewal, START)) {
-            set(renewal, START, Math.min(get(renewal - 1, START), get(renewal, START)));
-            remove(renewal - 1);
+    /**
+     * A setpoint that was renewed in time is kept as one command, so that it is seen to be steady. A unit that reports
+     * seldom confirms several renewals at once. A zero is never late, since a hold that runs out leaves zero too.
+     */
+    private void joinRenewals(int first) {
+        for (int renewal = confirmed - 1; renewal >= Math.max(1, first); renewal--) {
+            double watts = get(renewal, WATTS);
+            if (watts == get(renewal - 1, WATTS) && (watts == 0 || get(renewal - 1, END) >= get(renewal, START))) {
+                set(renewal, START, Math.min(get(renewal - 1, START), get(renewal, START)));
+                remove(renewal - 1);
+            }
         }
     }
 
