@@ -56,15 +56,17 @@ final class ResponsePrior {
         }
     }
 
-    /** The kind's mean response has been fitted anew. */
-    void fitted(Shape fitted) {
-        if (distance(fitted, mean) > NEWS_DEVIATIONS) {
-            publish(fitted);
-            if (distance(mean, judgedBy) > VOIDING_DEVIATIONS) {
-                judgedBy = mean;
-                voidingVersion = version;
-            }
+    /** The kind's mean response has been fitted anew. Says whether it has moved far enough for its units to follow. */
+    boolean fitted(Shape fitted) {
+        if (distance(fitted, mean) <= NEWS_DEVIATIONS) {
+            return false;
         }
+        publish(fitted);
+        if (distance(mean, judgedBy) > VOIDING_DEVIATIONS) {
+            judgedBy = mean;
+            voidingVersion = version;
+        }
+        return true;
     }
 
     void taught(Shape taught, double taughtJitterSeconds) {

@@ -74,7 +74,7 @@ final class Stalls {
     /** The thresholds are learned anew with another kind. A pause that has begun goes on. */
     void join(Kind other) {
         learnWith(other);
-        version = other.stallsVersion();
+        version = other.version();
         takeValues();
     }
 
@@ -95,11 +95,14 @@ final class Stalls {
         return leastSeconds + Math.min(12, 1 + 4 * leastSeconds);
     }
 
-    void followKind(Kind kind) {
-        if (version != kind.stallsVersion()) {
-            version = kind.stallsVersion();
-            takeValues();
+    /** Says whether anything that the kind has learned was new to it. */
+    boolean followKind() {
+        if (version == kind.version()) {
+            return false;
         }
+        version = kind.version();
+        takeValues();
+        return true;
     }
 
     private void takeValues() {
@@ -408,7 +411,7 @@ final class Stalls {
         neverSteered = lesson.flag(neverSteered);
         busySeconds = lesson.time(busySeconds);
         if (lesson.isRead()) {
-            version = kind.stallsVersion() - 1;
+            version = kind.version() - 1;
         }
     }
 }
