@@ -8,6 +8,7 @@ import static tidewell.planner.estimate.Tuning.GUESSED_DEAD_SECONDS;
 import static tidewell.planner.estimate.Tuning.GUESSED_GAIN;
 import static tidewell.planner.estimate.Tuning.GUESSED_LOG_LINEAR_SHARE;
 import static tidewell.planner.estimate.Tuning.GUESSED_LOG_TAU;
+import static tidewell.planner.estimate.Tuning.KNOWN_READINGS_PER_EPISODE;
 import static tidewell.planner.estimate.Tuning.LEAST_EPISODE_SHARE;
 import static tidewell.planner.estimate.Tuning.NEW_READINGS_SHARE;
 import static tidewell.planner.estimate.Tuning.PROMPT_EPISODES;
@@ -16,6 +17,7 @@ import static tidewell.planner.estimate.Tuning.RINGING_PRICE;
 import static tidewell.planner.estimate.Tuning.ROUNDS_PER_FIT;
 import static tidewell.planner.estimate.Tuning.SLOWER_PER_SECOND_LATER;
 import static tidewell.planner.estimate.Tuning.TAUGHT_WEIGHT;
+import static tidewell.planner.estimate.Tuning.TELLING_FIT_GAIN;
 import static tidewell.planner.estimate.Tuning.WIDER_WITH_TAU;
 import static tidewell.planner.estimate.Tuning.WORTH_REPLACING;
 
@@ -29,7 +31,8 @@ import java.util.Optional;
 /**
  * Finds the response that best explains a few dozen {@link Episode}s of a kind's units. Every guess is tried against the
  * raw readings, so an early mistake leaves no trace, as it would in a filter. The search takes one round at a time, and
- * rests when it has converged and little is new.
+ * rests when it has converged and little is new. Once the kind is known, new readings get one round of short strides, and a
+ * whole search only if that finds something.
  */
 final class KindFit {
     /** The directions of the search, which are chosen to be nearly independent. */
@@ -83,6 +86,7 @@ final class KindFit {
     private int readings;
     private int fittedReadings;
     private int roundsLeft;
+    private boolean searching;
     private double roundSeconds = Double.NEGATIVE_INFINITY;
 
     /** While all places are taken, a smaller move than this is not worth a look until the time below. */
@@ -148,10 +152,10 @@ final class KindFit {
     boolean improve(Trajectory scratch, double nowSeconds) {
         if (readings - fittedReadings > Math.min(NEW_READINGS_SHARE * fittedReadings, episodes.size())) {
             fittedReadings = readings;
-            roundsLeft = ROUNDS_PER_FIT;
-            for (Axis axis : Axis.values()) {
-                double stride = strides.getOrDefault(axis, 0.0);
-                strides.put(axis, Math.copySign(Math.max(Math.abs(stride), axis.mostStride / 2), stride));
+            if (readings < KNOWN_READINGS_PER_EPISODE * episodes.size()) {
+                searchAnew();
+            } else {
+                roundsLeft = Math.max(1, roundsLeft);
             }
         }
         if (roundsLeft == 0 || nowSeconds < roundSeconds + FIT_ROUND_SECONDS) {
@@ -160,11 +164,25 @@ final class KindFit {
         roundsLeft--;
         roundSeconds = nowSeconds;
         Shape before = shape;
-        double cost = cost(shape, scratch);
+        double costBefore = cost(shape, scratch);
+        double cost = costBefore;
         for (Axis axis : Axis.values()) {
             cost = search(axis, cost, scratch);
         }
+        if (!searching && costBefore - cost > TELLING_FIT_GAIN) {
+            searchAnew();
+        }
+        searching &= roundsLeft > 0;
         return !shape.equals(before);
+    }
+
+    private void searchAnew() {
+        searching = true;
+        roundsLeft = ROUNDS_PER_FIT;
+        for (Axis axis : Axis.values()) {
+            double stride = strides.getOrDefault(axis, 0.0);
+            strides.put(axis, Math.copySign(Math.max(Math.abs(stride), axis.mostStride / 2), stride));
+        }
     }
 
     /** Tries a stride either way. The next is longer after a success, and shorter after a failure. */

@@ -71,6 +71,12 @@ final class Tuning {
     /** So many take the strides from their longest to their shortest. */
     static final int ROUNDS_PER_FIT = 4;
 
+    /** A kind is known once it has had so many readings for each place, which takes more than one episode in each. */
+    static final int KNOWN_READINGS_PER_EPISODE = 13;
+
+    /** A round that lowers the cost by more squared deviations than this has found more than chance. */
+    static final double TELLING_FIT_GAIN = 2;
+
     /** How far a kind may be from the first guess, as standard deviations. Only large steps show the ramp, and seldom. */
     static final double GUESSED_DEAD_SECONDS = 0.8;
 
