@@ -18,6 +18,9 @@ final class Motion {
     double watts;
     double wattsPerSecond;
 
+    /** The highest speed since it set out. */
+    double topWattsPerSecond;
+
     /** The energy of the metered moves since it set out. */
     double joules;
 
@@ -69,7 +72,7 @@ final class Motion {
         downWatts = mostDownWatts;
         watts = limited(fromWatts);
         wattsPerSecond = Damping.rings(damping) && watts == fromWatts ? fromWattsPerSecond : 0;
-        joules = 0;
+        joules = topWattsPerSecond = 0;
     }
 
     /** @param stops whether it stays at the goal once it gets there, however fast it comes */
@@ -79,6 +82,7 @@ final class Motion {
             joules += metered ? swungJoules : 0;
         } else {
             double fromWatts = watts;
+            topWattsPerSecond = Math.max(topWattsPerSecond, Math.abs(goalWatts - fromWatts) / tauSeconds);
             watts = Response.approach(fromWatts, goalWatts, seconds, tauSeconds, rampWattsPerSecond);
             joules += metered ? settledJoules(fromWatts, goalWatts, seconds) : 0;
         }
@@ -117,6 +121,7 @@ final class Motion {
         int sample = first;
         for (int left = slices; sample < first + count; ) {
             double nextSpeed = kept * speed + pull * (goalWatts - power);
+            topWattsPerSecond = Math.max(topWattsPerSecond, Math.abs(nextSpeed));
             if (Math.abs(nextSpeed) > ramp) {
                 nextSpeed = Math.copySign(ramp, nextSpeed);
             }

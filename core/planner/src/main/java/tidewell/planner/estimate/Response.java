@@ -41,6 +41,9 @@ public final class Response {
     /** About the share of a move by which the prediction of such a unit is off. */
     private static final double UNTAUGHT_ERROR = 0.05;
 
+    /** Over less of a gain or a logarithm than this, a prediction is so straight that one side gives its slope. */
+    private static final double STRAIGHT_DEVIATION = 0.3;
+
     /** A settled reading that is off by more than this share of nameplate shows a fault, and not a step. */
     private static final double MOST_ROUNDING_SHARE = 0.04;
 
@@ -277,13 +280,20 @@ public final class Response {
     }
 
     private void weighAllTerms(Trajectory trajectory, Prediction out) {
+        boolean clearOfRamp = trajectory.topWattsPerSecond() < rampWattsPerSecond * Decay.after(deviation(LOG_RAMP));
         for (int term = 0; term < TERMS; term++) {
             double step = term == DEAD ? timingDoubtSeconds() : deviation(term);
-            double above = followShifted(trajectory, term, step);
-            double below = followShifted(trajectory, term, -step);
-            double bendWatts = above + below - 2 * out.watts;
-            out.slope[term] = (above - below) / (2 * step);
-            out.variance += bendWatts * bendWatts / 2;
+            if (term == LOG_RAMP && clearOfRamp) {
+                out.slope[term] = 0;
+            } else if (term != DEAD && step < STRAIGHT_DEVIATION) {
+                out.slope[term] = (followShifted(trajectory, term, step) - out.watts) / step;
+            } else {
+                double above = followShifted(trajectory, term, step);
+                double below = followShifted(trajectory, term, -step);
+                double bendWatts = above + below - 2 * out.watts;
+                out.slope[term] = (above - below) / (2 * step);
+                out.variance += bendWatts * bendWatts / 2;
+            }
         }
         if (!showsRamp(trajectory)) {
             out.variance += Math.pow(out.slope[LOG_RAMP] * deviation(LOG_RAMP), 2);
@@ -318,12 +328,11 @@ public final class Response {
     }
 
     private double followShifted(Trajectory trajectory, int term, double shift) {
+        double factor = term == LOG_TAU || term == LOG_RAMP ? Math.exp(shift) : 1;
         return trajectory.follow(
                 term == DEAD ? deadSeconds + shift : deadSeconds,
-                term == LOG_TAU ? tauSeconds * Math.exp(shift) : tauSeconds,
-                term == LOG_RAMP || term == LOG_TAU
-                        ? rampWattsPerSecond * Math.exp(term == LOG_TAU ? -shift : shift)
-                        : rampWattsPerSecond,
+                term == LOG_TAU ? tauSeconds * factor : tauSeconds,
+                term == LOG_TAU ? rampWattsPerSecond / factor : rampWattsPerSecond * factor,
                 term == GAIN ? gain + shift : gain,
                 kind.damping());
     }

@@ -69,6 +69,11 @@ public final class Trajectory {
         return motion.wattsPerSecond;
     }
 
+    /** A lower ramp limit than this would have held the last {@link #follow} back. */
+    double topWattsPerSecond() {
+        return motion.topWattsPerSecond;
+    }
+
     public double startWattsPerSecond() {
         return Double.isNaN(startWattsPerSecond) ? 0 : startWattsPerSecond;
     }

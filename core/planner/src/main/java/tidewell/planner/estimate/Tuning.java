@@ -13,7 +13,7 @@ final class Tuning {
     /** A unit is not held to fall short while a response this many deviations slower would explain its reading. */
     static final double SLOW_DEVIATIONS = 2.75;
 
-    /** A lesson costs nine predictions, so a unit that is timed as well as this takes one from only some readings. */
+    /** A lesson costs five to nine predictions, so a unit that is timed as well as this takes one from only some readings. */
     static final double WELL_TIMED_SECONDS = 0.12;
 
     /** Such a unit still follows a change in its response within a few moves. */
