@@ -44,6 +44,9 @@ final class ReportBatch {
 
     /** Passes on every waiting report, in order. It comes before anything else that reads or changes a unit. */
     void read() {
+        if (count == 0) {
+            return;
+        }
         int waiting = count;
         count = 0;
 
@@ -51,9 +54,7 @@ final class ReportBatch {
         for (int i = 0; i < waiting; i++) {
             want(reports.row(i).getSlot());
         }
-        fetch.links();
-        fetch.parts(true);
-        fetch.learning();
+        fetch.forReports(heardSeconds[0]);
 
         for (int i = 0; i < waiting; i++) {
             reader.accept(reports.row(i), heardSeconds[i]);

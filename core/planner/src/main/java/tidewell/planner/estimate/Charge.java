@@ -85,7 +85,7 @@ public final class Charge {
     }
 
     private void reckon(double outWatts, double seconds) {
-        double movedPct = (outWatts > 0 ? outWatts / EFFICIENCY : outWatts * EFFICIENCY) * seconds / joulesPerPct;
+        double movedPct = outWatts * (outWatts > 0 ? 1 / EFFICIENCY : EFFICIENCY) * (seconds / joulesPerPct);
         pct = Math.clamp(pct - movedPct, 0, 100);
         marginPct = (float)
                 Math.min(50, marginPct + MARGIN_PER_PCT_MOVED * Math.abs(movedPct) + MARGIN_PCT_PER_SECOND * seconds);

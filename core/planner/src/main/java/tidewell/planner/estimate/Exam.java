@@ -121,6 +121,10 @@ final class Exam {
         return dueSeconds + sign;
     }
 
+    double dueSeconds() {
+        return dueSeconds;
+    }
+
     boolean hasFailed() {
         return failed;
     }

@@ -68,21 +68,51 @@ public final class Fetch {
 
     /** What a new setpoint needs besides, and what the meter has shown if that is wanted. */
     public void parts(boolean metered) {
+        readings();
+        faults();
+    }
+
+    /** All that reports need. Fewer units are left in the list. */
+    public void forReports(double heardSeconds) {
+        links();
+        readings();
+        double sum = 0;
+        int unsettled = 0;
+        for (int i = 0; i < count; i++) {
+            TrackedUnit unit = unit(i);
+            sum += unit.counter.touchGain();
+            slots[unsettled] = slots[i];
+            unsettled += unit.isSettledAt(heardSeconds) && !unit.delivery.isLessonDue() ? 0 : 1;
+        }
+        count = unsettled;
+        for (int i = 0; i < count; i++) {
+            sum += unit(i).response.touchCovariance();
+        }
+        touched += sum;
+        faults();
+    }
+
+    private void readings() {
         double sum = 0;
         for (int i = 0; i < count; i++) {
-            sum += unit(i).touchAskedParts() + (metered ? unit(i).touchMeteredParts() : 0);
-        }
-        for (int i = 0; i < count; i++) {
-            sum += unit(i).stalls.touchMinimum();
+            TrackedUnit unit = unit(i);
+            sum += unit.register.touch()
+                    + unit.charge.touch()
+                    + unit.delivery.touch()
+                    + unit.counter.touch()
+                    + unit.response.touch();
         }
         touched += sum;
     }
 
-    /** What only a report needs. It comes last. */
-    public void learning() {
+    private void faults() {
         double sum = 0;
         for (int i = 0; i < count; i++) {
-            sum += unit(i).touchLearning();
+            TrackedUnit unit = unit(i);
+            sum += unit.meter.touch() + unit.exam.touch() + unit.stalls.touch();
+        }
+        for (int i = 0; i < count; i++) {
+            sum += unit(i).stalls.touchMinimum();
         }
         touched += sum;
     }

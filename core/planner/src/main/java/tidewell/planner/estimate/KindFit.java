@@ -22,11 +22,9 @@ import static tidewell.planner.estimate.Tuning.WIDER_WITH_TAU;
 import static tidewell.planner.estimate.Tuning.WORTH_REPLACING;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Finds the response that best explains a few dozen {@link Episode}s of a kind's units. Every guess is tried against the
@@ -118,15 +116,20 @@ final class KindFit {
         double nowSeconds = next.beganSeconds();
         ringingPrice = promptMeter ? RINGING_PRICE : 0;
         if (episodes.size() >= (promptMeter ? PROMPT_EPISODES : EPISODES)) {
-            Optional<Episode> spare = episodes.stream()
-                    .filter(episode -> !episode.isOpen(nowSeconds))
-                    .min(Comparator.comparingDouble(episode -> worth(episode, nowSeconds)));
-            leastSize = spare.map(episode -> worth(episode, nowSeconds)).orElse(Double.POSITIVE_INFINITY);
+            int spare = -1;
+            leastSize = Double.POSITIVE_INFINITY;
+            for (int i = 0; i < episodes.size(); i++) {
+                double worth = worth(episodes.get(i), nowSeconds);
+                if (worth < leastSize && !episodes.get(i).isOpen(nowSeconds)) {
+                    leastSize = worth;
+                    spare = i;
+                }
+            }
             lookSeconds = nowSeconds + 1;
             if (next.size() <= leastSize) {
                 return false;
             }
-            spare.ifPresent(episodes::remove);
+            episodes.remove(spare);
         }
         return episodes.add(next);
     }

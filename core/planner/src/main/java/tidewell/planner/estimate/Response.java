@@ -52,7 +52,7 @@ public final class Response {
     private final float[] covariance = new float[TERMS * TERMS];
 
     // The kind's shift as it was last followed, and its version.
-    private final double[] followed = new double[TERMS];
+    private double[] followed = {};
     private int followedVersion;
 
     private float deadSeconds;
@@ -226,9 +226,7 @@ public final class Response {
     }
 
     private void caughtUpWithKind() {
-        for (int term = 0; term < TERMS; term++) {
-            followed[term] = kind.response.shift(term);
-        }
+        followed = kind.response.shift();
         followedVersion = kind.response.version();
         derive(true);
     }
@@ -236,7 +234,7 @@ public final class Response {
     private double moved(int term) {
         double moved = 0;
         for (int j = 0; j < TERMS; j++) {
-            moved += covariance[term * TERMS + j] * (kind.response.shift(j) - followed[j]);
+            moved += covariance[term * TERMS + j] * (kind.response.shift()[j] - followed[j]);
         }
         return moved;
     }

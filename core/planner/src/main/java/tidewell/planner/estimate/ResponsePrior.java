@@ -32,7 +32,7 @@ final class ResponsePrior {
     private double jitterSeconds = 0.25;
 
     /** How far the kind's mean is from the first guess, divided by the covariance of units about that mean. */
-    private final double[] shift = new double[TERMS];
+    private double[] shift = new double[TERMS];
 
     private int version;
 
@@ -78,6 +78,7 @@ final class ResponsePrior {
     private void publish(Shape next) {
         mean = next;
         overshootShare = Damping.overshootShare(mean.damping());
+        shift = new double[TERMS];
         divideBySpread(difference(mean, Shape.QUICK), shift);
         version++;
     }
@@ -116,8 +117,9 @@ final class ResponsePrior {
         return oldVersion < voidingVersion;
     }
 
-    double shift(int term) {
-        return shift[term];
+    /** It is never changed, so a unit can keep the one that it last followed. */
+    double[] shift() {
+        return shift;
     }
 
     /** It changes whenever the shift does. */

@@ -12,6 +12,7 @@ import tidewell.protocol.Stamp;
  */
 public final class SentCommands {
     static final int MAX_ORDERS = 24;
+    private static final int USUAL_ORDERS = 5;
 
     /** No hold is longer than this and a fence window. */
     public static final double LONGEST_RENEWAL_SECONDS = 7;
@@ -37,8 +38,12 @@ public final class SentCommands {
 
     private float dischargeWatts;
     private float chargeWatts;
+
+    /** Room for as many commands as a unit seldom exceeds. It lies next to the unit's other parts, and a larger one would not. */
+    private final long[] nearRows = new long[USUAL_ORDERS * FIELDS];
+
     /** The bits of doubles, but for the stamps: a double cannot tell neighbouring revisions of a high epoch apart. */
-    private long[] rows = new long[4 * FIELDS];
+    private long[] rows = nearRows;
 
     /** A bit for each command that comes too soon after the last change for the unit's maker, and so is not counted on. */
     private int tooSoonOrders;
@@ -252,16 +257,21 @@ public final class SentCommands {
 
     /**
      * A setpoint that was renewed in time is kept as one command, so that it is seen to be steady. A unit that reports
-     * seldom confirms several renewals at once. A zero is never late, since a hold that runs out leaves zero too.
+     * seldom confirms several renewals at once.
      */
     private void joinRenewals(int first) {
         for (int renewal = confirmed - 1; renewal >= Math.max(1, first); renewal--) {
-            double watts = get(renewal, WATTS);
-            if (watts == get(renewal - 1, WATTS) && (watts == 0 || get(renewal - 1, END) >= get(renewal, START))) {
+            if (renewsInTime(renewal)) {
                 set(renewal, START, Math.min(get(renewal - 1, START), get(renewal, START)));
                 remove(renewal - 1);
             }
         }
+    }
+
+    /** A zero is never late, since a hold that runs out leaves zero too. */
+    private boolean renewsInTime(int order) {
+        double watts = get(order, WATTS);
+        return watts == get(order - 1, WATTS) && (watts == 0 || get(order - 1, END) >= get(order, START));
     }
 
     /** The commands from this one on are as late or early as the one just confirmed, and are not lost after all. */
@@ -281,6 +291,10 @@ public final class SentCommands {
     void forgetBefore(double seconds) {
         while (confirmed > 1 && get(1, START) < seconds) {
             remove(0);
+        }
+        if (rows != nearRows && count <= USUAL_ORDERS / 2) {
+            System.arraycopy(rows, 0, nearRows, 0, count * FIELDS);
+            rows = nearRows;
         }
     }
 
@@ -380,6 +394,19 @@ public final class SentCommands {
         return get(order, END) < fromSeconds ? 0 : Double.NaN;
     }
 
+    /** Whether this setpoint was in force all through a span of time, and each command on its way renews it in time. */
+    boolean holdsOnly(double watts, double fromSeconds, double toSeconds) {
+        int held = confirmed - 1;
+        boolean holds = held >= 0
+                && get(held, WATTS) == watts
+                && get(held, START) < fromSeconds
+                && (watts == 0 || get(held, END) > toSeconds);
+        for (int i = confirmed; holds && i < count; i++) {
+            holds = isExpected(i) && renewsInTime(i);
+        }
+        return holds;
+    }
+
     public double watts(int order) {
         return order < 0 ? 0 : get(order, WATTS);
     }
@@ -437,13 +464,13 @@ public final class SentCommands {
     }
 
     public double touch() {
-        return (double) confirmedStamp + tooSoonOrders;
+        return (double) (confirmedStamp + unsureStamp + confirmed);
     }
 
-    /** As far as the place of the next command, for which there is always room. */
-    public double touchRows() {
-        int last = (count + 1) * FIELDS - 1;
-        return (double) (rows[STAMP] + rows[last / 3] + rows[2 * last / 3] + rows[last]);
+    /** As far as the place of the next command. */
+    double touchRows() {
+        int last = Math.min((count + 1) * FIELDS, rows.length) - 1;
+        return (double) (rows[last / 3] + rows[2 * last / 3] + rows[last]);
     }
 
     private double get(int order, int field) {
@@ -478,7 +505,7 @@ public final class SentCommands {
             int spare = confirmed == 1 ? 1 : 0;
             remove(spare);
             at -= spare < order ? 1 : 0;
-        } else if ((count + 1) * FIELDS == rows.length) {
+        } else if (count * FIELDS == rows.length) {
             rows = Arrays.copyOf(rows, 2 * rows.length);
         }
         if (at < count) {

@@ -137,7 +137,26 @@ final class Stalls {
     }
 
     private int sign(double totalWatts, boolean steered) {
-        return Math.abs(totalWatts) < Math.max(IDLE_WATTS, steered ? minWatts() : 0) ? 0 : totalWatts > 0 ? 1 : -1;
+        return Math.abs(totalWatts) < offWatts(steered) ? 0 : totalWatts > 0 ? 1 : -1;
+    }
+
+    private double offWatts(boolean steered) {
+        return Math.max(IDLE_WATTS, steered ? minWatts() : 0);
+    }
+
+    /** How far the total power that is asked may go in the direction of the sign, with no change of heading. */
+    double headingBoundWatts(int sign, boolean steered) {
+        return heading == sign ? Double.POSITIVE_INFINITY : heading == 0 ? IDLE_WATTS : -offWatts(steered);
+    }
+
+    /** It is asked for no power, and its like have not shown that they stay awake. */
+    boolean mayFallAsleep() {
+        return heading == 0 && (wakeSeconds > 0 || !kind.startsFromIdle());
+    }
+
+    /** The kind's, as it was last followed. */
+    int version() {
+        return version;
     }
 
     /** Whether being {@linkplain #asked asked} for this would change nothing. */
@@ -400,7 +419,7 @@ final class Stalls {
     }
 
     double touch() {
-        return originSeconds + minWatts + (pause == Pause.NONE ? 0 : 1);
+        return originSeconds + minWatts + readSide;
     }
 
     void recall(Lesson lesson) {

@@ -76,6 +76,15 @@ public final class Tails {
         outdated.clear(unit.slot);
     }
 
+    /** The same, when only a command has changed it. */
+    public void commanded(TrackedUnit unit) {
+        if (unit.isUnchanged()) {
+            rows[unit.slot * COLUMNS + ENDED_SECONDS] = unit.commands.allEndedSeconds(0);
+        } else {
+            write(unit);
+        }
+    }
+
     /** Whether its last reading and its commands bound it, for as long as it answers. */
     public static boolean isBounded(TrackedUnit unit) {
         Delivery delivery = unit.delivery;

@@ -111,8 +111,14 @@ final class Tuning {
     /** A reading within this many deviations of the meter's noise is no news. */
     static final double NOISE_DEVIATIONS = 3;
 
-    /** After so many steady seconds under load, a reading goes the long way, so that the gain is still learned. */
+    /** Steady readings whose mean is off their goal by this many deviations of one may show a wrong gain. */
+    static final double TELLING_BIAS = 0.75;
+
+    /** After so many seconds of those, a reading goes the long way, so that the gain is learned. */
     static final double STEADY_RUN_SECONDS = 6;
+
+    /** After so many it does in any case, and a settled unit is looked at whole. */
+    static final double LONGEST_STEADY_RUN_SECONDS = 24;
 
     /** An inverter that rings, or whose cycle has just passed, is off its course by up to this share of its last move. */
     static final double SWING_SHARE = 0.35;

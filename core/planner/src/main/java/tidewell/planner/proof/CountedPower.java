@@ -27,9 +27,10 @@ final class CountedPower {
     /** Adds the time up to the unit's newest report. */
     void add(TrackedUnit unit, double fromWatts, double fromSeconds) {
         double toSeconds = unit.link.reportSeconds();
+        double toWatts = unit.countedWatts();
+        double fallWattsPerSecond = (fromWatts - unit.watts()) / (toSeconds - fromSeconds);
         for (long tick = ticks.after(fromSeconds), last = ticks.upTo(toSeconds); tick <= last; tick++) {
-            double leftShare = (toSeconds - tick * Ticks.SECONDS) / (toSeconds - fromSeconds);
-            watts[index(tick)] += unit.countedWatts() + leftShare * (fromWatts - unit.watts());
+            watts[index(tick)] += toWatts + fallWattsPerSecond * (toSeconds - tick * Ticks.SECONDS);
         }
     }
 
