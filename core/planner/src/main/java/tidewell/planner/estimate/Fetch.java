@@ -58,7 +58,8 @@ public final class Fetch {
             sum += unit(i).touch();
         }
         for (int i = 0; i < count; i++) {
-            sum += unit(i).link.touch() + unit(i).commands.touch();
+            TrackedUnit unit = unit(i);
+            sum += unit.plateau.touch() + unit.link.touch() + unit.commands.touch();
         }
         for (int i = 0; i < count; i++) {
             sum += unit(i).commands.touchRows();
@@ -82,7 +83,7 @@ public final class Fetch {
             TrackedUnit unit = unit(i);
             sum += unit.counter.touchGain();
             slots[unsettled] = slots[i];
-            unsettled += unit.isSettledAt(heardSeconds) && !unit.delivery.isLessonDue() ? 0 : 1;
+            unsettled += unit.plateau.isOpenAt(heardSeconds, unit.kind) && !unit.delivery.isLessonDue() ? 0 : 1;
         }
         count = unsettled;
         for (int i = 0; i < count; i++) {

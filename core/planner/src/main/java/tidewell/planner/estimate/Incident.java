@@ -115,7 +115,7 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
 
     private void add(TrackedUnit unit, Sample sample, double nowSeconds) {
         double atStakeWatts = Math.max(0, sign * unit.watts() - unit.keptWatts(sign, keptShare));
-        boolean struck = unit.lostSeconds() >= onsetSeconds - UnitLink.REPORT_PERIOD_SECONDS / 2;
+        boolean struck = unit.lostSeconds >= onsetSeconds - UnitLink.REPORT_PERIOD_SECONDS / 2;
         // A follower that skims is told at once of a unit that fails, and only seconds later of one that does not.
         boolean skimmed = unit.canBePrompt() && !unit.isPrompt();
         double askedWatts = sign * unit.commands.newestWatts(nowSeconds);

@@ -88,16 +88,13 @@ public final class Tails {
     /** Whether its last reading and its commands bound it, for as long as it answers. */
     public static boolean isBounded(TrackedUnit unit) {
         Delivery delivery = unit.delivery;
-        return delivery.leastWatts() == delivery.mostWatts()
-                && unit.link.isTimed()
-                && delivery.isUnbroken()
-                && !unit.link.isDeaf();
+        return delivery.isSure() && unit.link.isTimed() && delivery.isUnbroken() && !unit.link.isDeaf();
     }
 
     private static void write(TrackedUnit unit, double[] rows, int at) {
         Delivery delivery = unit.delivery;
         double readSeconds = delivery.seconds();
-        double vouchedSeconds = delivery.leastWatts() == delivery.mostWatts() ? delivery.vouchedSeconds() : readSeconds;
+        double vouchedSeconds = delivery.isSure() ? delivery.vouchedSeconds() : readSeconds;
         rows[at + READ_SECONDS] = readSeconds;
         rows[at + LEAST_WATTS] = -furthestWatts(unit, -1, readSeconds);
         rows[at + MOST_WATTS] = furthestWatts(unit, 1, readSeconds);

@@ -92,8 +92,7 @@ class SuddenLossTest {
                     .build();
             units.add(new TrackedUnit(unit, makers.enrolled("m" + slot % MAKERS), delays));
         }
-        var trajectory = new Trajectory();
-        var prediction = new Response.Prediction();
+        var estimator = new Estimator(Evidence.NONE, suddenLoss);
         double gapSeconds = UnitLink.REPORT_PERIOD_SECONDS / UNITS;
         for (int turn = 0; turn * gapSeconds < endSeconds; turn++) {
             int slot = turn % UNITS;
@@ -113,7 +112,7 @@ class SuddenLossTest {
                     .setMeterSpanMs(0)
                     .setDeliveredW((shows ? 0 : unitWatts) + 10 * (turn / UNITS % 2) - 10)
                     .build();
-            units.get(slot).heard(ReportRow.of(report), seconds, trajectory, prediction, Evidence.NONE, suddenLoss);
+            estimator.heard(units.get(slot), ReportRow.of(report), seconds);
         }
         suddenLoss.judge(units, MAKERS, endSeconds, capped::add);
     }
