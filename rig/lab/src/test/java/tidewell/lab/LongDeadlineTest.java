@@ -37,13 +37,19 @@ class LongDeadlineTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void aTargetThatPowerHasLeftForLaterOnesIsNotShort(int shards) {
-        Hearing run = ofPeaks(1, "hardware: real, duration_s: 60, deadline_s: 40, shards: " + shards);
+        int warnings = 0;
+        // In a third of the runs every peak that is reached is proved.
+        for (int seed = 1; seed <= 6; seed++) {
+            Hearing run = ofPeaks(seed, "hardware: real, duration_s: 60, deadline_s: 40, shards: " + shards);
 
-        assertThat(warningsOfReachedTargets(run)).isNotEmpty().allSatisfy(told -> {
-            assertThat(told.is(Notice.Kind.SHORT)).isFalse();
-            assertThat(Math.abs((double) told.notice().getWatts()) / 1e3).isLessThan(3 * run.bandKw(told.target()));
-        });
-        assertThat(run.silentMisses()).isEmpty();
+            assertThat(warningsOfReachedTargets(run)).allSatisfy(told -> {
+                assertThat(told.is(Notice.Kind.SHORT)).isFalse();
+                assertThat(Math.abs((double) told.notice().getWatts()) / 1e3).isLessThan(3 * run.bandKw(told.target()));
+            });
+            assertThat(run.silentMisses()).isEmpty();
+            warnings += warningsOfReachedTargets(run).size();
+        }
+        assertThat(warnings).isPositive();
     }
 
     @Test
