@@ -18,7 +18,7 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
     /** By then the slowest reports and meters have shown it. */
     private static final double LASTS_SECONDS = 12;
 
-    /** By then the prompt units have shown it, even to a follower that skims. */
+    /** By then the prompt units have shown it. */
     private static final double FRESH_SECONDS = 2.5;
 
     /** The first reports of one incident are this far apart at most. */
@@ -26,9 +26,6 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
 
     /** A unit shows that it was spared only by delivering this share of nameplate more than the struck ones do. */
     private static final double TELLING_SHARE = 0.05;
-
-    /** A follower that skims is surely told of a unit that delivers under this share of its setpoint. */
-    private static final double TOLD_BELOW_SHARE = 0.7;
 
     /** A maker has a fault of its own if the others' rate of failure leaves its own less likely than this. */
     private static final double BY_CHANCE = 0.01;
@@ -116,11 +113,8 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
     private void add(TrackedUnit unit, Sample sample, double nowSeconds) {
         double atStakeWatts = Math.max(0, sign * unit.watts() - unit.keptWatts(sign, keptShare));
         boolean struck = unit.lostSeconds >= onsetSeconds - UnitLink.REPORT_PERIOD_SECONDS / 2;
-        // A follower that skims is told at once of a unit that fails, and only seconds later of one that does not.
-        boolean skimmed = unit.canBePrompt() && !unit.isPrompt();
         double askedWatts = sign * unit.commands.newestWatts(nowSeconds);
-        boolean wouldBeTold = skimmed && TOLD_BELOW_SHARE * askedWatts > unit.keptWatts(sign, keptShare);
-        boolean spared = (shareBefore(unit) == 0 || wouldBeTold) && atStakeWatts > TELLING_SHARE * unit.nameplateWatts;
+        boolean spared = shareBefore(unit) == 0 && atStakeWatts > TELLING_SHARE * unit.nameplateWatts;
         // A unit that is steered the other way cannot show that it was spared, and leaving it out would leave the
         // struck.
         boolean turned = Math.min(askedWatts, sign * unit.watts()) < -TELLING_SHARE * unit.nameplateWatts;
