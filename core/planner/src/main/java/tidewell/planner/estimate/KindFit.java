@@ -8,15 +8,17 @@ import static tidewell.planner.estimate.Tuning.GUESSED_DEAD_SECONDS;
 import static tidewell.planner.estimate.Tuning.GUESSED_GAIN;
 import static tidewell.planner.estimate.Tuning.GUESSED_LOG_LINEAR_SHARE;
 import static tidewell.planner.estimate.Tuning.GUESSED_LOG_TAU;
-import static tidewell.planner.estimate.Tuning.KNOWN_READINGS_PER_EPISODE;
 import static tidewell.planner.estimate.Tuning.LEAST_EPISODE_SHARE;
+import static tidewell.planner.estimate.Tuning.MOST_UNFITTED_NEWS;
 import static tidewell.planner.estimate.Tuning.NEW_READINGS_SHARE;
 import static tidewell.planner.estimate.Tuning.PROMPT_EPISODES;
 import static tidewell.planner.estimate.Tuning.REST_PRICE;
 import static tidewell.planner.estimate.Tuning.RINGING_PRICE;
 import static tidewell.planner.estimate.Tuning.ROUNDS_PER_FIT;
+import static tidewell.planner.estimate.Tuning.SEARCHED_GROWTH;
 import static tidewell.planner.estimate.Tuning.SLOWER_PER_SECOND_LATER;
 import static tidewell.planner.estimate.Tuning.TAUGHT_WEIGHT;
+import static tidewell.planner.estimate.Tuning.TELLING_COST_SHARE;
 import static tidewell.planner.estimate.Tuning.TELLING_FIT_GAIN;
 import static tidewell.planner.estimate.Tuning.WIDER_WITH_TAU;
 import static tidewell.planner.estimate.Tuning.WORTH_REPLACING;
@@ -29,8 +31,8 @@ import java.util.Map;
 /**
  * Finds the response that best explains a few dozen {@link Episode}s of a kind's units. Every guess is tried against the
  * raw readings, so an early mistake leaves no trace, as it would in a filter. The search takes one round at a time, and
- * rests when it has converged and little is new. Once the kind is known, new readings get one round of short strides, and a
- * whole search only if that finds something.
+ * rests when it has converged and little is new. New readings that the fit explains badly get one round of short
+ * strides, and a whole search if that finds something. See journal/decisions/one-row.md.
  */
 final class KindFit {
     /** The directions of the search, which are chosen to be nearly independent. */
@@ -82,7 +84,13 @@ final class KindFit {
     private double ringingPrice;
 
     private int readings;
+
+    // How many readings it had when new ones were last weighed, at its last round, and at its last whole search.
+    private int weighedReadings;
     private int fittedReadings;
+    private int searchedReadings;
+
+    private double fittedCost;
     private int roundsLeft;
     private boolean searching;
     private double roundSeconds = Double.NEGATIVE_INFINITY;
@@ -102,7 +110,7 @@ final class KindFit {
         guessWeight = TAUGHT_WEIGHT;
         episodes.forEach(Episode::close);
         episodes.clear();
-        readings = fittedReadings = roundsLeft = 0;
+        readings = weighedReadings = fittedReadings = searchedReadings = roundsLeft = 0;
         leastSize = 0;
     }
 
@@ -153,12 +161,12 @@ final class KindFit {
 
     /** Takes a round of the search if one is due, and says whether that changed the shape. */
     boolean improve(Trajectory scratch, double nowSeconds) {
-        if (readings - fittedReadings > Math.min(NEW_READINGS_SHARE * fittedReadings, episodes.size())) {
-            fittedReadings = readings;
-            if (readings < KNOWN_READINGS_PER_EPISODE * episodes.size()) {
+        if (readings - weighedReadings > newsworthyReadings()) {
+            weighedReadings = readings;
+            if (readings > SEARCHED_GROWTH * searchedReadings) {
                 searchAnew();
-            } else {
-                roundsLeft = Math.max(1, roundsLeft);
+            } else if (roundsLeft == 0 && mayBeWrong(scratch)) {
+                roundsLeft = 1;
             }
         }
         if (roundsLeft == 0 || nowSeconds < roundSeconds + FIT_ROUND_SECONDS) {
@@ -176,10 +184,23 @@ final class KindFit {
             searchAnew();
         }
         searching &= roundsLeft > 0;
+        fittedReadings = readings;
+        fittedCost = cost;
         return !shape.equals(before);
     }
 
+    private double newsworthyReadings() {
+        return Math.min(NEW_READINGS_SHARE * weighedReadings, episodes.size());
+    }
+
+    /** A round can win back only what the new readings have added to the cost. But those that gave way may hide that. */
+    private boolean mayBeWrong(Trajectory scratch) {
+        return readings - fittedReadings > MOST_UNFITTED_NEWS * newsworthyReadings()
+                || cost(shape, scratch) > (1 + TELLING_COST_SHARE) * fittedCost + TELLING_FIT_GAIN;
+    }
+
     private void searchAnew() {
+        searchedReadings = readings;
         searching = true;
         roundsLeft = ROUNDS_PER_FIT;
         for (Axis axis : Axis.values()) {

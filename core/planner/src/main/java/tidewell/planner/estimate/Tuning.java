@@ -65,14 +65,20 @@ final class Tuning {
     /** Rounds of the search are this far apart, so that no batch of reports waits for more than one. */
     static final double FIT_ROUND_SECONDS = 0.1;
 
-    /** The search starts again when the readings have grown by this share, or by one for each episode. */
+    /** New readings are weighed when they have grown by this share, or by one for each episode. */
     static final double NEW_READINGS_SHARE = 0.125;
 
     /** So many take the strides from their longest to their shortest. */
     static final int ROUNDS_PER_FIT = 4;
 
-    /** A kind is known once it has had so many readings for each place, which takes more than one episode in each. */
-    static final int KNOWN_READINGS_PER_EPISODE = 13;
+    /** A whole search starts whenever the readings have grown so many times, since short strides cannot leave a false minimum. */
+    static final double SEARCHED_GROWTH = 2;
+
+    /** New readings get a round if they raise the cost by this share, which is twice what their number explains. */
+    static final double TELLING_COST_SHARE = 0.25;
+
+    /** They get one in any case when they have been weighed so many times. */
+    static final int MOST_UNFITTED_NEWS = 4;
 
     /** A round that lowers the cost by more squared deviations than this has found more than chance. */
     static final double TELLING_FIT_GAIN = 2;
