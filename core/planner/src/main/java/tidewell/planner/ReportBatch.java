@@ -67,16 +67,7 @@ final class ReportBatch {
         for (int i = from; i < to; i++) {
             want(setpoints.getSlots(i));
         }
-        fetch.links();
-        if (!table.isInUse()) {
-            fetch.clear();
-            for (int i = from; i < to; i++) {
-                if (!units.get(setpoints.getSlots(i)).isRenewal(setpoints.getWatts(i))) {
-                    fetch.add(setpoints.getSlots(i));
-                }
-            }
-        }
-        fetch.parts(table.isInUse());
+        fetch.forCommands(i -> setpoints.getWatts(from + i));
     }
 
     private void want(int slot) {

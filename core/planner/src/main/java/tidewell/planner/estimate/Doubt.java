@@ -22,6 +22,7 @@ public final class Doubt {
 
     private final List<TrackedUnit> units;
     private final Makers makers;
+    private final Fetch fetch;
     private final Trajectory trajectory = new Trajectory();
     private double takenSeconds = Double.NEGATIVE_INFINITY;
     private long watts;
@@ -29,6 +30,7 @@ public final class Doubt {
     public Doubt(List<TrackedUnit> units, Makers makers) {
         this.units = units;
         this.makers = makers;
+        fetch = new Fetch(units);
     }
 
     /**
@@ -50,7 +52,11 @@ public final class Doubt {
         double[] countedWatts = new double[makers.count()];
         double[] pausedWatts = new double[makers.count()];
         double squares = 0;
-        for (TrackedUnit unit : units) {
+        for (int slot = 0; slot < units.size(); slot++) {
+            if (slot % Fetch.MOST == 0) {
+                fetchFrom(slot);
+            }
+            TrackedUnit unit = units.get(slot);
             if (unit.isAnswering(listenedSeconds) && !unit.link.isDeaf()) {
                 double unreadWatts = unreadWatts(unit, atSeconds);
                 squares +=
@@ -65,6 +71,14 @@ public final class Doubt {
             squares += Math.pow(countedWatts[maker], 2) + Math.pow(UNKNOWN_SHARE * pausedWatts[maker], 2);
         }
         return squares;
+    }
+
+    private void fetchFrom(int firstSlot) {
+        fetch.clear();
+        for (int slot = firstSlot; slot < Math.min(units.size(), firstSlot + Fetch.MOST); slot++) {
+            fetch.add(slot);
+        }
+        fetch.forPaths();
     }
 
     private double blindWatts(double listenedSeconds) {

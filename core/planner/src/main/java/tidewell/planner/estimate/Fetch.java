@@ -3,10 +3,13 @@ package tidewell.planner.estimate;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Brings some units into the processor's cache. Work on one would wait for its parts, one after another. Each loop here is
- * short, and reads only what the one before has fetched the address of, so many reads overlap.
+ * short, and reads only what the one before has fetched the address of, so many reads overlap. A unit that needs no
+ * more parts leaves the list.
  */
 public final class Fetch {
     /** So many whole units fit the cache of a core with room to spare. */
@@ -51,6 +54,36 @@ public final class Fetch {
         touched += read;
     }
 
+    public void forReports(double heardSeconds) {
+        links();
+        readings();
+        double sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += unit(i).counter.touchGain();
+        }
+        drop(i -> unit(i).plateau.isOpenAt(heardSeconds, unit(i).kind)
+                && !unit(i).delivery.isLessonDue());
+        for (int i = 0; i < count; i++) {
+            sum += unit(i).response.touchCovariance();
+        }
+        touched += sum;
+        faults();
+    }
+
+    /** @param setpointWatts by the order in which the units were added */
+    public void forCommands(IntUnaryOperator setpointWatts) {
+        links();
+        drop(i -> unit(i).plateau.hasBegun() && unit(i).isRenewal(setpointWatts.applyAsInt(i)));
+        parts(true);
+    }
+
+    /** What says where their power is going. */
+    void forPaths() {
+        links();
+        drop(i -> unit(i).plateau.hasBegun());
+        parts(true);
+    }
+
     /** What a renewal needs. It comes first. */
     public void links() {
         double sum = 0;
@@ -67,29 +100,9 @@ public final class Fetch {
         touched += sum;
     }
 
-    /** What a new setpoint needs besides, and what the meter has shown if that is wanted. */
+    /** What rows are written from besides. */
     public void parts(boolean metered) {
         readings();
-        faults();
-    }
-
-    /** All that reports need. Fewer units are left in the list. */
-    public void forReports(double heardSeconds) {
-        links();
-        readings();
-        double sum = 0;
-        int unsettled = 0;
-        for (int i = 0; i < count; i++) {
-            TrackedUnit unit = unit(i);
-            sum += unit.counter.touchGain();
-            slots[unsettled] = slots[i];
-            unsettled += unit.plateau.isOpenAt(heardSeconds, unit.kind) && !unit.delivery.isLessonDue() ? 0 : 1;
-        }
-        count = unsettled;
-        for (int i = 0; i < count; i++) {
-            sum += unit(i).response.touchCovariance();
-        }
-        touched += sum;
         faults();
     }
 
@@ -116,6 +129,15 @@ public final class Fetch {
             sum += unit(i).stalls.touchMinimum();
         }
         touched += sum;
+    }
+
+    private void drop(IntPredicate isDone) {
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            slots[kept] = slots[i];
+            kept += isDone.test(i) ? 0 : 1;
+        }
+        count = kept;
     }
 
     private TrackedUnit unit(int i) {

@@ -292,7 +292,7 @@ public final class SentCommands {
         while (confirmed > 1 && get(1, START) < seconds) {
             remove(0);
         }
-        if (rows != nearRows && count <= USUAL_ORDERS / 2) {
+        if (rows.length > nearRows.length && count <= USUAL_ORDERS / 2) {
             System.arraycopy(rows, 0, nearRows, 0, count * FIELDS);
             rows = nearRows;
         }
