@@ -137,7 +137,7 @@ public final class Charge {
 
     /** Whether this power is within {@link #limitWatts} either way. */
     boolean allows(double watts) {
-        return watts <= limitWatts(1) && -watts <= limitWatts(-1);
+        return Math.abs(watts) <= limitWatts(watts > 0 ? 1 : -1);
     }
 
     /** The most that may be asked: the limit, the taper where the limit is old, and what the energy can sustain. */

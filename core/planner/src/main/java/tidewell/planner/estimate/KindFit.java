@@ -175,7 +175,7 @@ final class KindFit {
         roundsLeft--;
         roundSeconds = nowSeconds;
         Shape before = shape;
-        double costBefore = cost(shape, scratch);
+        double costBefore = cost(shape, Double.POSITIVE_INFINITY, scratch);
         double cost = costBefore;
         for (Axis axis : Axis.values()) {
             cost = search(axis, cost, scratch);
@@ -196,7 +196,7 @@ final class KindFit {
     /** A round can win back only what the new readings have added to the cost. But those that gave way may hide that. */
     private boolean mayBeWrong(Trajectory scratch) {
         return readings - fittedReadings > MOST_UNFITTED_NEWS * newsworthyReadings()
-                || cost(shape, scratch) > (1 + TELLING_COST_SHARE) * fittedCost + TELLING_FIT_GAIN;
+                || cost(shape, Double.POSITIVE_INFINITY, scratch) > (1 + TELLING_COST_SHARE) * fittedCost + TELLING_FIT_GAIN;
     }
 
     private void searchAnew() {
@@ -214,7 +214,7 @@ final class KindFit {
         double stride = strides.getOrDefault(axis, 0.0);
         for (double by : new double[] {stride, -stride}) {
             Shape trial = axis.move(shape, by);
-            double trialCost = trial.equals(shape) ? cost : cost(trial, scratch);
+            double trialCost = trial.equals(shape) ? cost : cost(trial, cost, scratch);
             if (trialCost < cost) {
                 shape = trial;
                 strides.put(axis, Math.clamp(1.5 * by, -axis.mostStride, axis.mostStride));
@@ -225,8 +225,8 @@ final class KindFit {
         return cost;
     }
 
-    /** Twice the negative log of the posterior.  */
-    private double cost(Shape trial, Trajectory scratch) {
+    /** Twice the negative log of the posterior, or as much of it as reaches a bound. */
+    private double cost(Shape trial, double bound, Trajectory scratch) {
         double laterSeconds = trial.deadSeconds() - guess.deadSeconds();
         double slower = Math.log(trial.tauSeconds() / guess.tauSeconds());
         double wider = Math.log(trial.linearShare() / guess.linearShare());
@@ -238,8 +238,8 @@ final class KindFit {
                         + DAMPING_PRICE * Math.abs(trial.damping() - guess.damping())
                         + (Damping.rings(trial.damping()) == Damping.rings(guess.damping()) ? 0 : ringingPrice)
                         + REST_PRICE * Math.abs(trial.restSeconds() - guess.restSeconds()));
-        for (Episode episode : episodes) {
-            cost += episode.cost(trial, shape, scratch);
+        for (int i = 0; i < episodes.size() && cost < bound; i++) {
+            cost += episodes.get(i).cost(trial, shape, scratch);
         }
         return cost;
     }

@@ -118,10 +118,11 @@ final class Motion {
         double power = watts;
         double speed = wattsPerSecond;
         double sum = 0;
+        double top = topWattsPerSecond;
         int sample = first;
         for (int left = slices; sample < first + count; ) {
             double nextSpeed = kept * speed + pull * (goalWatts - power);
-            topWattsPerSecond = Math.max(topWattsPerSecond, Math.abs(nextSpeed));
+            top = Math.max(top, Math.abs(nextSpeed));
             if (Math.abs(nextSpeed) > ramp) {
                 nextSpeed = Math.copySign(ramp, nextSpeed);
             }
@@ -141,6 +142,7 @@ final class Motion {
         }
         watts = power;
         wattsPerSecond = speed;
+        topWattsPerSecond = top;
         return half * sum;
     }
 
