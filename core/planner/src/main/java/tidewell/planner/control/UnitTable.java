@@ -320,7 +320,7 @@ public final class UnitTable {
             } else {
                 follow(unit, nowSeconds);
             }
-            tails.write(unit);
+            tails.commanded(unit);
         }
     }
 

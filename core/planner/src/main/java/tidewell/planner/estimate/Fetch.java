@@ -34,7 +34,7 @@ public final class Fetch {
                 add(slot);
             }
             links();
-            parts(true);
+            parts();
             for (int i = 0; i < count; i++) {
                 action.accept(unit(i));
             }
@@ -74,18 +74,18 @@ public final class Fetch {
     public void forCommands(IntUnaryOperator setpointWatts) {
         links();
         drop(i -> unit(i).plateau.hasBegun() && unit(i).isRenewal(setpointWatts.applyAsInt(i)));
-        parts(true);
+        parts();
     }
 
     /** What says where their power is going. */
     void forPaths() {
         links();
         drop(i -> unit(i).plateau.hasBegun());
-        parts(true);
+        parts();
     }
 
     /** What a renewal needs. It comes first. */
-    public void links() {
+    private void links() {
         double sum = 0;
         for (int i = 0; i < count; i++) {
             sum += unit(i).touch();
@@ -101,7 +101,7 @@ public final class Fetch {
     }
 
     /** What rows are written from besides. */
-    public void parts(boolean metered) {
+    private void parts() {
         readings();
         faults();
     }

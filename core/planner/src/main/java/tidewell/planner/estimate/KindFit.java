@@ -196,7 +196,8 @@ final class KindFit {
     /** A round can win back only what the new readings have added to the cost. But those that gave way may hide that. */
     private boolean mayBeWrong(Trajectory scratch) {
         return readings - fittedReadings > MOST_UNFITTED_NEWS * newsworthyReadings()
-                || cost(shape, Double.POSITIVE_INFINITY, scratch) > (1 + TELLING_COST_SHARE) * fittedCost + TELLING_FIT_GAIN;
+                || cost(shape, Double.POSITIVE_INFINITY, scratch)
+                        > (1 + TELLING_COST_SHARE) * fittedCost + TELLING_FIT_GAIN;
     }
 
     private void searchAnew() {
