@@ -16,7 +16,6 @@ import tidewell.protocol.log.Setpoints;
 final class ReportBatch {
     static final int BATCH = 64;
 
-    private final List<TrackedUnit> units;
     private final UnitTable table;
     private final ObjDoubleConsumer<ReportRow> reader;
     private final ReportRows reports = new ReportRows();
@@ -25,7 +24,6 @@ final class ReportBatch {
     private int count;
 
     ReportBatch(List<TrackedUnit> units, UnitTable table, ObjDoubleConsumer<ReportRow> reader) {
-        this.units = units;
         this.table = table;
         this.reader = reader;
         fetch = new Fetch(units);
