@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import tidewell.checker.PoolScore;
 import tidewell.scenario.Recipe;
 import tidewell.testkit.ExpectedToFail;
+import tidewell.testkit.ManySeeds;
 
 /** The reserve, repeated trips, and plans that outlive their coordinator. */
 class LossTest {
@@ -33,10 +34,13 @@ class LossTest {
     @Test
     @ExpectedToFail("P23")
     void aQuickMakerThatTripsIsMadeUpAsItsHoldsEnd() {
-        PoolScore score = Run.of(tripOfAQuickMaker(), Contender.TIDEWELL).score();
+        ManySeeds.upTo(8).allPass(seed -> {
+            PoolScore score = Run.of(tripOfAQuickMaker().with("seed", seed), Contender.TIDEWELL)
+                    .score();
 
-        assertThat(score.outsideSeconds()).isLessThan(3.75);
-        assertThat(score.overshoot()).isLessThan(0.03);
+            assertThat(score.outsideSeconds()).isLessThan(3.75);
+            assertThat(score.overshoot()).isLessThan(0.03);
+        });
     }
 
     /** Fleets differ by about 0.15 s around 3.8 s. */

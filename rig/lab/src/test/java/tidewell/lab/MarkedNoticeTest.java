@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Planner;
+import tidewell.testkit.ManySeeds;
 
 /** When a standing target gets a notice that only awaits meters, which is no alarm. */
 class MarkedNoticeTest {
@@ -33,13 +34,14 @@ class MarkedNoticeTest {
                 Planner::create);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void promptMetersProveItWithinTheShortestDeadlineThatCanBeSet(int seed) {
-        Hearing run = standing("drops_per_h: 0, seed: " + seed, 3_000);
-        run.trial.runPastTheLastTarget(90_000);
+    @Test
+    void promptMetersProveItWithinTheShortestDeadlineThatCanBeSet() {
+        ManySeeds.upTo(80).atMostFail(1, seed -> {
+            Hearing run = standing("drops_per_h: 0, seed: " + seed, 3_000);
+            run.trial.runPastTheLastTarget(90_000);
 
-        assertThat(run.told).filteredOn(told -> told.atMillis() > 30_000).noneMatch(Hearing.Told::isWarning);
+            assertThat(run.told).filteredOn(told -> told.atMillis() > 30_000).noneMatch(Hearing.Told::isWarning);
+        });
     }
 
     /** Units that the target has left idle get their loads from 120 s on. Seed 2 is the next test's. */
