@@ -22,6 +22,7 @@ import static tidewell.planner.estimate.Tuning.TELLING_COST_SHARE;
 import static tidewell.planner.estimate.Tuning.TELLING_FIT_GAIN;
 import static tidewell.planner.estimate.Tuning.WIDER_WITH_TAU;
 import static tidewell.planner.estimate.Tuning.WORTH_REPLACING;
+import static tidewell.planner.estimate.Tuning.YOUNG_FIT_SECONDS;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -91,6 +92,7 @@ final class KindFit {
     private int searchedReadings;
 
     private double fittedCost;
+    private double firstSeconds = Double.POSITIVE_INFINITY;
     private int roundsLeft;
     private boolean searching;
     private double roundSeconds = Double.NEGATIVE_INFINITY;
@@ -163,7 +165,8 @@ final class KindFit {
     boolean improve(Trajectory scratch, double nowSeconds) {
         if (readings - weighedReadings > newsworthyReadings()) {
             weighedReadings = readings;
-            if (readings > SEARCHED_GROWTH * searchedReadings) {
+            firstSeconds = Math.min(firstSeconds, nowSeconds);
+            if (nowSeconds < firstSeconds + YOUNG_FIT_SECONDS || readings > SEARCHED_GROWTH * searchedReadings) {
                 searchAnew();
             } else if (roundsLeft == 0 && mayBeWrong(scratch)) {
                 roundsLeft = 1;

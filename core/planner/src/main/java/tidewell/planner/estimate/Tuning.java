@@ -71,7 +71,10 @@ final class Tuning {
     /** So many take the strides from their longest to their shortest. */
     static final int ROUNDS_PER_FIT = 4;
 
-    /** A whole search starts whenever the readings have grown so many times, since short strides cannot leave a false minimum. */
+    /** For so long after a kind's first readings, all new ones get a whole search. Sharp steps were missed without that. */
+    static final double YOUNG_FIT_SECONDS = 45;
+
+    /** Later one starts whenever the readings have grown so many times, since short strides cannot leave a false minimum. */
     static final double SEARCHED_GROWTH = 2;
 
     /** New readings get a round if they raise the cost by this share, which is twice what their number explains. */
