@@ -10,6 +10,7 @@ import tidewell.protocol.ReportRows;
 /** A queue of reports as they were encoded. Its room is used again and again, so it makes no garbage. */
 final class ReportRing {
     private static final int BLOCK_BYTES = 8 << 10;
+    private static final int LINE_BYTES = 64;
 
     // What comes before each report. Times and numbers count from their block's first.
     private static final int SLOT = 0;
@@ -34,6 +35,17 @@ final class ReportRing {
         int size() {
             return bytes.capacity() - ReportRows.PADDING_BYTES;
         }
+
+        /** It was last used seconds ago. Its lines come side by side in so short a loop, and would else be waited for in turn. */
+        Block fetched() {
+            byte[] array = bytes.array();
+            int sum = 0;
+            for (int at = 0; at < array.length; at += LINE_BYTES) {
+                sum += array[at];
+            }
+            array[array.length - 1] = (byte) sum;
+            return this;
+        }
     }
 
     /** Shows one report after another, and then those that are added meanwhile. It is void once its report is removed. */
@@ -48,7 +60,7 @@ final class ReportRing {
 
         boolean hasReport() {
             if (at == block.usedBytes && block.next != null) {
-                block = block.next;
+                block = block.next.fetched();
                 at = 0;
             }
             return at < block.usedBytes;
@@ -140,7 +152,7 @@ final class ReportRing {
         spareBytes -= spare.size();
         spare.next = null;
         spare.usedBytes = 0;
-        return spare;
+        return spare.fetched();
     }
 
     boolean isEmpty() {
