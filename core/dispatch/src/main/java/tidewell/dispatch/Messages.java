@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.Optional;
+import tidewell.protocol.KeepAlives;
+import tidewell.protocol.log.Entry;
 
 /** Parses messages without copying the bytes nested in them. */
 final class Messages {
@@ -25,6 +27,10 @@ final class Messages {
         } catch (InvalidProtocolBufferException malformed) {
             throw new IllegalStateException("the log holds bytes that this release cannot read", malformed);
         }
+    }
+
+    static Entry entry(ByteString logged) {
+        return KeepAlives.listed(trusted(Entry.parser(), logged));
     }
 
     private static <T> T read(Parser<T> parser, ByteString bytes) throws InvalidProtocolBufferException {

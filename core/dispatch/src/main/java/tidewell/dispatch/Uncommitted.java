@@ -18,7 +18,7 @@ final class Uncommitted {
         if (arrivals.size() == MAX_ENTRIES) {
             arrivals.removeFirst();
         }
-        arrivals.addLast(new Arrival(bytes, Messages.trusted(Entry.parser(), bytes), nowMillis));
+        arrivals.addLast(new Arrival(bytes, Messages.entry(bytes), nowMillis));
         return arrivals.getLast().entry();
     }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import tidewell.protocol.KeepAlives;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Deliveries;
@@ -28,7 +29,7 @@ final class PoolRecord {
 
     static Entry parse(ByteString bytes) {
         try {
-            return Entry.parseFrom(bytes);
+            return KeepAlives.listed(Entry.parseFrom(bytes));
         } catch (InvalidProtocolBufferException e) {
             throw new UncheckedIOException(e);
         }
