@@ -127,6 +127,12 @@ public final class ChainScan {
     }
 
     private void parts(Visitor<Part> visitor) throws IOException {
+        // A draft costs by the pool's units, and a day is read in up to 300 scans.
+        boolean selectsUnsealed =
+                tail.stream().flatMap(entries -> entries.revisions().stream()).anyMatch(this::selects);
+        if (last == 0 && !selectsUnsealed) {
+            return;
+        }
         Draft unsealed = tail.map(entries -> entries.draft(range(entries))).orElse(null);
         var waiting = new ArrayDeque<>(reaches);
         NavigableMap<Long, Part.Late> late = new TreeMap<>();
@@ -149,7 +155,7 @@ public final class ChainScan {
             late.remove(number);
             done(number);
         }
-        if (unsealed != null) {
+        if (unsealed != null && selectsUnsealed) {
             visitor.visit(new Part(unsealed, List.of(lateIn(unsealed)), selection));
         }
     }
