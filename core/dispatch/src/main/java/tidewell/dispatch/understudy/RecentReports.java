@@ -24,10 +24,15 @@ final class RecentReports {
 
     private static final int LEAST_ROOM_BYTES = 64 << 10;
 
+    /** Each time the serials must come into the cache again, which would cost more than all else if it were each tick. */
+    private static final int DROPPED_EVERY_MILLIS = 500;
+
     private ReportRing newer = new ReportRing();
     private ReportRing older = new ReportRing();
+    private Cursor uncounted = newer.fromOldest();
     private byte[] newestSerials = {};
     private long added;
+    private long dropMillis = Long.MIN_VALUE;
 
     void grow(int slots) {
         newestSerials = Arrays.copyOf(newestSerials, Math.max(slots, newestSerials.length));
@@ -43,7 +48,7 @@ final class RecentReports {
     }
 
     void add(ReportRow report, long heardMillis) {
-        newer.add(report, ++newestSerials[report.getSlot()], added++, heardMillis);
+        newer.add(report, added++, heardMillis);
     }
 
     /** It leaves as much room again for what comes while they are read. */
@@ -57,6 +62,16 @@ final class RecentReports {
 
     /** It voids every {@link Reader}. */
     void dropOld(long nowMillis) {
+        if (nowMillis >= dropMillis || isOverfull()) {
+            dropAtOnce(nowMillis);
+        }
+    }
+
+    private void dropAtOnce(long nowMillis) {
+        dropMillis = nowMillis + DROPPED_EVERY_MILLIS;
+        for (; uncounted.hasReport(); uncounted.advance()) {
+            uncounted.setSerial(++newestSerials[uncounted.slot()]);
+        }
         while (!newer.isEmpty()
                 && (newer.oldest().heardMillis() < nowMillis - WHOLE_MILLIS || newer.heldBytes() > roomBytes())) {
             thinOldest();
@@ -80,6 +95,7 @@ final class RecentReports {
 
     void clear() {
         newer = new ReportRing();
+        uncounted = newer.fromOldest();
         older = new ReportRing();
     }
 
@@ -97,7 +113,7 @@ final class RecentReports {
 
     /** Leaves only those that a successor is to read. */
     void cut(long nowMillis) {
-        dropOld(nowMillis);
+        dropAtOnce(nowMillis);
         dropOvertaken();
         while (!newer.isEmpty() && newer.oldest().number() < added - MOST_WHOLE) {
             thinOldest();

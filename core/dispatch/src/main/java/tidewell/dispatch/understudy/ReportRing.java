@@ -84,6 +84,10 @@ final class ReportRing {
             return (byte) block.bytes.getInt(at + SIZE_AND_SERIAL);
         }
 
+        void setSerial(byte serial) {
+            block.bytes.putInt(at + SIZE_AND_SERIAL, size() << Byte.SIZE | Byte.toUnsignedInt(serial));
+        }
+
         long heardMillis() {
             return block.firstMillis + block.bytes.getInt(at + HEARD_MILLIS);
         }
@@ -114,8 +118,8 @@ final class ReportRing {
         return heldBytes;
     }
 
-    void add(ReportRow report, byte serial, long number, long heardMillis) {
-        int at = begin(report.getSlot(), report.encodedSize(), serial, number, heardMillis);
+    void add(ReportRow report, long number, long heardMillis) {
+        int at = begin(report.getSlot(), report.encodedSize(), (byte) 0, number, heardMillis);
         report.copyEncoded(newest.bytes.array(), at);
     }
 
@@ -158,7 +162,7 @@ final class ReportRing {
     boolean isEmpty() {
         Block before = oldest.block;
         boolean empty = !oldest.hasReport();
-        if (oldest.block != before && before.size() == BLOCK_BYTES && spareBytes <= heldBytes / 16) {
+        if (oldest.block != before && before.size() == BLOCK_BYTES && spareBytes <= heldBytes / 8) {
             before.next = spares;
             spares = before;
             spareBytes += BLOCK_BYTES;
