@@ -95,7 +95,7 @@ public record Figures(
         CHARGE_STALE,
         /** Its reports have stopped. */
         SILENT,
-        /** This replica has had no report from it. */
+        /** No leader is known to have had a report from it. */
         NEVER_HEARD
     }
 

@@ -58,7 +58,7 @@ class HardwareTest {
         assertThat(run.tally().misses()).isZero();
     }
 
-    /** Homes show the drain seconds late, and the successor has only skimmed their reports. */
+    /** Homes show the drain seconds late, and the successor has only their last reports. */
     @Test
     void aHiddenDrainCostsARealFleetOnlyTheTargetsThatHomesCannotReachInTime() {
         assertThat(IntStream.rangeClosed(1, 5)
