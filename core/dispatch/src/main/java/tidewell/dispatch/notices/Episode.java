@@ -31,6 +31,7 @@ public final class Episode {
     /** When the newest began or ended. */
     private long turnedMillis;
 
+    private boolean endIsDoubted;
     private long raisedMillis;
     /** When its present cause was last given. */
     private long causedMillis;
@@ -43,8 +44,13 @@ public final class Episode {
     public synchronized void raise(Alarm.Builder reason) {
         raisedMillis = clock.nowMillis();
         boolean unjudged = reason.getCause() == Alarm.Cause.NO_COORDINATOR;
+        if (unjudged && newest != null && newest.hasEndUs() && settled != null && !settled.hasEndUs()) {
+            // Other nodes may have shown the end, so it stays proposed. Here the alarm stands until that is known.
+            endIsDoubted = true;
+            return;
+        }
         newest = unjudged ? settled : newest;
-        Optional<Alarm> before = open();
+        Optional<Alarm> before = proposedOpen();
         if (before.isEmpty()) {
             turnedMillis = raisedMillis;
             // Ids rise, however the clocks that they come from differ.
@@ -94,7 +100,7 @@ public final class Episode {
     }
 
     private void end() {
-        open().ifPresent(alarm -> {
+        proposedOpen().ifPresent(alarm -> {
             turnedMillis = clock.nowMillis();
             newest = alarm.toBuilder()
                     .setEndUs(Math.max(alarm.getStartUs(), clock.wallMicros()))
@@ -116,6 +122,7 @@ public final class Episode {
             shownIds.removeFirst();
         }
         settled = newest;
+        endIsDoubted = false;
     }
 
     /** For the coordinator's word. It may have ended. */
@@ -132,6 +139,10 @@ public final class Episode {
     }
 
     public synchronized Optional<Alarm> open() {
+        return endIsDoubted ? Optional.ofNullable(settled) : proposedOpen();
+    }
+
+    private Optional<Alarm> proposedOpen() {
         return proposed().filter(alarm -> !alarm.hasEndUs());
     }
 }
