@@ -14,9 +14,11 @@ import tidewell.catalog.Placement;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.desk.fleet.CatalogApi;
 import tidewell.desk.record.http.LoggedStops;
+import tidewell.desk.record.http.QueryPace;
 import tidewell.desk.record.http.SettlementRoutes;
 import tidewell.desk.record.http.Settler;
 import tidewell.dispatch.StallWatch;
+import tidewell.dispatch.Strain;
 import tidewell.dispatch.notices.Watchdog;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.node.api.AlarmRoute;
@@ -95,6 +97,7 @@ public final class NodeCore implements AutoCloseable {
                     Duration.ofDays(config.retentionDays()),
                     shell.clock(),
                     parts.own(machine.worker("archive")));
+            archive.giveWayWhile(() -> sheds(Strain.Work.SEALING));
             var notices = new NoticeBoard(shell.clock(), metrics::noticed);
             premises = new Premises(
                     self,
@@ -160,7 +163,7 @@ public final class NodeCore implements AutoCloseable {
         Description.mount(router);
         var logs = parts.own(new ClusterLogs(config, premises.archive(), catalog, calls, shell.credentials()));
         CatalogApi.mount(router, catalog, clock, new LoggedStops(logs));
-        SettlementRoutes.mount(router, logs);
+        SettlementRoutes.mount(router, logs, new QueryPace(clock::nowMillis, () -> sheds(Strain.Work.READING)));
         parts.own(new Settler(premises.archive(), logs, clock)).keepSettling(loop("settling the series"));
         return targets;
     }
@@ -191,6 +194,10 @@ public final class NodeCore implements AutoCloseable {
         OwnedLoop loop = shell.machine().loop(task);
         parts.own(() -> loop.stop(() -> {}));
         return loop;
+    }
+
+    private boolean sheds(Strain.Work work) {
+        return shell.machine().metronome().strain().sheds(work, shell.clock().nowMillis());
     }
 
     private boolean isRemoved() {

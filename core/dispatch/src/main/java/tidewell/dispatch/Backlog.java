@@ -1,5 +1,7 @@
 package tidewell.dispatch;
 
+import java.util.function.BooleanSupplier;
+
 /**
  * Decides which reports of one queue are dropped unread. Their units repeat their records until those are stored.
  *
@@ -11,6 +13,8 @@ final class Backlog {
     static final int STALE_MILLIS = 1_000;
 
     static final int STALE_UNDER_OVERLOAD_MILLIS = 300;
+    /** Such reports cost little, and the planner allows for their being late. */
+    static final int STALE_IF_MERGED_MILLIS = 2_000;
 
     /** A report waits for the next tick anyway. */
     private static final int USUAL_WAIT_MILLIS = 150;
@@ -18,13 +22,22 @@ final class Backlog {
     private static final int CATCHING_UP_MILLIS = 1_000;
     private static final long NOT_BEHIND = Long.MAX_VALUE;
 
+    private final BooleanSupplier merged;
     private long behindSinceMillis = NOT_BEHIND;
+
+    /** @param merged whether {@link Thinning} is at work */
+    Backlog(BooleanSupplier merged) {
+        this.merged = merged;
+    }
 
     /** Asked of each batch as its turn comes. */
     boolean isStale(long cameMillis, long nowMillis) {
         long waitedMillis = nowMillis - cameMillis;
         behindSinceMillis = waitedMillis <= USUAL_WAIT_MILLIS ? NOT_BEHIND : Math.min(behindSinceMillis, nowMillis);
         boolean overloaded = behindSinceMillis < nowMillis - CATCHING_UP_MILLIS;
+        if (merged.getAsBoolean()) {
+            return waitedMillis > STALE_IF_MERGED_MILLIS;
+        }
         return waitedMillis > (overloaded ? STALE_UNDER_OVERLOAD_MILLIS : STALE_MILLIS);
     }
 }

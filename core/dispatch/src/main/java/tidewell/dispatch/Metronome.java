@@ -11,20 +11,12 @@ public final class Metronome {
     static final int LONGEST_MILLIS = 400;
     /** From here on, a pool's reports cost more than its ticks. */
     static final int LARGE_POOL_UNITS = 2_000;
-    /** A stretch outlasts its cause by this much, since it also hides it. */
-    static final int RELIEF_MILLIS = 20_000;
 
     private static final int TICKS_PER_SECOND = 500;
-    private static final double STRAINED_LATE_MILLIS = 40;
-    /** One stall, however long, is not a full machine. */
-    private static final int MOST_LATE_MILLIS = 150;
 
-    private static final double NEWEST_ROUND_WEIGHT = 0.1;
-
+    private final Strain strain = new Strain();
     private final int ticksPerSecond;
     private int replicas;
-    private double lateMillis;
-    private long reliefEndsMillis = Long.MIN_VALUE;
 
     /** @param ticksPerSecond of all replicas together, beyond which small pools tick less often */
     public Metronome(int ticksPerSecond) {
@@ -49,20 +41,15 @@ public final class Metronome {
 
     /** Takes note of a replica's tick, and says how long its next is. */
     synchronized int ticked(long plannedMillis, long nowMillis, int units) {
-        lateMillis += (Math.clamp(nowMillis - plannedMillis, 0, MOST_LATE_MILLIS) - lateMillis)
-                * NEWEST_ROUND_WEIGHT
-                / replicas;
-        if (lateMillis >= STRAINED_LATE_MILLIS) {
-            reliefEndsMillis = nowMillis + RELIEF_MILLIS;
-        }
-        if (isStrained(nowMillis)) {
+        strain.ticked(plannedMillis, nowMillis, replicas);
+        if (strain.sheds(Strain.Work.REPORTS, nowMillis)) {
             return LONGEST_MILLIS;
         }
         return units < LARGE_POOL_UNITS ? smallPoolsMillis() : USUAL_MILLIS;
     }
 
-    public synchronized boolean isStrained(long nowMillis) {
-        return nowMillis < reliefEndsMillis;
+    public Strain strain() {
+        return strain;
     }
 
     /** Only doublings, so that ticks keep in step with targets. */

@@ -18,7 +18,7 @@ record Parts(
         Acceptance acceptance,
         Groups groups,
         Leases leases,
-        Strain strain,
+        Relief relief,
         ShownSeconds seconds,
         LastZeros lastZeros,
         Estimating estimating) {

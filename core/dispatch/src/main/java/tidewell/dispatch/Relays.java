@@ -18,12 +18,13 @@ final class Relays {
     private final Surroundings world;
     private final ObjLongConsumer<Summary> reader;
     private final Deque<Waiting> queue = new ArrayDeque<>();
-    private final Backlog backlog = new Backlog();
+    private final Backlog backlog;
     private long waitingBytes;
 
     /** The reader is also told when the summary came. */
-    Relays(Surroundings world, ObjLongConsumer<Summary> reader) {
+    Relays(Surroundings world, Backlog backlog, ObjLongConsumer<Summary> reader) {
         this.world = world;
+        this.backlog = backlog;
         this.reader = reader;
     }
 

@@ -147,10 +147,10 @@ final class ShardLeader implements Leader {
     public void tick() {
         long startMillis = world.nowMillis();
         expectSlowGrant(startMillis);
-        if (!parts.strain().wantsRest(startMillis)) {
+        if (!parts.relief().wantsRest(startMillis)) {
             steer(true);
             reporter.tick();
-            parts.strain().worked(startMillis, world.nowMillis());
+            parts.relief().worked(startMillis, world.nowMillis());
         }
         if (startMillis >= handOverAgainMillis && reporter.isCutFromCoordinator()) {
             handOverAgainMillis = startMillis + HAND_OVER_EVERY_MILLIS;
@@ -187,7 +187,10 @@ final class ShardLeader implements Leader {
         }
         Allocation last = parts.state().last();
         boolean newEpoch = share.epoch() > last.getEpoch();
-        if (!correcting && !newEpoch && !reviser.fullPlanDue() && parts.strain().isFelt(nowMillis)) {
+        if (!correcting
+                && !newEpoch
+                && !reviser.fullPlanDue()
+                && parts.relief().sheds(Strain.Work.REPORTS, nowMillis)) {
             // Shares are amended at every grant while units seem to come and go, and each costs a whole plan.
             return;
         }

@@ -1,72 +1,90 @@
 package tidewell.dispatch;
 
-import tidewell.protocol.log.Setpoints;
+import java.util.Arrays;
+import java.util.List;
 
 /**
- * Relieves a replica whose machine is full, which shows as ticks that run late. Units are asked for half as many
- * reports, and a shard's corrections leave time to read them. Dropping reports instead saves only their last step, and makes units look absent, which brings more work.
+ * How short of processor a node is, and so which work it sheds. The measure is how late its replicas' ticks run, since
+ * those wait for targets, the log and commands. Any thread may use it. See journal/decisions/shedding.md.
  */
-final class Strain {
-    static final int FIRST_RELIEF_MILLIS = 30_000;
+public final class Strain {
+    /** In the order in which it gives way. Whatever is shed, so is all before it. */
+    public enum Work {
+        /** Status is older, and queries take turns. */
+        READING(25),
+        /** Segments are cut later, and the series is settled later. */
+        SEALING(32),
+        /** Units report half as often, and ticks are longer. */
+        REPORTS(40),
+        /** Units report every 4 s, and a pool revises each target about once. */
+        REVISIONS(60);
 
-    private static final int LONGEST_RELIEF_MILLIS = 480_000;
+        private final int lateMillis;
 
-    private static final double STRAINED_LATE_MILLIS = 40;
+        Work(int lateMillis) {
+            this.lateMillis = lateMillis;
+        }
+    }
 
+    /** Shedding outlasts its cause by this much, since it also hides it. */
+    static final int FIRST_RELIEF_MILLIS = 20_000;
+
+    private static final int LONGEST_RELIEF_MILLIS = 320_000;
     /** One stall, however long, is not a full machine. */
-    private static final int MOST_LATE_MILLIS = 150;
+    private static final int MOST_LATE_MILLIS = 200;
 
-    private static final double NEWEST_TICK_WEIGHT = 0.1;
+    private static final double NEWEST_ROUND_WEIGHT = 0.1;
 
-    private static final int QUICKEST_PACE_MILLIS = 500;
+    private static final class Shed {
+        final Work work;
+        long lengthMillis = FIRST_RELIEF_MILLIS;
+        volatile long endsMillis = Long.MIN_VALUE;
 
-    /** Any slower, and a target could not be proved by its deadline. */
-    private static final int SLOWEST_PACE_MILLIS = 2_000;
+        Shed(Work work) {
+            this.work = work;
+        }
 
-    /** A shard's grants are counted from its news, which must not wait much longer. */
-    private static final int LONGEST_REST_MILLIS = 250;
+        /** Strain that comes back soon was only hidden, so the work is then shed for twice as long. */
+        void prolong(long nowMillis) {
+            if (nowMillis >= endsMillis) {
+                boolean back = nowMillis < endsMillis + FIRST_RELIEF_MILLIS;
+                lengthMillis = back ? Math.min(2 * lengthMillis, LONGEST_RELIEF_MILLIS) : FIRST_RELIEF_MILLIS;
+            }
+            endsMillis = nowMillis + lengthMillis;
+        }
+    }
 
+    private final List<Shed> order = Arrays.stream(Work.values()).map(Shed::new).toList();
     private double lateMillis;
-    private long restEndsMillis = Long.MIN_VALUE;
-    private long reliefMillis = FIRST_RELIEF_MILLIS;
-    private long reliefEndsMillis = Long.MIN_VALUE;
 
-    /** Strain that comes back soon after a relief was only hidden by it, so the next lasts twice as long. */
-    void ticked(long plannedMillis, long nowMillis) {
-        lateMillis += NEWEST_TICK_WEIGHT * (Math.clamp(nowMillis - plannedMillis, 0, MOST_LATE_MILLIS) - lateMillis);
-        if (lateMillis < STRAINED_LATE_MILLIS) {
-            return;
+    /** @param replicas how many tick in one round */
+    synchronized void ticked(long plannedMillis, long nowMillis, int replicas) {
+        lateMillis += (Math.clamp(nowMillis - plannedMillis, 0, MOST_LATE_MILLIS) - lateMillis)
+                * NEWEST_ROUND_WEIGHT
+                / replicas;
+        for (Shed shed : order) {
+            if (lateMillis >= shed.work.lateMillis) {
+                shed.prolong(nowMillis);
+            }
         }
-        if (nowMillis >= reliefEndsMillis) {
-            boolean back = nowMillis < reliefEndsMillis + FIRST_RELIEF_MILLIS;
-            reliefMillis = back ? Math.min(2 * reliefMillis, LONGEST_RELIEF_MILLIS) : FIRST_RELIEF_MILLIS;
-        }
-        reliefEndsMillis = nowMillis + reliefMillis;
     }
 
-    boolean isFelt(long nowMillis) {
-        return nowMillis < reliefEndsMillis;
+    public synchronized double lateMillis() {
+        return lateMillis;
     }
 
-    /** Work that walks all units is followed by twice as long for reports, or a slow tick would run into the next. */
-    void worked(long fromMillis, long toMillis) {
-        restEndsMillis =
-                Math.max(restEndsMillis, toMillis + Math.min(2 * (toMillis - fromMillis), LONGEST_REST_MILLIS));
-    }
-
-    boolean wantsRest(long nowMillis) {
-        return isFelt(nowMillis) && nowMillis < restEndsMillis;
-    }
-
-    Setpoints paced(Setpoints planned, long nowMillis) {
-        if (!isFelt(nowMillis)) {
-            return planned;
+    public boolean sheds(Work work, long nowMillis) {
+        for (Shed shed : order) {
+            if (nowMillis < shed.endsMillis && shed.work.compareTo(work) >= 0) {
+                return true;
+            }
         }
-        var paced = planned.toBuilder();
-        for (int i = 0; i < planned.getPaceMsCount(); i++) {
-            int paceMillis = Math.max(planned.getPaceMs(i), QUICKEST_PACE_MILLIS);
-            paced.setPaceMs(i, Math.max(paceMillis, Math.min(2 * paceMillis, SLOWEST_PACE_MILLIS)));
-        }
-        return paced.build();
+        return false;
+    }
+
+    public List<Work> shed(long nowMillis) {
+        return Arrays.stream(Work.values())
+                .filter(work -> sheds(work, nowMillis))
+                .toList();
     }
 }

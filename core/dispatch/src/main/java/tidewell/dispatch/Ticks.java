@@ -40,6 +40,10 @@ final class Ticks {
         metronome.join();
     }
 
+    Strain strain() {
+        return metronome.strain();
+    }
+
     void stop() {
         timersSet++;
         metronome.leave();
@@ -75,7 +79,7 @@ final class Ticks {
                             }
                         },
                         gapMillis);
-        if (metronome.isStrained(nowMillis)) {
+        if (strain().sheds(Strain.Work.REPORTS, nowMillis)) {
             standIn(timer, gapMillis + LATE_MILLIS);
         }
     }

@@ -145,6 +145,11 @@ final class TrialPlanner implements Planner {
     }
 
     @Override
+    public void hindered(long readUntilMillis, int revisionGapMillis) {
+        both(planner -> planner.hindered(readUntilMillis, revisionGapMillis));
+    }
+
+    @Override
     public void cloudHeard(String maker, long heardMillis) {
         both(planner -> planner.cloudHeard(maker, heardMillis));
     }

@@ -36,7 +36,7 @@ class MetronomeTest {
         assertThat(IntStream.range(0, 120).map(_ -> metronome.ticked(11_000, 11_000, LARGE)))
                 .containsOnly(400);
 
-        long laterMillis = 11_000 + Metronome.RELIEF_MILLIS;
+        long laterMillis = 11_000 + Strain.FIRST_RELIEF_MILLIS;
         assertThat(metronome.ticked(laterMillis, laterMillis, LARGE)).isEqualTo(100);
     }
 

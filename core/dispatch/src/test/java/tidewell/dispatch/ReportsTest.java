@@ -201,7 +201,7 @@ class ReportsTest {
 
     @Test
     void aReplicaThatStaysBehindDropsReportsSoonerUntilItHasCaughtUp() {
-        var backlog = new Backlog();
+        var backlog = new Backlog(() -> false);
         assertThat(backlog.isStale(0, 600)).isFalse();
         assertThat(backlog.isStale(1_000, 1_600)).isFalse();
         assertThat(backlog.isStale(1_100, 1_700)).isTrue();

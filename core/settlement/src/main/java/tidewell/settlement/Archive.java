@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import tidewell.protocol.Background;
 import tidewell.protocol.Clock;
@@ -31,6 +32,7 @@ public final class Archive {
     private final DiskWatch disk = new DiskWatch();
     private final Map<String, PoolLedger> ledgers = new ConcurrentHashMap<>();
     private final Loop thread;
+    private volatile BooleanSupplier strained = () -> false;
 
     /** A {@code retention} of zero keeps everything. {@code thread} may be kept busy for long. */
     public Archive(Path folder, int node, Duration retention, Clock clock, Loop thread) {
@@ -53,6 +55,7 @@ public final class Archive {
         var segments = new SegmentFolder(folder.resolve(pool));
         var ledger = new PoolLedger(new PoolLedger.Surroundings(
                 pool, node, segments, retention, CutRule.DEFAULT, clock, loop, wire, thread, this::memoryIsShort));
+        ledger.putOffCutsWhile(this::givesWay);
         ledgers.put(pool, ledger);
         return ledger;
     }
@@ -84,9 +87,23 @@ public final class Archive {
         return disk.warning();
     }
 
+    public void giveWayWhile(BooleanSupplier nodeIsStrained) {
+        strained = nodeIsStrained;
+    }
+
+    /** Its work may wait for a while. Not once that could use up the memory, since targets would then be refused. */
+    public boolean givesWay() {
+        return strained.getAsBoolean() && unsealedShare() < 0.5;
+    }
+
     private boolean memoryIsShort() {
-        return running().mapToLong(ledger -> ledger.getValue().unsealedBytes()).sum()
-                > Runtime.getRuntime().maxMemory() / HEAP_PARTS;
+        return unsealedShare() > 1;
+    }
+
+    private double unsealedShare() {
+        double bytes = (double)
+                running().mapToLong(ledger -> ledger.getValue().unsealedBytes()).sum();
+        return bytes * HEAP_PARTS / (double) Runtime.getRuntime().maxMemory();
     }
 
     private Stream<Map.Entry<String, PoolLedger>> running() {

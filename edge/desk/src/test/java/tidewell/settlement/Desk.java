@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import tidewell.desk.record.http.Logs;
+import tidewell.desk.record.http.QueryPace;
 import tidewell.desk.record.http.SettlementRoutes;
 import tidewell.input.Subcommand;
 import tidewell.protocol.Shards;
@@ -76,7 +77,7 @@ final class Desk implements Logs, AutoCloseable {
         this.groups = groups;
         this.otherNodes = otherNodes;
         var router = new Router();
-        SettlementRoutes.mount(router, this);
+        SettlementRoutes.mount(router, this, QueryPace.FULL);
         router.get(
                 "/v1/pools",
                 Access.READ,

@@ -12,6 +12,7 @@ import tidewell.catalog.Placement;
 import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
 import tidewell.dispatch.StallWatch;
+import tidewell.dispatch.Strain;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
@@ -68,6 +69,7 @@ public final class Targets {
     private final Clock clock;
     private final ReplicaClocks clocks;
     private final StallWatch stalls;
+    private final Retries retries = new Retries();
     private final Consumer<Answered> observer;
     private final Map<String, RateLimit> rates = new ConcurrentHashMap<>();
 
@@ -108,7 +110,7 @@ public final class Targets {
         String pool = placement.pool();
         Answer answer;
         if (stalls.justWoke()) {
-            answer = AGE_UNKNOWN;
+            answer = turnAway(pool, offer);
         } else if (!withinRate(pool, clock.nowMillis())) {
             answer =
                     unavailable("more than " + PER_POOL_AND_SECOND + " targets a second came for this pool: slow down");
@@ -119,6 +121,11 @@ public final class Targets {
         }
         observer.accept(new Answered(pool, answer, clock.nowMillis() - arrivedMillis));
         return answer;
+    }
+
+    private Answer turnAway(String pool, Offer offer) {
+        pools.find(pool).ifPresent(hosted -> hosted.turnedAway(offer.seq()));
+        return AGE_UNKNOWN;
     }
 
     private Answer passOn(Placement placement, Offer offer, long arrivedMillis) throws InterruptedException {
@@ -166,8 +173,16 @@ public final class Targets {
     }
 
     private CompletableFuture<Answer> offerHere(String pool, Offer offer, long waitedMillis) {
+        long cameMillis = clock.nowMillis();
+        // With processor to spare a retry goes on at once, since the message of the attempt before it may be lost.
+        return machine.metronome().strain().sheds(Strain.Work.READING, cameMillis)
+                ? retries.merge(pool, offer, () -> attempt(pool, offer, waitedMillis + clock.nowMillis() - cameMillis))
+                : attempt(pool, offer, waitedMillis);
+    }
+
+    private CompletableFuture<Answer> attempt(String pool, Offer offer, long waitedMillis) {
         if (stalls.justWoke()) {
-            return CompletableFuture.completedFuture(AGE_UNKNOWN);
+            return CompletableFuture.completedFuture(turnAway(pool, offer));
         }
         CompletableFuture<Answer> answer = pools.find(pool)
                 .map(hosted -> hosted.offer(offer.olderBy(waitedMillis)))

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 import tidewell.dispatch.Condition;
+import tidewell.dispatch.Strain;
 import tidewell.input.Words;
 
 /** The gauges of one status of a node. */
@@ -18,6 +19,14 @@ final class Gauges {
         add("ready", "1 if every pool on this node is ready and whole", Labels.EMPTY, one(status.ready()));
         add("build_info", "Always 1, with the release as its label", Labels.of("version", Release.VERSION), 1);
         add("links", "Connected MQTT clients", Labels.EMPTY, status.links());
+        for (Strain.Work work : Strain.Work.values()) {
+            String word = Words.of(work);
+            add(
+                    "shedding",
+                    "1 while this work gives way to targets",
+                    Labels.of("work", word),
+                    one(status.shedding().contains(word)));
+        }
         add("disk_used_bytes", "Size of the data folder", Labels.EMPTY, (double) status.diskBytes());
         add("disk_free_bytes", "Free space beside the data folder", Labels.EMPTY, (double) status.diskFreeBytes());
         add("cpu_seconds", "CPU time since the process started", Labels.EMPTY, status.cpuS());
@@ -28,6 +37,10 @@ final class Gauges {
                     .count();
             add("findings", "What this node finds wrong with itself", Labels.of("severity", severity), count);
         }
+    }
+
+    void ofStrain(Strain strain) {
+        add("strain_seconds", "How late ticks have lately been", Labels.EMPTY, strain.lateMillis() / 1_000);
     }
 
     void ofClock(Duration error) {

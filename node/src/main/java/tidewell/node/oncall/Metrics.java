@@ -85,6 +85,7 @@ public final class Metrics {
         NodeStatus status = self.status();
         var gauges = new Gauges();
         gauges.ofNode(status);
+        gauges.ofStrain(self.strain());
         gauges.ofClock(self.clockError());
         status.shards().forEach(shard -> gauges.ofLog(status.node(), shard));
         for (PoolView pool : status.pools()) {

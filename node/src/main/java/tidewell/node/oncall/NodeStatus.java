@@ -11,6 +11,7 @@ import tidewell.web.identity.Identity;
  * @param version its release
  * @param ready every pool that it hosts is ready and whole
  * @param links the MQTT clients that are connected
+ * @param shedding the work that gives way, since the node is short of processor
  * @param shards the replicas of large pools' shards, each described like a pool
  */
 public record NodeStatus(
@@ -25,6 +26,7 @@ public record NodeStatus(
         long diskBytes,
         long diskFreeBytes,
         int links,
+        List<String> shedding,
         List<PoolView> pools,
         List<PoolView> shards,
         List<Finding> findings) {
@@ -56,6 +58,7 @@ public record NodeStatus(
                 diskBytes,
                 diskFreeBytes,
                 links,
+                shedding,
                 somePools,
                 List.of(),
                 someFindings);

@@ -13,6 +13,8 @@ import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import tidewell.catalog.Catalog;
+import tidewell.dispatch.Strain;
+import tidewell.input.Words;
 import tidewell.node.clock.AgreedClock;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
@@ -81,6 +83,7 @@ public final class SelfCheck {
                 folderBytes,
                 usage.freeBytes(),
                 subject.links().getAsInt(),
+                strain().shed(nowMillis).stream().map(Words::of).toList(),
                 views.stream().filter(view -> !Shards.isShard(view.pool())).toList(),
                 views.stream().filter(view -> Shards.isShard(view.pool())).toList(),
                 findings);
@@ -92,6 +95,10 @@ public final class SelfCheck {
         return (catalog.informed() || !hosted.isEmpty())
                 && !catalog.holdsBack()
                 && hosted.stream().allMatch(HostedPool::readyAndWhole);
+    }
+
+    Strain strain() {
+        return premises.machine().metronome().strain();
     }
 
     /** Why a restart of the process would help, if it would. */

@@ -1553,6 +1553,7 @@ components:
         disk_bytes: {type: integer, format: int64}
         disk_free_bytes: {type: integer, format: int64}
         links: {type: integer, description: "Connected MQTT clients."}
+        shedding: {type: array, description: "The work that gives way, since the node is short of processor.", items: {type: string, enum: [reading, sealing, reports, revisions]}}
         pools: {type: array, items: {$ref: "#/components/schemas/PoolView"}}
         shards: {type: array, description: "Its replicas of shards, named POOL~N.", items: {$ref: "#/components/schemas/PoolView"}}
         findings: {type: array, items: {$ref: "#/components/schemas/Finding"}}

@@ -189,7 +189,22 @@ class DiagnosisTest {
         for (int node : answering) {
             answers.put(
                     node,
-                    new NodeStatus(node, "", Release.VERSION, true, 0, 0, 0, 0, 0, 0, 0, views, List.of(), List.of()));
+                    new NodeStatus(
+                            node,
+                            "",
+                            Release.VERSION,
+                            true,
+                            0,
+                            0,
+                            0,
+                            0,
+                            0,
+                            0,
+                            0,
+                            List.of(),
+                            views,
+                            List.of(),
+                            List.of()));
         }
         var layout = new Layout(
                 1, NODES.stream().map(node -> new Layout.Holder(node, "")).toList());

@@ -125,6 +125,14 @@ public final class Understudy implements Planner {
         }
     }
 
+    /** The next tick says it again. */
+    @Override
+    public void hindered(long readUntilMillis, int revisionGapMillis) {
+        if (planner != null) {
+            planner.hindered(readUntilMillis, revisionGapMillis);
+        }
+    }
+
     /** Each further report of the unit brings this again, so it is not kept. */
     @Override
     public void keepsStoredRecords(int slot, long heardMillis) {

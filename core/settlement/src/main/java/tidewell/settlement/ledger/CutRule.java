@@ -18,10 +18,10 @@ public record CutRule(long lagMillis, long maxAgeMillis, long logBytes) {
     /** Bounds the memory for building a segment after sealing has fallen behind. */
     private static final int MAX_OVERSIZE = 4;
 
-    /** False only if {@link #throughStamp}, which reads every entry, would find none due. */
-    boolean mayBeDue(LedgerBook book, long nowMillis) {
-        return book.unsealedBytes() >= fullBytes(book.roster().size())
-                || book.oldestAgeMillis(nowMillis) >= maxAgeMillis;
+    /** False only if {@link #throughStamp}, which reads every entry, would find none due, so many times over. */
+    boolean mayBeDue(LedgerBook book, long nowMillis, int times) {
+        return book.unsealedBytes() >= times * fullBytes(book.roster().size())
+                || book.oldestAgeMillis(nowMillis) >= times * maxAgeMillis;
     }
 
     private long fullBytes(int units) {

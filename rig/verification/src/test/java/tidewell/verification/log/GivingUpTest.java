@@ -224,6 +224,7 @@ class GivingUpTest {
 
     private List<Integer> formatsOnDisk(int node) {
         return stage.cluster.volume(node).image().entrySet().stream()
+                .filter(file -> !file.getKey().endsWith(".inventory"))
                 .map(file -> file.getKey().endsWith(".shared")
                         ? file.getValue().asReadOnlyByteBuffer().getInt()
                         : format(file.getValue()))

@@ -12,6 +12,8 @@ public final class Computer {
     public final Drive drive;
     final Network network;
     long clockErrorMicros;
+    long backlogMillis;
+    private long backlogSetMicros;
     private long longestWaitMillis;
 
     public Computer(Network network, int id, String name, Path data) {
@@ -28,6 +30,16 @@ public final class Computer {
     /** Zero restores the usual speed. */
     public void starve(long longestWaitMillis) {
         this.longestWaitMillis = longestWaitMillis;
+    }
+
+    /** Routine work waits this long, behind all other. Zero ends that. */
+    public void setBacklog(long millis) {
+        backlogMillis = millis;
+        backlogSetMicros = network.timeline.nowMicros();
+    }
+
+    public boolean hasHadItsBacklogSince(long trueMicros) {
+        return backlogMillis > 0 && backlogSetMicros <= trueMicros;
     }
 
     long drawWaitForCpu() {

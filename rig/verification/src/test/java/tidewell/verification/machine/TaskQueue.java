@@ -68,6 +68,16 @@ final class TaskQueue implements OwnedLoop, Machine.Worker {
     }
 
     @Override
+    public void scheduleRoutine(Runnable task, long delayMillis) {
+        schedule(task, delayMillis + program.computer.backlogMillis);
+    }
+
+    @Override
+    public void executeRoutine(Runnable task) {
+        scheduleRoutine(task, 0);
+    }
+
+    @Override
     public boolean offer(int bytes, Runnable task) {
         execute(task);
         return true;

@@ -3,6 +3,7 @@ package tidewell.verification.node;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ final class Faults {
     private int stranger = NOBODY;
     private int lost = NOBODY;
     private long lostMicros;
+    private long overloadEndsMicros;
     private boolean clockIsWrong;
     private boolean mayForget;
     private int spell;
@@ -71,6 +73,7 @@ final class Faults {
                 this::stepClock);
         all.stream().filter(_ -> timeline.chance(0.35)).forEach(menu::add);
         menu.add(timeline.anyOf(all));
+        menu.addAll(Collections.nCopies(timeline.overloaded ? menu.size() : 0, this::overload));
         timeline.expect(cause -> Drive.FULL.equals(cause.getMessage()));
         timeline.every(500, this::watchTheForgetful);
         nodes.onStart = () -> town.timesAreSure &= !clockIsWrong;
@@ -209,6 +212,22 @@ final class Faults {
             computer.starve(millis);
             forAWhile("node " + each + " has its CPU", () -> computer.starve(0));
         }
+    }
+
+    private void overload(int node) {
+        if (timeline.nowMicros() <= overloadEndsMicros) {
+            return;
+        }
+        overloadEndsMicros = timeline.nowMicros() + LONGEST_MILLIS * 1_000;
+        long millis = timeline.anyOf(List.of(200, 500, 1_200, 3_050));
+        List<Integer> starved = timeline.chance(0.6) ? nodes.ids() : List.of(node);
+        for (int each : starved) {
+            town.did("overloads", "on node " + each + ", routine work waits for " + millis + " ms");
+            Computer computer = nodes.computer(each);
+            computer.setBacklog(millis);
+            forAWhile(LONGEST_MILLIS, () -> computer.setBacklog(0));
+        }
+        new SheddingChecker(town).watch(starved, millis);
     }
 
     private void partition(int node) {

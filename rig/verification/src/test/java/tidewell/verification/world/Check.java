@@ -24,6 +24,8 @@ public enum Check {
     FLEET,
     /** A backup verifies, and a restore brings it back. */
     BACKED_UP,
+    /** A starved node sheds work, and plans nothing on a stale picture. */
+    SHEDS,
     /** A term has one leader. */
     ONE_LEADER,
     /** Once the faults end, everything works again. */

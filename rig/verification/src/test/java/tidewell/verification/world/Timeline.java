@@ -35,8 +35,14 @@ public final class Timeline {
     /** A negative seed has its nodes tick as if they had hundreds of pools. */
     public final boolean crowded;
 
+    /** Seeds from this one on draw overloads among their faults. */
+    public static final long FIRST_OVERLOADED_SEED = 1_000_000_000;
+
+    public final boolean overloaded;
+
     public Timeline(long seed) {
         crowded = seed < 0;
+        overloaded = seed >= FIRST_OVERLOADED_SEED;
         random = new SplittableRandom(seed);
     }
 

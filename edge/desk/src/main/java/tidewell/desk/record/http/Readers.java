@@ -2,6 +2,7 @@ package tidewell.desk.record.http;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -53,6 +54,12 @@ final class Readers {
     private final ReadingRoom room = new ReadingRoom(Runtime.getRuntime().maxMemory() / HEAP_PER_READ_BYTE, TURN_WAIT);
     private final Semaphore turns = new Semaphore(MAX_AT_WORK, true);
 
+    private final QueryPace pace;
+
+    Readers(QueryPace pace) {
+        this.pace = pace;
+    }
+
     /** About the most that a query of this log holds at once. The tail is parsed, and then sorted into blocks. */
     static long bytesToRead(Tail tail, String path) {
         return SCAN_BYTES
@@ -73,7 +80,7 @@ final class Readers {
             place.reserve(bytes);
             enter(turns);
             try {
-                var out = new BufferedOutputStream(betweenTurns(client), BYTES_PER_TURN);
+                var out = new BufferedOutputStream(betweenTurns(client, pace.begin()), BYTES_PER_TURN);
                 answer.write(out);
                 out.flush();
             } finally {
@@ -88,8 +95,10 @@ final class Readers {
         }
     }
 
-    private OutputStream betweenTurns(OutputStream client) {
+    private OutputStream betweenTurns(OutputStream client, long firstMillis) {
         return new OutputStream() {
+            private long begunMillis = firstMillis;
+
             @Override
             public void write(int value) throws IOException {
                 write(new byte[] {(byte) value}, 0, 1);
@@ -97,9 +106,14 @@ final class Readers {
 
             @Override
             public void write(byte[] bytes, int offset, int length) throws IOException {
+                pace.workedSince(begunMillis);
                 turns.release();
                 try {
                     client.write(bytes, offset, length);
+                    begunMillis = pace.begin();
+                } catch (InterruptedException stopping) {
+                    Thread.currentThread().interrupt();
+                    throw new InterruptedIOException("the node is stopping");
                 } finally {
                     turns.acquireUninterruptibly();
                 }

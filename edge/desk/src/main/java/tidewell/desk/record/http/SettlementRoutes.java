@@ -65,15 +65,16 @@ public final class SettlementRoutes {
 
     private final Router router;
     private final Logs logs;
-    private final Readers readers = new Readers();
+    private final Readers readers;
 
-    private SettlementRoutes(Router router, Logs logs) {
+    private SettlementRoutes(Router router, Logs logs, QueryPace pace) {
+        readers = new Readers(pace);
         this.router = router;
         this.logs = logs;
     }
 
-    public static void mount(Router router, Logs logs) {
-        var routes = new SettlementRoutes(router, logs);
+    public static void mount(Router router, Logs logs, QueryPace pace) {
+        var routes = new SettlementRoutes(router, logs, pace);
         for (Document document : Document.values()) {
             String keys = String.join(" ", document.parameters()) + (document == Document.COMMANDS ? " shard" : "");
             routes.get(document.path(), document.contentType(), keys, (asked, out) -> write(document, asked, out));

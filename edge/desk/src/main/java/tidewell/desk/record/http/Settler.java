@@ -20,6 +20,7 @@ import tidewell.web.HttpException;
 public final class Settler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Settler.class);
     private static final long LOOK_MILLIS = 20_000;
+    private static final long LONGEST_WAIT_SECONDS = 3_600;
 
     private final Archive archive;
     private final Logs logs;
@@ -42,7 +43,9 @@ public final class Settler implements AutoCloseable {
     public void keepSettling(Loop loop) {
         loop.schedule(() -> keepSettling(loop), LOOK_MILLIS);
         long nowSecond = clock.wallSeconds();
-        if (turn.isDone() && Settling.ripeUntil(nowSecond) != ripeUntil) {
+        boolean waits =
+                archive.givesWay() && Math.abs(Settling.ripeUntil(nowSecond) - ripeUntil) < LONGEST_WAIT_SECONDS;
+        if (turn.isDone() && !waits && Settling.ripeUntil(nowSecond) != ripeUntil) {
             ripeUntil = Settling.ripeUntil(nowSecond);
             turn = CompletableFuture.runAsync(
                     () -> archive.ledSince(nowSecond - Settling.OLDEST_SECONDS).forEach(this::settle), thread);

@@ -16,7 +16,7 @@ class ReadersTest {
     @Timeout(60)
     void clientsThatStopReadingKeepNoOtherQueryWaiting() throws InterruptedException {
         int stalled = 8;
-        var readers = new Readers();
+        var readers = new Readers(QueryPace.FULL);
         var writing = new CountDownLatch(stalled);
         var client = new OutputStream() {
             @Override

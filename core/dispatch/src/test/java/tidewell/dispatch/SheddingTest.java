@@ -1,0 +1,129 @@
+package tidewell.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.protocol.unit.Report;
+
+class SheddingTest {
+    private static final int STARVED_MILLIS = 200;
+
+    private final Bench bench = new Bench();
+    private final Bench.Node leader = bench.node(0);
+
+    private void strain(int node, int lateMillis) {
+        var metronome = new Metronome();
+        bench.node(node).replica.tickBy(metronome);
+        long nowMillis = bench.node(node).nowMillis();
+        IntStream.range(0, 100).forEach(_ -> metronome.strain().ticked(nowMillis - lateMillis, nowMillis, 1));
+        bench.run(500);
+    }
+
+    private void accept(long seq) {
+        assertThat(bench.answer(0, seq, 5_000)).isInstanceOf(Answer.Accepted.class);
+        leader.planner.revisionsDue = 1_000;
+    }
+
+    @Test
+    void aStarvedPoolRevisesATargetOnceAndKeepsTheProcessorForTheNext() {
+        strain(0, STARVED_MILLIS);
+        accept(1);
+        bench.run(3_100);
+
+        assertThat(bench.allocations()).extracting(Allocation::getRevision).containsExactly(0, 1);
+        assertThat(bench.allocations().getLast().getSetpoints().getPaceMsList()).containsExactly(4_000);
+
+        bench.run(600);
+        assertThat(bench.allocations()).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "30, true"})
+    void aStarvedFollowerSlowsItsPoolOnlyIfTheLeaderIsStrainedToo(int leadersLateMillis, boolean slowed) {
+        strain(0, leadersLateMillis);
+        strain(1, STARVED_MILLIS);
+        accept(1);
+
+        assertThat(bench.allocations().getLast().getSetpoints().getPaceMsList().contains(4_000))
+                .isEqualTo(slowed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTargetIsNotRenewedOnceAStarvedNodeHasRefusedTheNext(boolean reachedTheReplica) {
+        strain(0, STARVED_MILLIS);
+        accept(1);
+        bench.run(2_000);
+        if (reachedTheReplica) {
+            assertThat(leader.offer(2, -5_000, 2_500)).singleElement().isInstanceOf(Answer.Refused.class);
+        } else {
+            leader.replica.turnedAway(2);
+        }
+        var before = bench.allocations();
+        bench.run(6_000);
+        assertThat(bench.allocations()).isEqualTo(before);
+
+        accept(5);
+        bench.run(1_500);
+        assertThat(bench.allocations()).hasSize(before.size() + 2);
+    }
+
+    @Test
+    void withProcessorToSpareARefusalChangesNothing() {
+        accept(1);
+        leader.replica.turnedAway(2);
+        bench.run(500);
+
+        assertThat(bench.allocations()).hasSizeGreaterThan(2);
+    }
+
+    @Test
+    void nothingIsPlannedOnAStalePicture() {
+        strain(0, STARVED_MILLIS);
+        leader.paused = true;
+        bench.run(3_500);
+        leader.paused = false;
+        bench.run(1);
+        accept(1);
+        assertThat(bench.allocations().getLast().getSetpoints().getSlotsList()).isEmpty();
+
+        bench.run(1_500);
+        assertThat(bench.allocations().getLast().getSetpoints().getSlotsList()).isNotEmpty();
+        assertThat(leader.notices).isNotEmpty();
+    }
+
+    @Test
+    void reportsAreMergedForThePlannerWhichIsToldWhenToExpectTheNextAndNoRecordIsLost() {
+        strain(0, STARVED_MILLIS);
+        accept(1);
+        var link = new TestLink(bench, 0, TestLink.ANY_MAKER);
+        for (int sent = 0; sent < 24; sent++) {
+            var report = Report.newBuilder().setPeriodMs(500);
+            link.send(sent == 1 ? report.addRecords(DeliveryRecord.newBuilder().setEpoch(1)) : report);
+            bench.run(500);
+        }
+
+        var heard = leader.planner.heard;
+        assertThat(heard)
+                .hasSizeBetween(3, 4)
+                .allMatch(report -> report.getPeriodMs() == 4_000 && report.getRecordsCount() == 0);
+        assertThat(IntStream.range(1, heard.size()))
+                .allMatch(i -> heard.get(i).getClockMs() - heard.get(i - 1).getClockMs() <= 4_000);
+        assertThat(bench.log()).anyMatch(entry -> entry.getDeliveries().getSlotsCount() == 1);
+    }
+
+    @Test
+    void aStarvedLeaderRefusesNoTargetForASilenceThatMayBeItsOwn() {
+        strain(0, STARVED_MILLIS);
+        bench.node(1).mute = bench.node(2).mute = true;
+        bench.run(1_500);
+
+        accept(1);
+    }
+}

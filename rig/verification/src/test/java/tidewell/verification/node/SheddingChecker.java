@@ -1,0 +1,67 @@
+package tidewell.verification.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import tidewell.dispatch.Strain;
+import tidewell.verification.world.Check;
+
+/** Checks nodes whose routine work has long had to wait for their processor. */
+record SheddingChecker(Town town) {
+    /** Enough for the slowest ticks to show it. */
+    private static final int ROUNDS_TO_NOTICE = 5;
+
+    private static final long TICK_MILLIS = 400;
+    /** With a tick, more than the age at which a picture is stale. */
+    private static final long BLINDING_BACKLOG_MILLIS = 3_050;
+
+    private static final long LOOK_MILLIS = 1_000;
+
+    /** From the start of a backlog on these nodes, for as long as it lasts. */
+    void watch(List<Integer> starved, long backlogMillis) {
+        var watched = new ArrayList<Nodes.Running>();
+        starved.forEach(node -> town.nodes.find(node).ifPresent(watched::add));
+        long fromMicros = town.timeline.nowMicros();
+        boolean all = starved.equals(town.nodes.ids()) && watched.size() == starved.size();
+        watched.removeIf(node -> node.program().metronome().replicas() == 0);
+        town.timeline.after(
+                ROUNDS_TO_NOTICE * (backlogMillis + TICK_MILLIS), () -> look(watched, backlogMillis, fromMicros, all));
+    }
+
+    private void look(List<Nodes.Running> watched, long backlogMillis, long fromMicros, boolean all) {
+        if (watched.isEmpty() || !watched.stream().allMatch(node -> hasOnlyStarved(node, fromMicros))) {
+            return;
+        }
+        for (Nodes.Running node : watched) {
+            town.count("looks at a starved node");
+            List<Strain.Work> shed =
+                    node.program().metronome().strain().shed(node.program().nowMillis());
+            town.timeline.require(
+                    shed.equals(List.of(Strain.Work.values())),
+                    Check.SHEDS,
+                    "%s is starved, and sheds only %s",
+                    node.program().computer.name,
+                    shed);
+        }
+        if (all && backlogMillis >= BLINDING_BACKLOG_MILLIS) {
+            town.count("looks at a blind cluster");
+            town.pools.values().forEach(this::checkNothingIsLoaded);
+        }
+        town.timeline.after(LOOK_MILLIS, () -> look(watched, backlogMillis, fromMicros, all));
+    }
+
+    private static boolean hasOnlyStarved(Nodes.Running node, long fromMicros) {
+        return node.program().computer.hasHadItsBacklogSince(fromMicros)
+                && node.program().ranSince(fromMicros)
+                && node.program().metronome().replicas() > 0;
+    }
+
+    private void checkNothingIsLoaded(Books books) {
+        long sinceMicros = town.timeline.nowMicros() - LOOK_MILLIS * 1_000;
+        books.commands.forEach((command, sent) -> town.timeline.require(
+                sent.watts == 0 || sent.sentMicros < sinceMicros,
+                Check.SHEDS,
+                "%s: %s was planned on a stale picture",
+                books.name,
+                command));
+    }
+}
