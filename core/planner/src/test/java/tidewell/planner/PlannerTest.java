@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,42 @@ class PlannerTest {
                 .forEach(slot -> planner.heard(ReportRow.of(idle(slot).build()), START_MILLIS));
         planner.aim(1, new Aim(targetWatts, 0), START_MILLIS);
         return planner.plan(START_MILLIS + 10);
+    }
+
+    @Test
+    void holdsReachPastTheNextRoundThoughRevisionsAreAskedForOnlyEvery400Millis() {
+        long[] endMillis = new long[UNITS];
+        long leastLeftMillis = Long.MAX_VALUE;
+        Optional<Plan> plan = Optional.of(planFor(100_000));
+        var reports = IntStream.range(0, UNITS).mapToObj(PlannerTest::idle).toList();
+        for (int tick = 0; tick < 50; tick++) {
+            long atMillis = 20 + 400L * tick;
+            Setpoints sent = plan.map(Plan::setpoints).orElse(Setpoints.getDefaultInstance());
+            if (plan.isPresent()) {
+                planner.commanded(Stamp.of(1, tick), sent, START_MILLIS + atMillis);
+            }
+            for (int i = 0; i < sent.getSlotsCount(); i++) {
+                Report.Builder unit = reports.get(sent.getSlots(i));
+                if (tick > 20 && unit.getSetpointW() != 0) {
+                    leastLeftMillis = Math.min(leastLeftMillis, endMillis[unit.getSlot()] - atMillis);
+                }
+                endMillis[unit.getSlot()] = atMillis + sent.getHoldMs(i);
+                unit.setEpoch(1)
+                        .setRevision(tick)
+                        .setAppliedAgeMs(0)
+                        .setSetpointW(sent.getWatts(i))
+                        .setDeliveredW(sent.getWatts(i));
+            }
+            long heardMillis = atMillis + 390;
+            for (Report.Builder unit : reports) {
+                unit.setClockMs(heardMillis)
+                        .setAppliedAgeMs(unit.getAppliedAgeMs() + (unit.getAppliedAgeMs() == 0 ? 390 : 400))
+                        .setHoldLeftMs((int) Math.max(0, endMillis[unit.getSlot()] - heardMillis));
+                planner.heard(ReportRow.of(unit.build()), START_MILLIS + heardMillis);
+            }
+            plan = planner.revise(START_MILLIS + heardMillis);
+        }
+        assertThat(leastLeftMillis).isBetween(1_400L, 2_000L);
     }
 
     /** For a minute up to the start, every unit follows steps both ways within two seconds, and is then at rest. */

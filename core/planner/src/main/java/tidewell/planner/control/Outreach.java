@@ -80,7 +80,7 @@ final class Outreach {
         int watts = (int) Math.rint(goalWatts / unit.response.gain());
         double sentWatts = unit.commands.newestWatts(nowSeconds);
         boolean due =
-                Holds.renewBySeconds(unit.link, unit.commands.newestEndSeconds()) < nowSeconds + Holds.ROUND_SECONDS;
+                Holds.renewBySeconds(unit.link, unit.commands.newestEndSeconds()) < nowSeconds + holds.roundSeconds();
         if (Math.abs(watts - sentWatts) > 0.01 * Math.abs(watts) || (due && watts != 0)) {
             commands.add(unit.slot, watts, holds.seconds(unit.slot, nowSeconds));
         }

@@ -35,8 +35,8 @@ final class Renewals {
     }
 
     /** The steered units that cannot wait for the round after one that leaves at this time. */
-    BitSet dueInRound(double leavesSeconds) {
-        return dueBefore(leavesSeconds + Holds.ROUND_SECONDS);
+    BitSet dueInRound(double leavesSeconds, double roundSeconds) {
+        return dueBefore(leavesSeconds + roundSeconds);
     }
 
     /** The loaded ones that cannot wait for any round. */
