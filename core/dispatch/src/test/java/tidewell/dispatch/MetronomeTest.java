@@ -91,6 +91,21 @@ class MetronomeTest {
         assertThat(answers).singleElement().isInstanceOf(accepted ? Answer.Accepted.class : Answer.Refused.class);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1710", "1830", "1950"})
+    void anElectedReplicaTakesOverWithoutWaitingForItsTick(int afterMillis) {
+        var bench = new Bench();
+        bench.nodes.forEach(node -> node.replica.tickBy(new Metronome(1)));
+        bench.run(1_000);
+        bench.answer(0, 1, 10_000);
+        bench.run(afterMillis);
+        int revisions = bench.allocations().size();
+        bench.elect(1);
+        bench.node(1).replica.logHeard();
+        bench.run(3);
+        assertThat(bench.allocations()).hasSize(revisions + 1);
+    }
+
     /** Each name has another turn within a tick. */
     @ParameterizedTest
     @CsvSource({"p0", "p1", "p2", "p3", "p4"})
