@@ -57,7 +57,11 @@ final class Ticks {
     }
 
     void active() {
-        activeMillis = world.nowMillis();
+        activeAt(world.nowMillis());
+    }
+
+    void activeAt(long nowMillis) {
+        activeMillis = nowMillis;
         if (resting) {
             next(0);
         }
