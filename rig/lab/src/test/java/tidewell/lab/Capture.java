@@ -1,5 +1,7 @@
 package tidewell.lab;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.lang.reflect.InvocationHandler;
@@ -9,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tidewell.planner.Planner;
@@ -37,18 +40,24 @@ final class Capture implements InvocationHandler {
 
     final List<Call> calls = new ArrayList<>();
     final Planner planner = Planner.create();
-    private LongSupplier clock = () -> Long.MIN_VALUE;
+    private final LongSupplier clock;
+
+    private Capture(LongSupplier clock) {
+        this.clock = clock;
+    }
 
     /** Of a pool with these keys of a recipe, and no node that restarts. */
     static List<Capture> ofReplicas(String keys) {
         PoolCase pool = Hearing.pool(keys);
         List<Capture> captures = new ArrayList<>();
+        // A replica makes its planner when it comes to lead, which may be before the trial is whole or after.
+        var clock = new AtomicReference<LongSupplier>(() -> Long.MIN_VALUE);
         var trial = new Trial(pool, pool.settings(), () -> {
-            captures.add(new Capture());
+            captures.add(new Capture(() -> requireNonNull(clock.get()).getAsLong()));
             return (Planner) Proxy.newProxyInstance(
                     Planner.class.getClassLoader(), new Class<?>[] {Planner.class}, captures.getLast());
         });
-        captures.forEach(capture -> capture.clock = trial::nowMillis);
+        clock.set(trial::nowMillis);
         trial.runPastTheLastTarget(pool.settings().getPeriodMs());
         return captures;
     }

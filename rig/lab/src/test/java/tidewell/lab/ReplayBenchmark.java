@@ -1,5 +1,7 @@
 package tidewell.lab;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import tidewell.planner.Planner;
 import tidewell.protocol.ReportRows;
+import tidewell.protocol.log.Setpoints;
 
 /**
  * Plays what the replicas of some pools were told into fresh planners, and times each stage. Arguments: the units of a pool,
@@ -22,6 +25,8 @@ final class ReplayBenchmark {
     final Map<String, LongSummaryStatistics> stages = new TreeMap<>();
 
     private final ReportRows rows = new ReportRows();
+    private long reports;
+    private long commands;
 
     public static void main(String[] arguments) throws Exception {
         int units = Integer.parseInt(arguments[0]);
@@ -44,12 +49,20 @@ final class ReplayBenchmark {
             }
             if (millis == WARM_FROM_SECONDS * 1000) {
                 benchmark.stages.clear();
+                benchmark.reports = benchmark.commands = 0;
             }
         }
         double unitSeconds = (double) units * pools * copies * (SECONDS - WARM_FROM_SECONDS);
         System.out.printf("%-12s %16s %12s%n", "stage", "ns a unit-second", "ms a call");
         benchmark.stages.forEach((stage, nanos) -> System.out.printf(
                 "%-12s %16.0f %12.3f%n", stage, (double) nanos.getSum() / unitSeconds, nanos.getAverage() / 1e6));
+        System.out.printf(
+                "%d ns a report, %d ns a command%n",
+                benchmark.nanos("heard") / benchmark.reports, benchmark.nanos("commanded") / benchmark.commands);
+    }
+
+    private long nanos(String stage) {
+        return requireNonNull(stages.get(stage)).getSum();
     }
 
     final class Replay {
@@ -67,6 +80,9 @@ final class ReplayBenchmark {
                     long startNanos = System.nanoTime();
                     call.method().invoke(planner, call.arguments().toArray());
                     count(call.method().getName(), startNanos);
+                    if (call.method().getName().equals("commanded")) {
+                        commands += ((Setpoints) call.arguments().get(1)).getSlotsCount();
+                    }
                     next++;
                 } else {
                     playReports(millis);
@@ -90,6 +106,7 @@ final class ReplayBenchmark {
             }
             Capture.readWaitingReports(planner);
             count("heard", startNanos);
+            reports += next - first;
         }
 
         private void count(String stage, long startNanos) {

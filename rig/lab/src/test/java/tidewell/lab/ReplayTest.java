@@ -20,6 +20,7 @@ class ReplayTest {
                     .isNotEmpty()
                     .isEqualTo(capture.planner.proof(millis).toFloats());
             assertThat(replay.planner.plan(millis)).isEqualTo(capture.planner.plan(millis));
+            assertThat(capture.calls.getLast().atMillis()).isGreaterThan(15_000);
         }
     }
 }
