@@ -65,12 +65,6 @@ final class UnitDoubt {
         payee = command.payee();
         Counted counted = command.counted();
         trippedWithNotes = counted.isCutShort() && !counted.isAsLastHeard();
-        if (command.hasSoundCounters()) {
-            atRest(counted.fall());
-            if (command.setpointWatts() == 0) {
-                atRest(counted.inForce());
-            }
-        }
         Energy shown = command.shown();
         long askedWattMillis = Math.abs((long) command.setpointWatts()) * command.inForceMillis();
         long allWattMillis = Math.max(askedWattMillis, shown.wattMillis(1) + shown.wattMillis(-1));
@@ -84,13 +78,6 @@ final class UnitDoubt {
                 payee.mayBeMore(sign * wattMillis);
             }
         }
-    }
-
-    /** Power that flickers about zero cancels between two splits of the counters, by about half of what they still show of it. */
-    private void atRest(Counted.BothWays energy) {
-        long wattMillis = Math.min(energy.upWattMillis(), energy.downWattMillis()) / 2;
-        payee.mayBeMore(wattMillis);
-        payee.mayBeMore(-wattMillis);
     }
 
     /**
