@@ -1,8 +1,5 @@
 package tidewell.planner;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
-
 /** Firm power: what is left of some units' power after losing the worst failure domain, and random dropouts. */
 final class Reserve {
     /** Random dropouts take more than this many deviations one time in a thousand. */
@@ -22,13 +19,17 @@ final class Reserve {
     }
 
     long firmWatts() {
-        double allWatts = Arrays.stream(meanWatts).sum();
-        double allVariance = Arrays.stream(variance).sum();
-        double firmWatts = IntStream.range(0, meanWatts.length)
-                .mapToDouble(lost ->
-                        allWatts - meanWatts[lost] - DEVIATIONS * Math.sqrt(Math.max(0, allVariance - variance[lost])))
-                .min()
-                .orElse(0);
+        double allWatts = 0;
+        double allVariance = 0;
+        for (int domain = 0; domain < meanWatts.length; domain++) {
+            allWatts += meanWatts[domain];
+            allVariance += variance[domain];
+        }
+        double firmWatts = allWatts;
+        for (int lost = 0; lost < meanWatts.length; lost++) {
+            double deviationWatts = Math.sqrt(Math.max(0, allVariance - variance[lost]));
+            firmWatts = Math.min(firmWatts, allWatts - meanWatts[lost] - DEVIATIONS * deviationWatts);
+        }
         return (long) Math.max(0, firmWatts);
     }
 }

@@ -48,7 +48,7 @@ final class Examining {
     /** The same. */
     double release(Tier tier, Draft draft) {
         double movedWatts = 0;
-        BitSet loaded = table.among(tier.slots, UnitTable.EXAMINED);
+        BitSet loaded = table.among(tier.slots, loadWatts > BEARABLE_BANDS * bandWatts ? UnitTable.EXAMINED : 0);
         for (int slot = loaded.nextSetBit(0);
                 slot >= 0 && loadWatts > BEARABLE_BANDS * bandWatts;
                 slot = loaded.nextSetBit(slot + 1)) {

@@ -80,6 +80,12 @@ final class Paths {
         return (double) (newestStep - age(slot) + table.pathSteps(slot) - STEPS - 1) * STEP_SECONDS;
     }
 
+    /** Reads a little from each part of a path. */
+    double touch(int slot) {
+        int at = slot * MOST_STEPS;
+        return at < drawn.length ? drawn[at] + drawn[at + MOST_STEPS / 2] + drawn[at + MOST_STEPS - 1] : 0;
+    }
+
     private int age(int slot) {
         return (int) newestStep - table.pathStart(slot);
     }

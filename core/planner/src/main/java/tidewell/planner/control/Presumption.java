@@ -10,6 +10,7 @@ import tidewell.planner.estimate.Trajectory;
  */
 final class Presumption {
     private static final double SAME_END_SECONDS = 0.25;
+    private static final double SPENT_NOISE_SHARE = 0.1;
 
     final Trajectory trajectory = new Trajectory();
 
@@ -33,6 +34,18 @@ final class Presumption {
         wattsOnArrival = schedule.wattsAt(arrivesSeconds);
         ordered = unit.commands.newestWatts(arrivesSeconds) == wattsOnArrival
                 && (wattsOnArrival == 0 || Math.abs(unit.commands.newestEndSeconds() - endSeconds) < SAME_END_SECONDS);
+    }
+
+    /** Whether all that the unit was told has run out, and what is left of its power is far below its meter's noise. */
+    boolean isSpent(TrackedUnit unit, double nowSeconds) {
+        if (!unit.link.everHeard() || unit.commands.allEndedSeconds(0) + unit.response.deadSeconds() > nowSeconds) {
+            return false;
+        }
+        trajectory.span(unit.watts(), unit.link.reportSeconds(), nowSeconds);
+        trajectory.moving(unit.wattsPerSecond());
+        double leftWatts =
+                Math.abs(unit.response.follow(trajectory)) + unit.response.coastWatts(trajectory.endWattsPerSecond());
+        return leftWatts < SPENT_NOISE_SHARE * unit.response.noiseWatts();
     }
 
     /** The setpoint when a plan that is made now takes effect. */

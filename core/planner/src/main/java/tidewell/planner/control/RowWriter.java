@@ -25,23 +25,17 @@ final class RowWriter {
     /** A unit is seldom heard if a change of its power takes longer than this to show in its reports. */
     private static final double SELDOM_HEARD_SECONDS = 1.2;
 
-    private static final int HARDWARE_FLAGS = UnitTable.DEAF
-            | UnitTable.CLOSED
-            | UnitTable.FELL_SHORT
-            | UnitTable.SET_ASIDE
-            | UnitTable.RETIRED
-            | UnitTable.SELDOM_HEARD
-            | UnitTable.RATIONED
-            | UnitTable.UNPROVABLE;
-    private static final int ORDER_FLAGS = UnitTable.UNTRIED
+    private static final int LINK_FLAGS =
+            UnitTable.DEAF | UnitTable.CLOSED | UnitTable.SELDOM_HEARD | UnitTable.UNPROVABLE;
+    private static final int HARDWARE_FLAGS =
+            LINK_FLAGS | UnitTable.FELL_SHORT | UnitTable.SET_ASIDE | UnitTable.RETIRED | UnitTable.RATIONED;
+    private static final int UNDER_WAY_FLAGS =
+            UnitTable.MOVING | UnitTable.LAPSING | UnitTable.WAITING | UnitTable.UNREADY_UP | UnitTable.UNREADY_DOWN;
+    private static final int ORDER_FLAGS = UNDER_WAY_FLAGS
+            | UnitTable.UNTRIED
             | UnitTable.UNEXAMINED
             | UnitTable.EXAMINED
-            | UnitTable.LAPSING
-            | UnitTable.WAITING
-            | UnitTable.UNREADY_UP
-            | UnitTable.UNREADY_DOWN
             | UnitTable.UNFORESEEN
-            | UnitTable.MOVING
             | UnitTable.LOADED
             | UnitTable.IDLE;
 
@@ -59,9 +53,37 @@ final class RowWriter {
 
     void write(TrackedUnit unit, double nowSeconds) {
         writeReadings(unit);
-        writeHardware(unit);
-        writeAbilities(unit);
-        writeOrders(unit, nowSeconds);
+        writeLimits(unit);
+        if (isOtherwiseAsWritten(unit)) {
+            // The report may have confirmed a renewal.
+            writeHold(
+                    unit,
+                    table.value(unit.slot, UnitTable.SETPOINT_WATTS),
+                    unit.commands.newestEndSeconds(),
+                    Double.POSITIVE_INFINITY);
+        } else {
+            writeHardware(unit);
+            writeResponse(unit);
+            writeOrders(unit, nowSeconds);
+        }
+    }
+
+    /** Most reports are of a settled unit, and change only its readings and limits. */
+    private boolean isOtherwiseAsWritten(TrackedUnit unit) {
+        int flags = Leeway.flags(table, unit.slot) | linkFlags(unit);
+        return unit.isUnchanged()
+                && !table.isOutdated(unit.slot)
+                && (table.flags(unit.slot) & (LINK_FLAGS | UNDER_WAY_FLAGS)) == flags
+                && table.seconds(unit.slot, UnitTable.TRUSTED_FROM) == unit.link.trustedFromSeconds()
+                && table.seconds(unit.slot, UnitTable.CHANGE_FROM) == unit.commands.changeFromSeconds();
+    }
+
+    /** Those that any report may change. */
+    private static int linkFlags(TrackedUnit unit) {
+        return (unit.link.isDeaf() ? UnitTable.DEAF : 0)
+                | (unit.link.isClosed() ? UnitTable.CLOSED : 0)
+                | (unit.staleSeconds() > SELDOM_HEARD_SECONDS ? UnitTable.SELDOM_HEARD : 0)
+                | (unit.statedDoubt != null && unit.statedDoubt.isLargeUnderLoad() ? UnitTable.UNPROVABLE : 0);
     }
 
     /** Writes the part of a row that commands change, and the passing of time. */
@@ -112,6 +134,7 @@ final class RowWriter {
         double lapsesSeconds = setpointWatts == 0 ? Double.POSITIVE_INFINITY : endSeconds - wayThereSeconds(unit.link);
         table.putSeconds(unit.slot, UnitTable.ENOUGH_UNTIL, Math.min(lapsesSeconds, pathUntilSeconds));
         table.putSeconds(unit.slot, UnitTable.COMMANDS_PAID_UNTIL, unit.link.paidUntilSeconds());
+        table.putFlags(unit.slot, UnitTable.SPENT, 0);
         table.renewals.by(unit.slot, renewBySeconds(unit, setpointWatts, endSeconds));
     }
 
@@ -139,8 +162,7 @@ final class RowWriter {
         return waitSeconds > 0 ? Math.min(untilSeconds, nowSeconds + waitSeconds) : untilSeconds;
     }
 
-    /** Writes what every report changes. */
-    void writeReadings(TrackedUnit unit) {
+    private void writeReadings(TrackedUnit unit) {
         table.put(unit.slot, UnitTable.BASELINE_WATTS, unit.charge.baselineWatts());
         table.put(unit.slot, UnitTable.METERED_WATTS, unit.watts());
         table.put(unit.slot, UnitTable.ANCHOR_WATTS, unit.delivery.watts());
@@ -153,14 +175,11 @@ final class RowWriter {
     }
 
     private void writeHardware(TrackedUnit unit) {
-        int flags = (unit.link.isDeaf() ? UnitTable.DEAF : 0)
-                | (unit.link.isClosed() ? UnitTable.CLOSED : 0)
+        int flags = linkFlags(unit)
                 | (unit.hasFallenShort() ? UnitTable.FELL_SHORT : 0)
                 | (unit.isSetAside() ? UnitTable.SET_ASIDE : 0)
                 | (unit.isRetired() ? UnitTable.RETIRED : 0)
-                | (unit.staleSeconds() > SELDOM_HEARD_SECONDS ? UnitTable.SELDOM_HEARD : 0)
-                | (unit.commands.gapSeconds() > Holds.ROUND_SECONDS ? UnitTable.RATIONED : 0)
-                | (unit.statedDoubt != null && unit.statedDoubt.isLargeUnderLoad() ? UnitTable.UNPROVABLE : 0);
+                | (unit.commands.gapSeconds() > Holds.ROUND_SECONDS ? UnitTable.RATIONED : 0);
         table.putFlags(unit.slot, HARDWARE_FLAGS, flags);
         table.putClasses(unit.slot, Tier.classOf(unit), unit.response.tauClass());
         table.put(unit.slot, UnitTable.MAKER, unit.maker.number);
@@ -173,11 +192,12 @@ final class RowWriter {
     /** Delivery counts from a baseline, which may be at the other limit. */
     private static double readWatts(TrackedUnit unit) {
         boolean possible = Math.abs(unit.meterWatts()) <= 2 * unit.nameplateWatts;
-        return possible && unit.meter.health() == Meter.Health.SOUND ? unit.meterWatts() : Double.NaN;
+        return possible && (unit.isUnchanged() || unit.meter.health() == Meter.Health.SOUND)
+                ? unit.meterWatts()
+                : Double.NaN;
     }
 
-    private void writeAbilities(TrackedUnit unit) {
-        Response response = unit.response;
+    private void writeLimits(TrackedUnit unit) {
         double upWatts = unit.usableWatts(1);
         double downWatts = unit.usableWatts(-1);
         table.put(unit.slot, UnitTable.UP_WATTS, upWatts);
@@ -186,6 +206,10 @@ final class RowWriter {
         table.put(unit.slot, UnitTable.DOWN_DOUBTED_WATTS, unit.doubtedWatts(-1, downWatts));
         table.put(unit.slot, UnitTable.UP_PREFERRED_WATTS, preferredWatts(upWatts, unit.charge.joules(1)));
         table.put(unit.slot, UnitTable.DOWN_PREFERRED_WATTS, preferredWatts(downWatts, unit.charge.joules(-1)));
+    }
+
+    private void writeResponse(TrackedUnit unit) {
+        Response response = unit.response;
         table.put(unit.slot, UnitTable.NAMEPLATE_WATTS, unit.nameplateWatts);
         table.put(unit.slot, UnitTable.OVERSHOOT, unit.kind.overshootShare());
         table.put(unit.slot, UnitTable.GAIN, response.gain());
@@ -216,7 +240,7 @@ final class RowWriter {
                     : Double.POSITIVE_INFINITY;
         }
         double usableWatts = table.value(unit.slot, setpointWatts > 0 ? UnitTable.UP_WATTS : UnitTable.DOWN_WATTS);
-        double excessWatts = Math.abs(setpointWatts) * unit.response.gain() - usableWatts;
+        double excessWatts = Math.abs(setpointWatts) * table.value(unit.slot, UnitTable.GAIN) - usableWatts;
         double bearableShare =
                 unit.commands.gapSeconds() > Holds.ROUND_SECONDS ? Tuning.RATIONED_EXCESS_SHARE : OVERCOMMITTED;
         double bearableWatts = unit.isOverrated() ? 1 : bearableShare * unit.nameplateWatts;

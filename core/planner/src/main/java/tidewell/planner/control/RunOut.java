@@ -106,10 +106,15 @@ final class RunOut {
 
         /** Adds their power to the pool's. */
         Load(Tier tier, int sign) {
-            slots = tier.slots.stream()
-                    .filter(slot -> !leeway.isWaiting(slot)
-                            && sign * (goalWatts(slot) == 0 ? meteredWatts(slot) : goalWatts(slot)) > 0)
-                    .toArray();
+            int[] found = new int[tier.slots.cardinality()];
+            int count = 0;
+            for (int slot = tier.slots.nextSetBit(0); slot >= 0; slot = tier.slots.nextSetBit(slot + 1)) {
+                if (!leeway.isWaiting(slot)
+                        && sign * (goalWatts(slot) == 0 ? meteredWatts(slot) : goalWatts(slot)) > 0) {
+                    found[count++] = slot;
+                }
+            }
+            slots = Arrays.copyOf(found, count);
             if (slots.length == 0) {
                 return;
             }
@@ -155,8 +160,14 @@ final class RunOut {
         }
 
         private void add(double loadWatts, int endStep) {
-            for (int step = 0; step < STEPS && loadWatts != 0; step++) {
-                watts[step] += loadWatts * (step < endStep ? 1 : leftShares[step - endStep]);
+            if (loadWatts == 0) {
+                return;
+            }
+            for (int step = 0; step < endStep; step++) {
+                watts[step] += loadWatts;
+            }
+            for (int step = endStep; step < STEPS && leftShares[step - endStep] != 0; step++) {
+                watts[step] += loadWatts * leftShares[step - endStep];
             }
         }
 

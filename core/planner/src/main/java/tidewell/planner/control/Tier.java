@@ -200,16 +200,16 @@ final class Tier {
         down.take(running, DOWN);
     }
 
-    /** Puts a row's readings into the running sums, or with a sign of -1 takes them out. */
-    void countReadings(UnitTable table, int slot, int sign) {
+    /** Puts a row into the running sums, or with a sign of -1 takes them out. */
+    void count(UnitTable table, Leeway leeway, int slot, int sign) {
         double metered = table.value(slot, UnitTable.METERED_WATTS);
         running.add(LEVEL, sign, table.is(slot, UnitTable.WAITING) ? metered : table.value(slot, UnitTable.GOAL_WATTS));
         running.add(METERED, sign, metered);
         running.add(ANCHOR, sign, table.value(slot, UnitTable.ANCHOR_WATTS));
+        countReach(table, leeway, slot, sign);
     }
 
-    /** The same for the rest of the row. */
-    void count(UnitTable table, Leeway leeway, int slot, int sign) {
+    private void countReach(UnitTable table, Leeway leeway, int slot, int sign) {
         double goalWatts = leeway.isWaiting(slot) ? 0 : table.value(slot, UnitTable.GOAL_WATTS);
         double loadUpWatts = (Math.abs(goalWatts) + goalWatts) / 2;
         double upWatts = leeway.reachWatts(slot, 1);

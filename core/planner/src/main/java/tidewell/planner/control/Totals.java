@@ -83,25 +83,17 @@ final class Totals {
         sums.add(NAMEPLATE, sign, table.value(slot, UnitTable.NAMEPLATE_WATTS));
         sums.add(UP_DOUBTED, sign, table.value(slot, UnitTable.UP_DOUBTED_WATTS));
         sums.add(DOWN_DOUBTED, sign, table.value(slot, UnitTable.DOWN_DOUBTED_WATTS));
-        countReadings(slot, sign);
+        sums.add(BASELINE, sign, table.value(slot, UnitTable.BASELINE_WATTS));
         if (table.is(slot, UnitTable.STEERED)) {
             sums.add(UP, sign, table.value(slot, UnitTable.UP_WATTS));
             sums.add(DOWN, sign, table.value(slot, UnitTable.DOWN_WATTS));
             sums.add(ALLOCATED, sign, table.value(slot, UnitTable.SETPOINT_WATTS));
+            counted.add(sign, table.value(slot, UnitTable.COUNTED_OFF_WATTS));
             tiers[table.tier(slot)].count(table, leeway, slot, sign);
+            paths.count(slot, sign);
             if (table.is(slot, UnitTable.WAITING | UnitTable.UNTRIED | UnitTable.EXAMINED)) {
                 countUnready(slot, sign);
             }
-        }
-    }
-
-    /** The part that every report changes. */
-    void countReadings(int slot, int sign) {
-        sums.add(BASELINE, sign, table.value(slot, UnitTable.BASELINE_WATTS));
-        if (table.is(slot, UnitTable.STEERED)) {
-            counted.add(sign, table.value(slot, UnitTable.COUNTED_OFF_WATTS));
-            tiers[table.tier(slot)].countReadings(table, slot, sign);
-            paths.count(slot, sign);
         }
     }
 

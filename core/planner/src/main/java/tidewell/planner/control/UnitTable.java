@@ -15,7 +15,7 @@ import tidewell.protocol.log.Unit;
  * while its state is in the processor's cache anyway, and the {@link Totals} change with it.
  */
 public final class UnitTable {
-    // What only a full write changes, and no split reads.
+    // What no split reads.
     static final int DELAY_SECONDS = 0;
     static final int TAU_SECONDS = 1;
     static final int RAMP_WATTS_PER_SECOND = 2;
@@ -56,7 +56,7 @@ public final class UnitTable {
     /** A byte each for the class of lag, the class of settling time, and one more than the tier. */
     private static final int CLASSES = 21;
 
-    // What every report changes.
+    // What the newest report said.
     static final int BASELINE_WATTS = 22;
     static final int METERED_WATTS = 23;
 
@@ -143,6 +143,9 @@ public final class UnitTable {
 
     /** Its maker allows it no setpoint now but the one in force, and zero. */
     static final int LOCKED = 1 << 24;
+
+    /** It is silent, all that it was told has run out, and its power has died away. */
+    static final int SPENT = 1 << 25;
 
     static final int NO_TIER = -1;
 
@@ -237,7 +240,12 @@ public final class UnitTable {
 
     /** Those of the slots that have any of these flags, as a new set. */
     BitSet among(BitSet slots, int flags) {
-        var found = new BitSet();
+        return among(slots, flags, new BitSet());
+    }
+
+    /** The same, in place of what a set had. */
+    BitSet among(BitSet slots, int flags, BitSet found) {
+        found.clear();
         for (int left = flags; left != 0; left &= left - 1) {
             found.or(with(Integer.lowestOneBit(left)));
         }
@@ -297,9 +305,19 @@ public final class UnitTable {
                         + value(slot, CELLS / 3)
                         + value(slot, 2 * CELLS / 3 - 1)
                         + cells[(slot + 1) * CELLS - 1]
+                        + (with(MOVING).get(slot) ? totals.paths.touch(slot) : 0)
                         + placing.touch(slot)
                         + renewals.bySeconds(slot)
                         + tails.touch(slot);
+    }
+
+    /** Fetches what a split reads of these rows, so that it waits for all at once. */
+    void fetchForSplit(BitSet slots) {
+        double sum = 0;
+        for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+            sum += value(slot, UP_PREFERRED_WATTS) + flags(slot);
+        }
+        fetch.keep(sum);
     }
 
     public void changed(TrackedUnit unit, double nowSeconds) {
@@ -322,6 +340,10 @@ public final class UnitTable {
             }
             tails.commanded(unit);
         }
+    }
+
+    boolean isOutdated(int slot) {
+        return outdated.get(slot);
     }
 
     public void outdate(int slot) {
