@@ -58,7 +58,7 @@ class EnergyScheduleTest {
     @Test
     @ExpectedToFail("P4f")
     void aSmallPoolWithLateMetersKeepsToAScheduleThatIsLeftAlone() {
-        for (int seed = 1; seed <= 16; seed++) {
+        for (int seed = 1; seed <= 100; seed++) {
             Hearing run = scheduled("seed: " + seed + ", units: 120, duration_s: 30", 0.2, 900);
             run.trial.runPastTheLastTarget(34_000);
             double scheduledKw = 0.2 * (double) run.pool.pool().soldWatts() / 1e3;
