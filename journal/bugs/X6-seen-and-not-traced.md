@@ -42,6 +42,7 @@ The audit's runs were on 01682744, with a load of 40 to 60 on 32 cores.
 | D6 | `schedule`, 11015 | A true shortfall of 0.028 kWh seemed to lie under its low bound of 0.040. | The check's fault. It took an epoch of the schedule alone for a target that stood for 10 s, which widened the next corridor. The truth was 0.071. |
 | D18 | `moves`, 11008 | PJM's accuracy was stated as 0.82 for a true 0.77, within its bounds. | One of a window's eleven samples with power fell on the first spike of the run, and was modelled as 403 kW for a true 274. No record shows that, as in [M7b](M7b-time-in-band.md). |
 | D80 | `rejoin`, 11029 | One `good` second lacked 118 kW. | Units had just fallen silent, as its available power shows. Its quality went by what the last survey presumed of silent units. It now also goes by what the count that makes the sum has just lost (`PlannerTest`). |
+| none | `CountedEnergyTest`, seed 7 | A sound counter's records were bridged for minutes. | Its battery rested after a reboot, and the idle agent took a step that no setpoint explained for a coarse digit. Readings now explain one too (`CoarseCounterTest`). |
 | none | a calm pool on busy cores | Followers' timers gave marked notices seconds early. | [One judge](../decisions/one-judge.md#mended-later) |
 | C4 | the market's world, seeds 384, 478 and 931 | Two misses had no alarm, and a lapse had no warning for 5 s. | [N34](N34-three-ways-to-stay-quiet.md) |
 | none | 8704, 8706, 8711 | The audit's checks `3o`, `restated` and `1h` failed. | [X8](X8-three-checks-of-the-audit.md) |

@@ -74,6 +74,8 @@ final class EnergyTally {
     /** The most that the setpoints explain of that time. It has no sign. */
     private double askedJoules;
 
+    /** What the readings show of it, asked for or not, as of a battery that rests after a reboot. It has no sign. */
+    private double seenJoules;
     /** What the total has and the counter has not shown, as far as a counter that is only late may still show it. */
     private double aheadJoules;
 
@@ -136,7 +138,7 @@ final class EnergyTally {
             wasRunning = setpointWatts != 0 && digitJoules < FINE_JOULES && movedMillis == countedMillis;
             count = counter;
             movedMillis = nowMillis;
-            readJoules = missedJoules = askedJoules = unborneJoules = doubtedJoules = reversedWatts = 0;
+            readJoules = missedJoules = askedJoules = seenJoules = unborneJoules = doubtedJoules = reversedWatts = 0;
             bridging = false;
         } else if (Math.abs(missedJoules) > STEP_JOULES) {
             bridging = true;
@@ -192,7 +194,7 @@ final class EnergyTally {
             return;
         }
         learnDigit(Math.abs(movedJoules));
-        if (digitJoules > MARGIN * askedJoules + STEP_JOULES) {
+        if (digitJoules > MARGIN * Math.max(askedJoules, seenJoules) + STEP_JOULES) {
             // A coarse counter can step after any part of a digit, before it was seen to stand still.
             suspect(nowMillis);
         }
@@ -258,6 +260,7 @@ final class EnergyTally {
         missedJoules += Math.clamp(watts, Math.min(0, setpointWatts), Math.max(0, setpointWatts)) * seconds;
         readJoules += fit == null ? newJoules : fit.gain() * newJoules;
         unborneJoules += Math.abs(newJoules);
+        seenJoules += Math.abs((double) watts) * seconds;
         askedJoules += Math.max(highestWatts, -lowestWatts) * ((nowMillis - summedMillis) / 1_000.0);
         if (fit != null) {
             fit.read(newJoules, nowMillis);

@@ -43,6 +43,24 @@ class CoarseCounterTest implements Inverter {
         }
     }
 
+    /** A battery may rest after a reboot while its house draws, and an idle agent counts only as it reports. */
+    @Test
+    void aLargeFirstStepThatTheReadingsExplainShowsNoCoarseCounter() {
+        var tally = new EnergyTally();
+        var records = new RecordMeter(false, false);
+        tally.metered(-1_200, 0);
+        tally.counted(0, 0);
+        tally.metered(-1_200, 5_000);
+        tally.counted(-6_000, 5_000);
+        tally.passTo(records, 5_000);
+
+        records.open(Stamp.of(1, 0), 0, 5_000, 9_000);
+        tally.counted(-6_120, 5_100);
+        tally.passTo(records, 5_100);
+
+        assertThat(records.close(5_100).getCounters().getBridged()).isFalse();
+    }
+
     /** Following it would move energy across a reversal, where that cancels. */
     @Test
     void itsLatenessTakesNone() {
