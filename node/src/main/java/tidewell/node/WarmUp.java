@@ -53,6 +53,8 @@ final class WarmUp {
                         config.self().id(),
                         LONGEST.toSeconds());
                 LOG.info("the warm-up {}", play(rehearsal.get(), config, stored, partners));
+                // Its remains would otherwise count as live, and the heap would grow past them.
+                System.gc();
             }
         } catch (IOException stuck) {
             throw TextFiles.unwritable(config.data(), stuck);

@@ -3,6 +3,7 @@ package tidewell.node.runtime;
 import java.util.ArrayDeque;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Jobs in the order in which they are due. Most are due at once, and need not be sorted past thousands of timers. */
@@ -32,6 +33,10 @@ final class Agenda {
 
     Job remove() {
         return withTheFirst().remove();
+    }
+
+    void dropTimers(Predicate<Runnable> unwanted) {
+        timers.removeIf(job -> unwanted.test(job.work()));
     }
 
     boolean isDue(long byNanos) {

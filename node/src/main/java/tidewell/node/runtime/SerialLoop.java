@@ -26,6 +26,13 @@ public final class SerialLoop implements OwnedLoop {
     private static final SharedThreads THREADS = new SharedThreads("loop");
     private static final Logger LOG = LoggerFactory.getLogger(SerialLoop.class);
 
+    private record Later(SerialLoop loop, Runnable task) implements Runnable {
+        @Override
+        public void run() {
+            loop.addAndRun(task);
+        }
+    }
+
     private final String name;
     private final Consumer<Throwable> onFailure;
     private final TaskQueue tasks = new TaskQueue();
@@ -58,12 +65,12 @@ public final class SerialLoop implements OwnedLoop {
             execute(task);
             return;
         }
-        THREADS.schedule(() -> addAndRun(task), delayMillis);
+        THREADS.schedule(new Later(this, task), delayMillis);
     }
 
     @Override
     public void scheduleRoutine(Runnable task, long delayMillis) {
-        THREADS.scheduleRoutine(() -> addAndRun(task), delayMillis);
+        THREADS.scheduleRoutine(new Later(this, task), delayMillis);
     }
 
     @Override
@@ -162,6 +169,8 @@ public final class SerialLoop implements OwnedLoop {
         execute(() -> {
             last.run();
             ended = true;
+            // A timer would keep all of its owner in memory until it is due.
+            THREADS.dropTimers(job -> job instanceof Later later && later.loop.ended);
             finished.countDown();
         });
         try {

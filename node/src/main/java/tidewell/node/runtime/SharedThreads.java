@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tidewell.node.runtime.Agenda.Job;
 
@@ -114,6 +115,11 @@ final class SharedThreads {
     void schedule(Runnable work, long delayMillis) {
         add(jobs, work, delayMillis);
         wakeTheCalled();
+    }
+
+    synchronized void dropTimers(Predicate<Runnable> unwanted) {
+        jobs.dropTimers(unwanted);
+        routineJobs.dropTimers(unwanted);
     }
 
     void scheduleRoutine(Runnable work, long delayMillis) {

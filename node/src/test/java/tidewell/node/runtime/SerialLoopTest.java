@@ -2,6 +2,7 @@ package tidewell.node.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,22 @@ class SerialLoopTest {
 
     private SerialLoop loop() {
         return new SerialLoop("test", failure::complete);
+    }
+
+    @Test
+    void aStoppedLoopsTimersKeepNothingInMemory() {
+        var stopped = new SerialLoop("stopped");
+        WeakReference<?> state = heldByATimer(stopped);
+        stopped.stop(() -> {});
+
+        System.gc();
+        assertThat(state.refersTo(null)).isTrue();
+    }
+
+    private static WeakReference<?> heldByATimer(SerialLoop owner) {
+        var state = new StringBuilder();
+        owner.schedule(state::trimToSize, 3_600_000);
+        return new WeakReference<>(state);
     }
 
     @Test
