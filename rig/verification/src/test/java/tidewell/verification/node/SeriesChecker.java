@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tidewell.verification.machine.Network;
 import tidewell.verification.node.Books.Asked;
 import tidewell.verification.node.Rows.Row;
@@ -29,7 +30,7 @@ record SeriesChecker(Town town, Books books) {
     /** Empty if the node did not give it. */
     Optional<String> read(Person person, String query) {
         Optional<String> series = person.get(town.nodes.any(), "/v1/pools/" + books.name + "/series.csv" + query);
-        series.filter(_ -> town.timesAreSure).map(Rows::of).ifPresent(rows -> rows.forEach(this::check));
+        series.filter(_ -> town.timesAreSure).map(Rows::of).ifPresent(this::check);
         if (query.isEmpty()
                 && series.map(Rows::of).orElse(List.of()).stream()
                         .anyMatch(row -> !row.text("settled_kw").isEmpty())) {
@@ -47,9 +48,9 @@ record SeriesChecker(Town town, Books books) {
         if (sound) {
             town.count("exported series");
             try {
-                Rows.of(Files.readString(export.resolve("series.csv"))).stream()
+                Optional.of(Rows.of(Files.readString(export.resolve("series.csv"))))
                         .filter(_ -> town.timesAreSure)
-                        .forEach(this::check);
+                        .ifPresent(this::check);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -60,7 +61,17 @@ record SeriesChecker(Town town, Books books) {
         return Instant.parse(row.text("time")).toEpochMilli() * 1_000 - Network.START_MICROS;
     }
 
-    private void check(Row row) {
+    private void check(List<Row> rows) {
+        for (int i = 0; i < rows.size(); i++) {
+            check(rows.get(i), rows.get(Math.max(0, i - 1)));
+        }
+    }
+
+    private static long scheduledWatts(Row row) {
+        return row.text("schedule_kw").isEmpty() ? 0 : row.watts("schedule_kw");
+    }
+
+    private void check(Row row, Row before) {
         long fromMicros = micros(row) - Books.CLOCKS_APART_MICROS;
         long toMicros = micros(row) + SECOND + Books.CLOCKS_APART_MICROS;
         boolean kept = books.losses.stream()
@@ -70,10 +81,11 @@ record SeriesChecker(Town town, Books books) {
         if (!kept || power.getMax() - power.getMin() > CLOSE_WATTS) {
             return;
         }
-        checkPower(row, "settled_kw_low", "settled_kw_high", power, "settled seconds of steady power");
+        checkPower(row, row, "settled_kw_low", "settled_kw_high", power, "settled seconds of steady power");
         if (row.text("quality").equals("good")
                 && town.troubles.stream().noneMatch(spell -> spell.meets(fromMicros - TROUBLE_MICROS, toMicros))) {
-            checkPower(row, "delivered_kw", "delivered_kw", power, "live seconds of steady power");
+            // It is noted early in its second, and so may be beside the schedule from before a step within it.
+            checkPower(row, before, "delivered_kw", "delivered_kw", power, "live seconds of steady power");
         }
     }
 
@@ -101,13 +113,14 @@ record SeriesChecker(Town town, Books books) {
         }
     }
 
-    private void checkPower(Row row, String low, String high, LongSummaryStatistics power, String kind) {
+    private void checkPower(Row row, Row earliest, String low, String high, LongSummaryStatistics power, String kind) {
         if (!row.text(low).isEmpty()) {
             town.count(kind);
-            long scheduledWatts = row.text("schedule_kw").isEmpty() ? 0 : row.watts("schedule_kw");
             require(
-                    row.watts(low) + scheduledWatts <= power.getMax() + CLOSE_WATTS
-                            && row.watts(high) + scheduledWatts >= power.getMin() - CLOSE_WATTS,
+                    Stream.of(row, earliest)
+                            .mapToLong(each -> scheduledWatts(each))
+                            .anyMatch(scheduledWatts -> row.watts(low) + scheduledWatts <= power.getMax() + CLOSE_WATTS
+                                    && row.watts(high) + scheduledWatts >= power.getMin() - CLOSE_WATTS),
                     "true power was " + power,
                     row);
         }
