@@ -34,6 +34,7 @@ class PlateauTest {
     private final Estimator estimator = new Estimator(Evidence.NONE, new SuddenLoss());
 
     private int periodMillis = 500;
+    private int setpointWatts = SETPOINT_WATTS;
     private int deliveredWatts = SETPOINT_WATTS;
     private boolean hearsCommands = true;
     private int nowMillis;
@@ -45,7 +46,7 @@ class PlateauTest {
         for (int millis = nowMillis; millis < nowMillis + periodMillis; millis += 500) {
             if (millis % 1_000 == 0) {
                 int epoch = millis / 1_000 + 1;
-                unit.commanded(Stamp.of(epoch, 0), SETPOINT_WATTS, HOLD_MILLIS / 1e3, millis / 1e3);
+                unit.commanded(Stamp.of(epoch, 0), setpointWatts, HOLD_MILLIS / 1e3, millis / 1e3);
                 appliedEpoch = hearsCommands ? epoch : appliedEpoch;
             }
         }
@@ -56,7 +57,7 @@ class PlateauTest {
                 .setClockMs(nowMillis)
                 .setPeriodMs(periodMillis)
                 .setEpoch(appliedEpoch)
-                .setSetpointW(SETPOINT_WATTS)
+                .setSetpointW(setpointWatts)
                 .setAppliedAgeMs(ageMillis)
                 .setHoldLeftMs(HOLD_MILLIS - ageMillis)
                 .setChargePct(50)
@@ -137,6 +138,15 @@ class PlateauTest {
     }
 
     @Test
+    void soDoesAHoldThatRunsOutBeforeItsRenewal() {
+        settle();
+        report(report -> report.setHoldLeftMs(1));
+        report(report -> report.setHoldLeftMs(1));
+
+        assertThat(report(report -> report.setHoldLeftMs(1))).isFalse();
+    }
+
+    @Test
     void aNewSetpointEndsItAtOnce() {
         settle();
         unit.commanded(Stamp.of(appliedEpoch, 1), SETPOINT_WATTS + 1, 3, nowMillis / 1e3);
@@ -158,6 +168,16 @@ class PlateauTest {
         unit.presumeCeiling(1, 1_000, nowMillis / 1e3);
 
         assertThat(unit.usableWatts(1)).isEqualTo(1_000);
+    }
+
+    @Test
+    void anIdleUnitWithACeilingOfZeroIsRetested() {
+        setpointWatts = deliveredWatts = 0;
+        shortWayShare(10);
+        unit.presumeCeiling(1, 0, nowMillis / 1e3);
+        shortWayShare(20);
+
+        assertThat(unit.usableWatts(1)).isPositive();
     }
 
     @Test
