@@ -15,8 +15,10 @@ final class Sparing {
     /** Comes in each survey, while just the units within reach are steered. */
     static void decide(UnitTable table, double aimWatts) {
         BitSet unprovable = table.with(UnitTable.UNPROVABLE);
-        boolean sparing = !unprovable.isEmpty()
-                && unprovable.cardinality() <= FEW_SHARE * table.rows()
+        if (unprovable.isEmpty() && table.with(UnitTable.SPARED).isEmpty()) {
+            return;
+        }
+        boolean sparing = unprovable.cardinality() <= FEW_SHARE * table.rows()
                 && Math.abs(aimWatts) < Tuning.TRUSTED_LOAD * othersWatts(table, aimWatts > 0);
         var changed = (BitSet) table.with(UnitTable.SPARED).clone();
         if (sparing) {
