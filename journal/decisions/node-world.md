@@ -57,6 +57,12 @@ New features and checks kept coming, so no commit had enough seeds to show a rat
 
 The first check asked for true energy between `_low` and `_high` in each direction, and found [M19](../bugs/M19-reversals-with-no-ramp.md).
 
+## Markets
+
+`NodesInMarketsTest` runs the same world with each pool under a market's settings, awards as bids, labels and an export. It has seeds of its own, so that no other seed draws otherwise.
+Its first run found that a change cannot be redirected, since its ticket is one node's. A pool that loses every disk within a deadline of five minutes gives no verdict on its open targets, which the checker allows.
+The world has no TLS, and so no identity table.
+
 ## Past bugs that it finds again
 
 `UndoneFixesTest` takes a fix out of today's source. The count is of seeds, from 0 up to the first that fails in the bug's way and passes with the fix.
