@@ -22,6 +22,11 @@ final class Elections {
     /** A candidate's patience doubles with each failure, up to this many times, so that slow disks can still vote. */
     private static final int MAX_DOUBLINGS = 4;
 
+    /** Well within the shortest patience of a candidate. */
+    private static final long EXCUSE_AFTER_MILLIS = 80;
+
+    private static final long COMING_VOTE_MILLIS = 1_000;
+
     private final RaftNodeImpl node;
     private final Store store;
     private final RaftTime time;
@@ -35,6 +40,7 @@ final class Elections {
     private long quietUntilMillis;
     private long mayGiveWayMillis;
     private int failures;
+    private int termOfComingVote;
 
     Elections(RaftNodeImpl node, Engine.Parts parts, RestartRule.Outcome outcome, boolean damaged) {
         this.node = node;
@@ -152,6 +158,26 @@ final class Elections {
         return new SplittableRandom((long) group.name().hashCode() << Integer.SIZE | member).nextLong();
     }
 
+    /** A candidate that gave up on a slow disk would only wait for it again, in the next term. */
+    void excuseIfHeld(int candidate, int term) {
+        loop.schedule(
+                () -> {
+                    if (store.lagMillis() >= EXCUSE_AFTER_MILLIS) {
+                        post.send(
+                                candidate,
+                                Envelope.newBuilder()
+                                        .setTerm(term)
+                                        .setVoteAwaitsDisk(Envelopes.EMPTY)
+                                        .build());
+                    }
+                },
+                EXCUSE_AFTER_MILLIS + 1);
+    }
+
+    void voteIsComing(int term) {
+        termOfComingVote = Math.max(termOfComingVote, term);
+    }
+
     /**
      * Ends a candidacy that has not won in time. MicroRaft would stand again without a pre-vote, and a candidate that
      * was cut off would come back with a term that deposes the leader.
@@ -166,7 +192,13 @@ final class Elections {
             }
         };
         store.whenDurable(() -> loop.schedule(
-                giveUp,
+                () -> {
+                    if (termOfComingVote == term) {
+                        loop.schedule(giveUp, COMING_VOTE_MILLIS);
+                    } else {
+                        giveUp.run();
+                    }
+                },
                 (patienceMillis << Math.min(failures, MAX_DOUBLINGS)) + 2 * roundTrip.millis() + time.queueMillis()));
     }
 }

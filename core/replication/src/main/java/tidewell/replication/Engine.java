@@ -138,6 +138,10 @@ final class Engine implements RaftNodeExecutor, Transport {
     }
 
     void receive(int from, Envelope envelope) {
+        if (envelope.hasVoteAwaitsDisk()) {
+            elections.voteIsComing(envelope.getTerm());
+            return;
+        }
         if (!elections.admits(envelope) || !watchdog.admits(from, envelope)) {
             return;
         }
@@ -394,6 +398,9 @@ final class Engine implements RaftNodeExecutor, Transport {
                 elections.sent(to, envelope);
                 post.send(to, envelope);
             });
+            if (envelope.getVoteGranted()) {
+                elections.excuseIfHeld(to, envelope.getTerm());
+            }
         }
     }
 

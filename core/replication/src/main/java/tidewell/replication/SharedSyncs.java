@@ -70,6 +70,7 @@ public final class SharedSyncs implements AutoCloseable {
     private boolean recovered;
     private boolean closed;
     private boolean failing;
+    private volatile boolean slow;
     private long fileNumber;
     private int syncing;
     private long startedMillis;
@@ -133,9 +134,9 @@ public final class SharedSyncs implements AutoCloseable {
         return inventory.id();
     }
 
-    /** A larger append is worth a sync of its own, and is then written only once. */
+    /** A larger append is worth a sync of its own, and is then written only once. Not on a slow disk, where those cannot overlap. */
     int largestBytes() {
-        return shareBytes / 4;
+        return slow ? MAX_BATCH_BYTES / 4 : shareBytes / 4;
     }
 
     /** {@code then} is told on any thread whether the run, which the tail holds already, has become durable. */
@@ -302,11 +303,13 @@ public final class SharedSyncs implements AutoCloseable {
             file.tails.add(append.tail);
             runs.add(append.run);
         }
+        long begunMillis = clock.nowMillis();
         boolean first = file.isEmpty();
         boolean durable = false;
         try {
             durable = succeeds(_ -> file.append(disk, runs, shareBytes));
         } finally {
+            slow = clock.nowMillis() - begunMillis > OVERLAP_AFTER_MILLIS;
             boolean open = ended(file, durable);
             pump();
             for (Append append : batch) {

@@ -132,6 +132,22 @@ class DiskFaultsTest {
         assertThat(stage.cluster.chronicle.elections()).isOne();
     }
 
+    @Test
+    void theOnlyVotersSlowDiskCostsNoSecondElection() {
+        for (long seed = 0; seed < 20; seed++) {
+            var slow = new Stage(3, seed);
+            long term = slow.log(0).term();
+            slow.cluster.volume(1 + (int) seed % 2).slow(400);
+            slow.cluster.crash(0);
+
+            slow.await(() -> slow.cluster.leader().isPresent(), 10_000);
+
+            assertThat(slow.cluster.leader().orElseThrow().log.term())
+                    .as("seed %d", seed)
+                    .isEqualTo(term + 1);
+        }
+    }
+
     /** A sync takes 200 to 600 ms here. An entry that waited for the one before it would take up to twice that. Those that follow a snapshot wait for its new file too, which takes the last sync's end and one job. */
     @Test
     void withOneDeadAndAnothersDiskSlowAnEntryTakesOneSync() {

@@ -32,6 +32,25 @@ class SharedSyncsTest {
     }
 
     @Test
+    void onASlowDiskLargeAppendsOverlapToo() {
+        start(1);
+        volume.slow(400);
+        Rack.Log log = rack.logs.getFirst();
+        log.write(30);
+        time.run(1_000);
+
+        log.write(Rack.SHARE_BYTES);
+        time.run(60);
+        log.write(Rack.SHARE_BYTES);
+        time.run(610);
+
+        assertThat(log.applied).hasSize(3);
+        assertThat(volume.image().entrySet())
+                .filteredOn(file -> file.getKey().startsWith("p0/"))
+                .allMatch(file -> file.getValue().size() < Rack.SHARE_BYTES);
+    }
+
+    @Test
     void noCrashOrLossOfPowerLosesAnEntryOrLooksLikeDamage() {
         start(5);
         for (int round = 0; round < 400; round++) {
