@@ -8,7 +8,8 @@
  * Each NO_* flag takes out one safeguard. STUCK_CLOCK breaks the assumption about drift.
  */
 
-#define WINDOW 2     /* the fence window, in ticks */
+#define NARROW 1     /* the fence windows that a coordinator may choose, in ticks */
+#define WHOLE 2
 #define SLIP 1       /* drift: the ticks that a clock may lose against the next one in the chain */
 #define END 5        /* no clock reads more */
 
@@ -26,19 +27,27 @@ byte summary_process, summary_clock;
 byte command_boot, command_apply_by;
 
 /* The old coordinator's entry, and its successor. */
-byte echo_process, echo_clock;
+byte echo_process, echo_clock, window;
 bool proposed, received, committed, elected;
-byte waited;
+byte wait_left;
 
 /* The truth. */
 bool fenced_out, ever_applied, heard_successor;
 
 #ifdef NO_WAIT
-#define WAIT 0
+#define WAIT(ticks) 0
 #elif defined(NO_WAIT_MARGIN)
-#define WAIT WINDOW
+#define WAIT(ticks) ticks
+#elif defined(NO_LOGGED_WINDOW)
+#define WAIT(ticks) (NARROW + SLIP)
 #else
-#define WAIT (WINDOW + SLIP)
+#define WAIT(ticks) (ticks + SLIP)
+#endif
+
+#ifdef NO_LONGEST_WAIT
+#define ends_later true
+#else
+#define ends_later (WAIT(NARROW) > wait_left)
 #endif
 
 #ifdef NO_STAMP_MARGIN
@@ -100,7 +109,7 @@ inline pass_time() {
 }
 
 inline count_wait() {
-    waited = (received && waited < WAIT -> waited + 1 : waited)
+    wait_left = (wait_left > 0 -> wait_left - 1 : 0)
 }
 
 active proctype world() {
@@ -114,22 +123,28 @@ end:
     :: d_step { report_boot = boot; report_clock = unit_clock }
     :: d_step { report_boot != 0 -> pair_boot = report_boot; pair_unit = report_clock; pair_holder = holder_clock }
     :: d_step { !proposed -> summary_process = process; summary_clock = holder_clock }
-    :: d_step {
+    :: atomic {
             !proposed && summary_process != 0 ->
             proposed = true; echo_process = summary_process; echo_clock = summary_clock;
-            summary_process = 0; summary_clock = 0
+            summary_process = 0; summary_clock = 0;
+            if
+            :: window = NARROW
+            :: window = WHOLE
+            fi
         }
 
     /* Raft. */
-    :: d_step { proposed && !elected -> received = true }
+    :: d_step { proposed && !elected && !received -> received = true; wait_left = WAIT(window) }
+    /* A later entry of the old term, whose window has narrowed. */
+    :: d_step { received && !elected && ends_later -> wait_left = WAIT(NARROW) }
     :: d_step { received -> committed = true }
     :: elected = true
 
     /* Rule 3: the holder stamps the command. */
     :: d_step {
-            may_send && own_echo && pair_boot != 0 && pair_is_older && pair_holder + MARGIN <= echo_clock + WINDOW ->
+            may_send && own_echo && pair_boot != 0 && pair_is_older && pair_holder + MARGIN <= echo_clock + window ->
             command_boot = pair_boot;
-            command_apply_by = pair_unit + echo_clock + WINDOW - pair_holder - MARGIN
+            command_apply_by = pair_unit + echo_clock + window - pair_holder - MARGIN
         }
 
     /* Rule 4: the unit checks and applies it. */
@@ -141,7 +156,7 @@ end:
         }
 
     /* Rule 5: once the successor has waited, some unit handles its command. This one may hear of it too. */
-    :: d_step { elected && (!received || waited == WAIT) -> fenced_out = true }
+    :: d_step { elected && wait_left == 0 -> fenced_out = true }
     :: d_step { fenced_out -> unit_token = 2; heard_successor = true }
 
     /* Faults. */
@@ -150,7 +165,7 @@ end:
             process < 2 -> process++; pair_boot = 0; pair_unit = 0; pair_holder = 0;
             if
             :: holder_clock = 0
-            :: holder_clock = WINDOW
+            :: holder_clock = WHOLE
             fi
         }
     od
