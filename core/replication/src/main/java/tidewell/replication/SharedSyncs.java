@@ -280,7 +280,7 @@ public final class SharedSyncs implements AutoCloseable {
         pacedMillis = Math.max(pacedMillis, nowMillis) + GAP_MILLIS;
         SharedFile file =
                 idleFiles.isEmpty() ? new SharedFile(++fileNumber + SharedFile.SUFFIX, false) : idleFiles.pop();
-        return () -> disk.inBackground(() -> sync(file, batch));
+        return () -> disk.inBackground(() -> sync(file, batch, nowMillis));
     }
 
     private List<Append> takeBatch(long mostBytes) {
@@ -297,13 +297,12 @@ public final class SharedSyncs implements AutoCloseable {
         return batch;
     }
 
-    private void sync(SharedFile file, List<Append> batch) {
+    private void sync(SharedFile file, List<Append> batch, long begunMillis) {
         var runs = new ArrayList<Batches.Run>(batch.size());
         for (Append append : batch) {
             file.tails.add(append.tail);
             runs.add(append.run);
         }
-        long begunMillis = clock.nowMillis();
         boolean first = file.isEmpty();
         boolean durable = false;
         try {
