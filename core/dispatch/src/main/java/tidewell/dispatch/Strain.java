@@ -29,6 +29,10 @@ public final class Strain {
     /** Shedding outlasts its cause by this much, since it also hides it. */
     static final int FIRST_RELIEF_MILLIS = 20_000;
 
+    /** Shedding revisions costs targets on a sharp signal, so it is tried without as soon as ticks are punctual. */
+    static final int FIRST_DEEP_RELIEF_MILLIS = 3_000;
+
+    private static final int PUNCTUAL_MILLIS = 20;
     private static final int LONGEST_RELIEF_MILLIS = 320_000;
     /** One stall, however long, is not a full machine. */
     private static final int MOST_LATE_MILLIS = 200;
@@ -37,7 +41,7 @@ public final class Strain {
 
     private static final class Shed {
         final Work work;
-        long lengthMillis = FIRST_RELIEF_MILLIS;
+        long lengthMillis;
         volatile long endsMillis = Long.MIN_VALUE;
 
         Shed(Work work) {
@@ -48,7 +52,9 @@ public final class Strain {
         void prolong(long nowMillis) {
             if (nowMillis >= endsMillis) {
                 boolean back = nowMillis < endsMillis + FIRST_RELIEF_MILLIS;
-                lengthMillis = back ? Math.min(2 * lengthMillis, LONGEST_RELIEF_MILLIS) : FIRST_RELIEF_MILLIS;
+                lengthMillis = back
+                        ? Math.min(2 * lengthMillis, LONGEST_RELIEF_MILLIS)
+                        : work == Work.REVISIONS ? FIRST_DEEP_RELIEF_MILLIS : FIRST_RELIEF_MILLIS;
             }
             endsMillis = nowMillis + lengthMillis;
         }
@@ -63,7 +69,12 @@ public final class Strain {
                 * NEWEST_ROUND_WEIGHT
                 / replicas;
         for (Shed shed : order) {
-            if (lateMillis >= shed.work.lateMillis) {
+            boolean needed = lateMillis >= shed.work.lateMillis;
+            if (shed.work == Work.REVISIONS) {
+                needed |= nowMillis < shed.endsMillis && lateMillis >= PUNCTUAL_MILLIS;
+                needed &= nowMillis - plannedMillis >= shed.work.lateMillis;
+            }
+            if (needed) {
                 shed.prolong(nowMillis);
             }
         }

@@ -20,9 +20,13 @@ class SheddingTest {
     private void strain(int node, int lateMillis) {
         var metronome = new Metronome();
         bench.node(node).replica.tickBy(metronome);
-        long nowMillis = bench.node(node).nowMillis();
-        IntStream.range(0, 100).forEach(_ -> metronome.strain().ticked(nowMillis - lateMillis, nowMillis, 1));
+        keepLate(bench.node(node), metronome.strain(), lateMillis);
         bench.run(500);
+    }
+
+    private void keepLate(Bench.Node node, Strain strain, int lateMillis) {
+        IntStream.range(0, 100).forEach(_ -> strain.ticked(node.nowMillis() - lateMillis, node.nowMillis(), 1));
+        bench.time.schedule(() -> keepLate(node, strain, lateMillis), 1_000);
     }
 
     private void accept(long seq) {

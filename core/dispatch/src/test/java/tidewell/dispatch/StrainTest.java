@@ -55,12 +55,16 @@ class StrainTest {
     void laterOnesCutThemFurtherForAWhileAndForLongerIfTheyComeBack() {
         tick(10, 100);
         assertThat(paces()).isEqualTo(SLOWEST);
-        tick(Strain.FIRST_RELIEF_MILLIS / 100 + 10, 0);
+        tick(Strain.FIRST_DEEP_RELIEF_MILLIS / 100, 0);
+        assertThat(paces()).isEqualTo(HALVED);
+        tick((Strain.FIRST_RELIEF_MILLIS - Strain.FIRST_DEEP_RELIEF_MILLIS) / 100 + 10, 0);
         assertThat(paces()).isEqualTo(PLANNED);
 
         tick(10, 100);
-        tick(Strain.FIRST_RELIEF_MILLIS / 100 + 10, 0);
+        tick(Strain.FIRST_DEEP_RELIEF_MILLIS / 100, 0);
         assertThat(paces()).isEqualTo(SLOWEST);
+        tick(Strain.FIRST_RELIEF_MILLIS / 100, 0);
+        assertThat(paces()).isEqualTo(HALVED);
         tick(Strain.FIRST_RELIEF_MILLIS / 100, 0);
         assertThat(paces()).isEqualTo(PLANNED);
     }
