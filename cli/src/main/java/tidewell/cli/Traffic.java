@@ -95,6 +95,9 @@ public final class Traffic {
         } catch (IOException | InterruptedException | RuntimeException failure) {
             System.out.println(failure.toString().lines().findFirst().orElseThrow());
         } finally {
+            if (System.out.checkError()) {
+                outliveNoStage(folder);
+            }
             Runtime.getRuntime().halt(status);
         }
     }
