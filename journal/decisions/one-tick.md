@@ -3,7 +3,7 @@
 The recipe `thousand-pools` (1,000 pools, 200,000 real units, six nodes) had about 680 silent misses, and two drills of three did not finish ([one judge](one-judge.md#a-thousand-pools-the-aim-is-missed)).
 The aims were no silent miss, and then 4 cores, 97% delivered and a p99 of 150 ms.
 
-**The first is met, and the other three are missed**: on a quiet machine it takes 16 cores and delivers 92% ([figures](../../docs/figures.md#a-thousand-pools)).
+**The first is met, and the other three are missed**: on a quiet machine it took 16 cores and delivered 92%. [What a small pool costs](cheap-pools.md) goes on from there.
 Of 75,400 warm ns a unit-second there, dispatch has 14,200, the estimator 12,600, compiler and survey 7,100 each, the log 5,700, socket calls 4,700, HTTP 2,900, threads 2,100 and peers 1,800.
 Targets in faults did better than the rest, at 95 to 97%, which points at the cold start. The overshoot and the two unalarmed misses of each run were not traced.
 
