@@ -17,7 +17,10 @@ final class ReportRing {
     private static final int SIZE_AND_SERIAL = 4;
     private static final int HEARD_MILLIS = 8;
     private static final int NUMBER = 12;
-    private static final int HEADER_BYTES = 16;
+    /** Under strain it is longer than the one that the unit encoded. */
+    private static final int PERIOD_MILLIS = 16;
+
+    private static final int HEADER_BYTES = 20;
 
     private static final class Block {
         final ByteBuffer bytes;
@@ -92,6 +95,10 @@ final class ReportRing {
             return block.firstMillis + block.bytes.getInt(at + HEARD_MILLIS);
         }
 
+        private int periodMillis() {
+            return block.bytes.getInt(at + PERIOD_MILLIS);
+        }
+
         private int size() {
             return block.bytes.getInt(at + SIZE_AND_SERIAL) >>> Byte.SIZE;
         }
@@ -101,6 +108,7 @@ final class ReportRing {
                 into.clear();
                 ReportRow row = into.decode(block.bytes.array(), at + HEADER_BYTES, at + HEADER_BYTES + size());
                 row.setSlot(slot());
+                row.setPeriodMs(periodMillis());
                 return row;
             } catch (InvalidProtocolBufferException malformed) {
                 throw new IllegalStateException("a report that was decoded once does not decode again", malformed);
@@ -119,17 +127,23 @@ final class ReportRing {
     }
 
     void add(ReportRow report, long number, long heardMillis) {
-        int at = begin(report.getSlot(), report.encodedSize(), (byte) 0, number, heardMillis);
+        int at = begin(report.getSlot(), report.encodedSize(), (byte) 0, number, heardMillis, report.getPeriodMs());
         report.copyEncoded(newest.bytes.array(), at);
     }
 
     void add(Cursor report) {
-        int at = begin(report.slot(), report.size(), report.serial(), report.number(), report.heardMillis());
+        int at = begin(
+                report.slot(),
+                report.size(),
+                report.serial(),
+                report.number(),
+                report.heardMillis(),
+                report.periodMillis());
         System.arraycopy(report.block.bytes.array(), report.at + HEADER_BYTES, newest.bytes.array(), at, report.size());
     }
 
     /** Gives the place of its bytes. */
-    private int begin(int slot, int size, byte serial, long number, long heardMillis) {
+    private int begin(int slot, int size, byte serial, long number, long heardMillis, int periodMillis) {
         if (newest.usedBytes + HEADER_BYTES + size > newest.size()
                 || Math.max(heardMillis - newest.firstMillis, number - newest.firstNumber) > Integer.MAX_VALUE) {
             newest = newest.next = emptyBlock(HEADER_BYTES + size);
@@ -141,7 +155,8 @@ final class ReportRing {
                 .putInt(at + SLOT, slot)
                 .putInt(at + SIZE_AND_SERIAL, size << Byte.SIZE | Byte.toUnsignedInt(serial))
                 .putInt(at + HEARD_MILLIS, (int) (heardMillis - newest.firstMillis))
-                .putInt(at + NUMBER, (int) (number - newest.firstNumber));
+                .putInt(at + NUMBER, (int) (number - newest.firstNumber))
+                .putInt(at + PERIOD_MILLIS, periodMillis);
         newest.usedBytes += HEADER_BYTES + size;
         heldBytes += HEADER_BYTES + size;
         return at + HEADER_BYTES;

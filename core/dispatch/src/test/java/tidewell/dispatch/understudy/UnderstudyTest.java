@@ -103,6 +103,23 @@ class UnderstudyTest {
         assertThat(successor().plan(time.nowMillis()).allocatedWatts()).isGreaterThan(WATTS);
     }
 
+    @Test
+    void unitsWhoseReportsWereThinnedAreNotTakenForSilent() {
+        for (int turn = 0; turn < 8; turn++) {
+            time.skip(4_000);
+            for (int slot = 0; slot < 2; slot++) {
+                var thinned = ReportRow.of(
+                        report(slot, 0, 0).setPeriodMs(PERIOD_MILLIS).build());
+                thinned.setPeriodMs(4_000);
+                both.forEach(planner -> planner.heard(thinned, time.nowMillis()));
+            }
+        }
+        time.skip(3_000);
+
+        assertThat(leader.troubles(time.nowMillis(), 0, 9).page()).isEmpty();
+        assertThat(successor().troubles(time.nowMillis(), 0, 9).page()).isEmpty();
+    }
+
     private Planner successor() {
         assertThat(understudy.lead(Long.MAX_VALUE)).isTrue();
         return understudy;
@@ -123,22 +140,25 @@ class UnderstudyTest {
         both.forEach(planner -> planner.commanded(Stamp.of(1, revision), commands.build(), time.nowMillis()));
         time.skip(PERIOD_MILLIS);
         for (int slot = 0; slot < deliveredWatts.length; slot++) {
-            Report report = Report.newBuilder()
-                    .setSlot(slot)
-                    .setBootId(1)
-                    .setClockMs(time.nowMillis())
-                    .setEpoch(1)
-                    .setRevision(revision)
-                    .setAppliedAgeMs(450)
-                    .setHoldLeftMs(2_550)
-                    .setSetpointW(setpointWatts)
-                    .setDeliveredW(deliveredWatts[slot] + revision % 7)
-                    .setChargePct(50)
-                    .setDischargeLimitW(2 * WATTS)
-                    .setChargeLimitW(2 * WATTS)
-                    .build();
+            Report report = report(slot, setpointWatts, deliveredWatts[slot]).build();
             both.forEach(planner -> planner.heard(ReportRow.of(report), time.nowMillis()));
         }
         understudy.follow(time.nowMillis());
+    }
+
+    private Report.Builder report(int slot, int setpointWatts, int deliveredWatts) {
+        return Report.newBuilder()
+                .setSlot(slot)
+                .setBootId(1)
+                .setClockMs(time.nowMillis())
+                .setEpoch(1)
+                .setRevision(revision)
+                .setAppliedAgeMs(450)
+                .setHoldLeftMs(2_550)
+                .setSetpointW(setpointWatts)
+                .setDeliveredW(deliveredWatts + revision % 7)
+                .setChargePct(50)
+                .setDischargeLimitW(2 * WATTS)
+                .setChargeLimitW(2 * WATTS);
     }
 }
