@@ -60,12 +60,13 @@ class RightsTest {
         cluster.close();
     }
 
+    /** The order comes last, since a stopped pool refuses a test. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            order                | {"action": "stop", "after": 0}
             test?dry_run=true    | {"seconds": [10], "kw": [1]}
             test/stop?from_s=1   | {}
             test/forget?from_s=1 | {}
+            order                | {"action": "stop", "after": 0}
             """)
     void onlyAnAdminGivesAnOrderOrRunsATest(String path, String body) throws IOException {
         for (Role role : List.of(Role.OPERATOR, Role.VIEWER, Role.NODE, Role.MAKER, Role.UNIT, Role.ADMIN)) {
