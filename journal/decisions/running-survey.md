@@ -69,7 +69,7 @@ No method has over a tenth. The review's 120 counted no rows and no commands.
 - **Running sums gain nothing in pools of 200.** Those are surveyed three times a second, two fifths of their units are moving, and the sums are cold at each batch of reports.
 - **Leaving a row's limits alone while they are within a meter's noise** missed in 45% of settled reports, since baselines wander further. Writing them always is exact, and was no slower.
 - **C2's vectorising and unrolling show no gain**: 829 and 947 ns with them, against 824 and 1,016. In small pools it was 2,700 and 2,571, against 2,338 and 2,842.
-  The Vector API was not tried. The passes over all units are under 30 ns together.
+  The Vector API was not tried. A survey's two passes over all units are under 30 ns together.
 
 ## Left
 
