@@ -37,6 +37,9 @@ public final class Handover {
      * @param epochs the newest epoch of the log with a number, if its leader has committed this tree and its record is not lost
      */
     public Optional<Shard> next(ShardTree tree, IntFunction<Optional<Long>> epochs, long nowMillis) {
+        if (step.getStage() == Shard.Stage.WAITING && lacksATaker(step, tree, epochs)) {
+            committedMillis = nowMillis;
+        }
         return takingOver(tree)
                 .flatMap(shard -> epochs.apply(
                                 shard.getStage() == Shard.Stage.WAITING ? shard.getNumber() : shard.getParent())
@@ -46,6 +49,13 @@ public final class Handover {
     private static boolean isLastHeir(Shard shard, ShardTree tree) {
         return tree.shards().stream()
                 .noneMatch(other -> other.getParent() == shard.getParent() && other.getNumber() > shard.getNumber());
+    }
+
+    /** The parent covers for an earlier heir that has no leader, so the shift of its load must begin anew. */
+    private static boolean lacksATaker(Shard shard, ShardTree tree, IntFunction<Optional<Long>> epochs) {
+        return tree.shards().stream()
+                .filter(other -> other.getParent() == shard.getParent() && other.getStage() == Shard.Stage.OWNING)
+                .anyMatch(heir -> epochs.apply(heir.getNumber()).isEmpty());
     }
 
     private Optional<Shard> after(

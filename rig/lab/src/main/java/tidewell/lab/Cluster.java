@@ -94,7 +94,7 @@ final class Cluster {
 
     private void handOver() {
         IntFunction<Optional<Long>> epochs = shard -> Optional.of(group(shard).leader())
-                .filter(Node::isRunning)
+                .filter(leader -> leader.isRunning() && group(shard).log.isLed())
                 .flatMap(leader -> leader.replica.status())
                 .filter(status -> status.enrolmentVersion() >= version)
                 .map(PoolStatus::epoch);

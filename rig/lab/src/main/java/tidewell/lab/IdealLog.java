@@ -57,6 +57,11 @@ final class IdealLog {
         return leader;
     }
 
+    /** Raft's leader steps down without a majority. */
+    boolean isLed() {
+        return hasMajority(leader);
+    }
+
     /** Starts a new process. Whatever became of its disk, it catches up from the leader's snapshot. */
     void start(Node node) {
         View source = views.get(leader);

@@ -52,6 +52,12 @@ public final class ShardTable {
         steering.forEach(view -> view.keeps(keptPart(view.number, shards)));
     }
 
+    boolean hasLostAnHeir(ShardView parent, long nowMillis) {
+        return steering.stream()
+                .filter(view -> view.number != Shards.NONE && view.hasHadAShare() && isLost(view, nowMillis))
+                .anyMatch(view -> settings.getShards(view.number).getParent() == parent.number);
+    }
+
     /** Shards take over in the order of the list, and the children of one log are of one size. */
     private static double keptPart(int number, List<Shard> shards) {
         long waiting = shards.stream()

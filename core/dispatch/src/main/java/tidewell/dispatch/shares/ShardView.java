@@ -166,6 +166,12 @@ final class ShardView {
         keptPart = part;
     }
 
+    /** It covers for a lost heir, and will give that load up by a whole ramp again. */
+    void restartRamp() {
+        upWeight = (double) side(1).getLastingW();
+        downWeight = (double) side(-1).getLastingW();
+    }
+
     /** Takes its ramp forward to where it has this much weight for each of the others'. */
     void weighsAtMost(double ratio, List<ShardView> others) {
         double mostUp =

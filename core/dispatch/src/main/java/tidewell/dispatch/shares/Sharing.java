@@ -24,6 +24,9 @@ final class Sharing {
     /** Shards may then still deliver this much of the band beyond their shares. Less would wait for ordinary units. */
     private static final double LAGGING_BANDS = 0.5;
 
+    /** Quick units shed up to so many bands as fast as others take them on. Twice as many count in full, since they may be on their way up. */
+    private static final double SHED_BANDS = 3;
+
     /** So much of the band may be counted on twice for a moment, or each drift of the weights would cost a round. */
     private static final double DOUBLED_BANDS = 0.5;
 
@@ -56,6 +59,9 @@ final class Sharing {
         if (!shiftFound) {
             table.ownLog().ifPresent(own -> findShift(own, epoch, nowMillis));
         }
+        table.steering().stream()
+                .filter(view -> view.isGivingUp() && table.hasLostAnHeir(view, nowMillis))
+                .forEach(ShardView::restartRamp);
         var shares = new HashMap<>(runningDown(nowMillis));
         long restWatts = targetWatts - sum(shares);
         int sign = Long.signum(restWatts);
@@ -126,15 +132,19 @@ final class Sharing {
         var steered = new HashMap<Integer, Long>();
         double roomWatts = (double) sign * targetWatts + DOUBLED_BANDS * bandWatts;
         long laggingWatts = 0;
+        long beyondWatts = 0;
         for (ShardView view : table.steering()) {
             boolean lost = table.isLost(view, nowMillis);
             OptionalLong watts = lost ? OptionalLong.empty() : mostSteeredWatts(view, sign);
             watts.ifPresent(most -> steered.put(view.number, most));
             long shareWatts = watts.orElse(sign * wattsOf(view));
             roomWatts -= (double) shareWatts;
-            laggingWatts += lost ? 0 : view.wattsBeyond(shareWatts, sign, nowMillis + ANSWER_MILLIS);
+            long ownWatts = Math.max(shareWatts, sign * wattsOf(view));
+            laggingWatts += lost ? 0 : view.wattsBeyond(ownWatts, sign, nowMillis + ANSWER_MILLIS);
+            beyondWatts += lost ? 0 : Math.max(0, sign * view.deliveredWatts(nowMillis + ANSWER_MILLIS) - ownWatts);
         }
-        roomWatts -= Math.max(0, (double) laggingWatts - LAGGING_BANDS * bandWatts);
+        double unshedWatts = Math.clamp(2 * ((double) beyondWatts - SHED_BANDS * bandWatts), 0, (double) beyondWatts);
+        roomWatts -= Math.max(unshedWatts, (double) laggingWatts - LAGGING_BANDS * bandWatts);
         if (roomWatts < 0) {
             // A shard that was lost still names its old share, which the others may have taken over.
             grantedByShard.forEach(

@@ -46,6 +46,23 @@ class FirstHeirTest {
         assertThat(granted(400, 0, 0)).containsEntry(Shards.NONE, TARGET_WATTS);
     }
 
+    @Test
+    void anHeirThatWasLostGetsTheLoadBackByARamp() {
+        long nowMillis = 0;
+        for (; nowMillis <= 11_000; nowMillis += 200) {
+            granted(nowMillis, 100_000, 1);
+        }
+        assertThat(sharing.wattsOf(table.ownLog().orElseThrow())).isZero();
+        for (; nowMillis <= 15_000; nowMillis += 200) {
+            table.ownLog().orElseThrow().heard(0, news(nowMillis, 100_000).build(), 1, nowMillis);
+            sharing.drawUp(1, TARGET_WATTS, nowMillis);
+        }
+
+        granted(nowMillis, 100_000, 1);
+
+        assertThat(sharing.wattsOf(table.ownLog().orElseThrow())).isGreaterThan(TARGET_WATTS * 2 / 5);
+    }
+
     private Map<Integer, Long> granted(long nowMillis, long heirsWatts, long steeredWatts) {
         var steering = Steering.newBuilder().setLowestW(steeredWatts).setHighestW(steeredWatts);
         table.heard(0, news(nowMillis, heirsWatts).setSteering(steering).build(), nowMillis);
