@@ -12,6 +12,7 @@ import java.util.function.LongSupplier;
  * @param countedOffWatts how much more than the forecast's first step the units' energy counters show, beyond their noise
  * @param wantedFenceMillis the window that the units' links need, or 0 if the pool's own will do
  * @param doubtWatts how far the forecast's first step may be off. It alone adds as a square
+ * @param disputedWatts all that the counters show beyond it, noise included. It is 0 but in a small pool with one log
  */
 public record Aggregate(
         Side up,
@@ -21,7 +22,8 @@ public record Aggregate(
         List<Long> unexplainedWatts,
         long countedOffWatts,
         int wantedFenceMillis,
-        long doubtWatts) {
+        long doubtWatts,
+        long disputedWatts) {
     public static final int FORECAST_STEP_MILLIS = 100;
 
     /** With no doubt. */
@@ -33,12 +35,20 @@ public record Aggregate(
             List<Long> unexplainedWatts,
             long countedOffWatts,
             int wantedFenceMillis) {
-        this(up, down, heldWatts, forecastWatts, unexplainedWatts, countedOffWatts, wantedFenceMillis, 0);
+        this(up, down, heldWatts, forecastWatts, unexplainedWatts, countedOffWatts, wantedFenceMillis, 0, 0);
     }
 
-    public Aggregate withDoubt(long watts) {
+    public Aggregate withDoubt(long watts, long disputed) {
         return new Aggregate(
-                up, down, heldWatts, forecastWatts, unexplainedWatts, countedOffWatts, wantedFenceMillis, watts);
+                up,
+                down,
+                heldWatts,
+                forecastWatts,
+                unexplainedWatts,
+                countedOffWatts,
+                wantedFenceMillis,
+                watts,
+                disputed);
     }
 
     /** The same, with a forecast that begins so much later. */
@@ -51,7 +61,8 @@ public record Aggregate(
                 after(unexplainedWatts, millis),
                 countedOffWatts,
                 wantedFenceMillis,
-                doubtWatts);
+                doubtWatts,
+                disputedWatts);
     }
 
     public Aggregate withSides(Side newUp, Side newDown) {
@@ -63,7 +74,8 @@ public record Aggregate(
                 unexplainedWatts,
                 countedOffWatts,
                 wantedFenceMillis,
-                doubtWatts);
+                doubtWatts,
+                disputedWatts);
     }
 
     private static List<Long> after(List<Long> watts, long millis) {

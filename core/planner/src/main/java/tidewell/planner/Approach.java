@@ -23,8 +23,12 @@ final class Approach {
             return new Range(lowWatts, highWatts, lowWatts + doubtWatts, highWatts - doubtWatts);
         }
 
-        Range with(double watts, double doubtWatts) {
-            return with(of(watts, watts, doubtWatts));
+        Range with(double watts, double doubtWatts, double leanWatts) {
+            return with(new Range(
+                    watts,
+                    watts,
+                    watts + doubtWatts + Math.max(0, leanWatts),
+                    watts - doubtWatts + Math.min(0, leanWatts)));
         }
 
         Range with(Range other) {
@@ -50,13 +54,13 @@ final class Approach {
         Range ahead = Range.EMPTY;
 
         void see(long nowMillis, double[] watts) {
-            past = nowMillis < hindsightEndMillis ? past : past.with(watts[0], doubtWatts);
+            past = nowMillis < hindsightEndMillis ? past : past.with(watts[0], doubtWatts, leanWatts);
             ahead = Range.EMPTY;
             for (int step = 0; step < watts.length; step++) {
                 long atMillis = nowMillis + (long) step * Aggregate.FORECAST_STEP_MILLIS;
                 boolean counts = atMillis >= hindsightEndMillis || step == watts.length - 1;
                 ahead = counts && atMillis <= deadlineMillis + BEHIND_MILLIS
-                        ? ahead.with(watts[step], doubtWatts)
+                        ? ahead.with(watts[step], doubtWatts, leanWatts)
                         : ahead;
             }
         }
@@ -76,6 +80,7 @@ final class Approach {
     private Range counted = Range.EMPTY;
 
     private double doubtWatts;
+    private double leanWatts;
     /** At the end of the time that hindsight stands in for. */
     private double earlyDoubtWatts;
 
@@ -94,6 +99,7 @@ final class Approach {
 
     void see(long nowMillis, Estimate estimate) {
         doubtWatts = Math.max(estimate.doubtWatts(), LEAST_DOUBT_BANDS * target.bandWatts);
+        leanWatts = estimate.leanWatts();
         if (nowMillis < hindsightEndMillis || !wasSeenThroughout()) {
             earlyDoubtWatts = doubtWatts;
             earlySilentWatts = estimate.watts()[0] - estimate.withoutSilentWatts()[0];
@@ -102,7 +108,7 @@ final class Approach {
         missed |= broken;
         if (nowMillis < deadlineMillis) {
             seenMillis = Math.max(seenMillis, nowMillis);
-            seen = seen.with(estimate.watts()[0], doubtWatts);
+            seen = seen.with(estimate.watts()[0], doubtWatts, leanWatts);
             withSilent.see(nowMillis, estimate.watts());
             withoutSilent.see(nowMillis, estimate.withoutSilentWatts());
         } else if (broken) {

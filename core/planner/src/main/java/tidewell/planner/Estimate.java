@@ -11,6 +11,7 @@ final class Estimate {
     private static final int TIMING_STEPS = 5;
 
     private final double doubtWatts;
+    private final double leanWatts;
     private final double[] watts;
     private final double[] withoutSilentWatts;
 
@@ -21,6 +22,9 @@ final class Estimate {
         long moveWatts =
                 Math.abs(Aggregate.at(sums.forecastWatts(), TIMING_STEPS) - Aggregate.at(sums.forecastWatts(), 0));
         long offWatts = sums.countedOffWatts() - Math.clamp(sums.countedOffWatts(), -moveWatts, moveWatts);
+        long disputedWatts = sums.disputedWatts();
+        leanWatts =
+                (double) (disputedWatts - Math.clamp(offWatts, Math.min(0, disputedWatts), Math.max(0, disputedWatts)));
         Arrays.setAll(watts, step -> (double) (Aggregate.at(sums.forecastWatts(), step) + offWatts));
         Arrays.setAll(withoutSilentWatts, step -> watts[step] - (double) Aggregate.at(sums.unexplainedWatts(), step));
     }
@@ -35,7 +39,12 @@ final class Estimate {
         return doubtWatts;
     }
 
-    /** The same, if those whose silence nothing explains have tripped. */
+    /** How much further it may be off one way: what the counters show, and was taken for noise or timing. */
+    double leanWatts() {
+        return leanWatts;
+    }
+
+    /** The estimate if those whose silence nothing explains have tripped. */
     double[] withoutSilentWatts() {
         return withoutSilentWatts;
     }

@@ -34,6 +34,7 @@ final class Lapses {
     /** Power is off if either estimate is outside the corridor, or the units that answer cannot give the target. */
     void see(long nowMillis, Estimate estimate, Supply supply) {
         boolean off = corridor.wayBack(estimate.watts()[0], nowMillis) != 0
+                || corridor.wayBack(estimate.watts()[0] + estimate.leanWatts(), nowMillis) != 0
                 || corridor.wayBack(estimate.withoutSilentWatts()[0], nowMillis) != 0
                 || isUnanswered(supply);
         offSinceMillis = off ? Math.min(offSinceMillis, nowMillis) : ON_TRACK;

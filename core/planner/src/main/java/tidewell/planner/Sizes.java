@@ -35,9 +35,12 @@ final class Sizes {
             double estimateWatts, long nowMillis, Approach approach, Proof proof, Supply supply, boolean limitsLast) {
         long readMillis = Math.min(approach.deadlineMillis, proof.endMillis());
         Proof.Extremes proved = proof.extremes(approach.dueMillis, readMillis);
+        // Power may be lost between the last tick and the due time, so the next tick counts too, once there is one.
         long startMillis =
                 Math.min(approach.dueMillis, Math.max(proof.endMillis(), approach.dueMillis - BEFORE_DUE_MILLIS));
-        Proof.Extremes start = proof.possible(startMillis - Proof.TICK_MILLIS, startMillis);
+        Proof.Extremes start = proof.possible(
+                startMillis - Proof.TICK_MILLIS,
+                Math.clamp(proof.endMillis(), startMillis, startMillis + Proof.TICK_MILLIS));
         Proof.Extremes possible = proof.possible(approach.dueMillis - Proof.TICK_MILLIS, readMillis);
         double hiddenWatts = SHAPE_ERROR * Math.max(0, proved.highWatts() - proved.lowWatts());
         double highWatts = possible.highWatts() + hiddenWatts;

@@ -82,9 +82,20 @@ class VerdictsTest {
     })
     void andIfTheirDoubtLeavesNoRoomForAPlainMiss(long fromWatts, long toWatts, long doubtWatts, boolean onTrack) {
         verdicts.aim(POOL, 1, new Aim(40_000, 0), 0);
-        standingThrough(0, 3_000, sums(fromWatts, 0, 0).withDoubt(doubtWatts));
+        standingThrough(0, 3_000, sums(fromWatts, 0, 0).withDoubt(doubtWatts, 0));
 
-        Aggregate last = sums(toWatts, 0, 0).withDoubt(doubtWatts);
+        Aggregate last = sums(toWatts, 0, 0).withDoubt(doubtWatts, 0);
+        assertThat(isOnTrack(verdicts.outlook(1, 3_650, true, Proof.NONE, last, 0)))
+                .isEqualTo(onTrack);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-500, true", "-1000, false", "1000, true"})
+    void whatTheCountersDisputeAddsToThatDoubtOnItsOwnSide(long disputedWatts, boolean onTrack) {
+        verdicts.aim(POOL, 1, new Aim(40_000, 0), 0);
+        standingThrough(0, 3_000, sums(30_000, 0, 0));
+        Aggregate last = sums(40_000, 0, 0).withDoubt(1_000, disputedWatts);
+
         assertThat(isOnTrack(verdicts.outlook(1, 3_650, true, Proof.NONE, last, 0)))
                 .isEqualTo(onTrack);
     }
@@ -116,6 +127,21 @@ class VerdictsTest {
                 .isInstanceOfSatisfying(
                         Outlook.Shortfall.class,
                         lack -> assertThat(lack.size().leastWatts()).isBetween(7_000L, 8_000L));
+    }
+
+    /** Power falls from 50 to 30 kW between two ticks, and the target of 40 kW is due between them too. */
+    @Test
+    void andForALossJustBeforeTheTargetIsDue() {
+        verdicts.aim(POOL, 1, new Aim(40_000, 0), 100);
+        double[] watts = IntStream.range(0, 30)
+                .mapToDouble(tick -> tick <= 4 ? 50_000 : 30_000)
+                .toArray();
+        var proof = new Proof(-1_000, watts, watts, new double[30], new double[30]);
+
+        assertThat(verdicts.outlook(1, 5_000, true, proof, sums(30_000, 0, 0), 0))
+                .isInstanceOfSatisfying(
+                        Outlook.Unconfirmed.class,
+                        doubt -> assertThat(doubt.size().mostWatts()).isGreaterThanOrEqualTo(10_000));
     }
 
     @Test

@@ -58,7 +58,8 @@ public final class Aggregates {
                         sums.getUnexplainedWList(),
                         sums.getCountedOffW(),
                         sums.getWantedFenceMs(),
-                        sums.getDoubtW())
+                        sums.getDoubtW(),
+                        0)
                 .after(ageMillis);
     }
 
@@ -96,7 +97,8 @@ public final class Aggregates {
                 sum(one.unexplainedWatts(), other.unexplainedWatts()),
                 one.countedOffWatts() + other.countedOffWatts(),
                 Math.max(one.wantedFenceMillis(), other.wantedFenceMillis()),
-                Math.round(Math.hypot((double) one.doubtWatts(), (double) other.doubtWatts())));
+                Math.round(Math.hypot((double) one.doubtWatts(), (double) other.doubtWatts())),
+                0);
     }
 
     private static Aggregate.Side sum(Aggregate.Side one, Aggregate.Side other) {

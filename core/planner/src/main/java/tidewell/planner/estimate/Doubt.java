@@ -9,6 +9,12 @@ import java.util.List;
 public final class Doubt {
     /** Among so many they cancel, and what is left fits into the band. */
     private static final int AMPLE_UNITS = 1_000;
+    /** Among so many, what their counters dispute beyond its noise is seldom a band. */
+    private static final int UNDISPUTED_UNITS = 400;
+
+    /** Fewer are never learned well, and err together. So the doubt grows as their number falls, up to twice. */
+    private static final double FEW_UNITS = 30;
+
     /** Of the move that a unit is believed to have made since its newest reading. */
     private static final double UNREAD_SHARE = 1.0 / 3;
     /** A counter shows the mean of an error that was growing, and only up to the last report. */
@@ -26,6 +32,7 @@ public final class Doubt {
     private final Trajectory trajectory = new Trajectory();
     private double takenSeconds = Double.NEGATIVE_INFINITY;
     private long watts;
+    private double countedOffWatts;
 
     public Doubt(List<TrackedUnit> units, Makers makers) {
         this.units = units;
@@ -41,11 +48,19 @@ public final class Doubt {
     public long watts(double atSeconds, double listenedSeconds, boolean blind) {
         if (atSeconds != takenSeconds) {
             takenSeconds = atSeconds;
-            double ownWatts = units.size() < AMPLE_UNITS ? Math.sqrt(squares(atSeconds, listenedSeconds)) : 0;
+            double ownWatts = units.size() < AMPLE_UNITS
+                    ? Math.max(1, FEW_UNITS / Math.max(FEW_UNITS / 2, units.size()))
+                            * Math.sqrt(squares(atSeconds, listenedSeconds))
+                    : 0;
             watts = Math.round((atSeconds < LEARNING_SECONDS ? LEARNING_TIMES : 1) * ownWatts
                     + (blind ? blindWatts(listenedSeconds) : 0));
         }
         return watts;
+    }
+
+    /** How much more than is believed the counters showed in all, when the doubt was last taken. */
+    public long disputedWatts() {
+        return units.size() < UNDISPUTED_UNITS ? Math.round(countedOffWatts) : 0;
     }
 
     private double squares(double atSeconds, double listenedSeconds) {
@@ -67,7 +82,9 @@ public final class Doubt {
                 squares += Math.pow(UNKNOWN_SHARE * toldWatts(unit, listenedSeconds), 2);
             }
         }
+        countedOffWatts = 0;
         for (int maker = 0; maker < makers.count(); maker++) {
+            countedOffWatts += countedWatts[maker];
             squares += Math.pow(countedWatts[maker], 2) + Math.pow(UNKNOWN_SHARE * pausedWatts[maker], 2);
         }
         return squares;
@@ -98,7 +115,9 @@ public final class Doubt {
             return 0;
         }
         double fromSeconds = unit.link.reportSeconds();
-        unit.writePast(trajectory);
+        // The forecast counts on the commands since its last report too.
+        unit.commands.write(trajectory.schedule, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
+        unit.limit(trajectory);
         trajectory.span(unit.watts(), fromSeconds, Math.max(fromSeconds, atSeconds));
         trajectory.moving(unit.wattsPerSecond());
         return unit.response.follow(trajectory) - unit.delivery.watts();
