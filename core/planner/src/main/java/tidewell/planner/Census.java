@@ -13,6 +13,9 @@ final class Census {
     /** An idle unit that is this near to falling asleep is not offered. */
     private static final double DOZING_SECONDS = 30;
 
+    /** A sleeper's speed is learned as it wakes, under a tiny load, and may be wholly wrong. Such errors add as squares. */
+    private static final double SLEEPERS_MARGIN = 1.5;
+
     private static final double DROPOUT_CHANCE = 0.01;
     private static final double PROBATION_DROPOUT_CHANCE = 0.25;
 
@@ -45,6 +48,7 @@ final class Census {
         private double usableWatts;
         private double inTimeWatts;
         private double untestedWatts;
+        private double sleepersSquares;
         private double joules;
 
         Side(int sign, int makers) {
@@ -63,6 +67,8 @@ final class Census {
             double reachedWatts = unit.maySleepUnseen(nowSeconds) ? 0 : awakeWatts;
             untestedWatts += awakeWatts - reachedWatts;
             inTimeWatts += reachedWatts;
+            sleepersSquares +=
+                    Leeway.isLong(unit.wakeSeconds(Double.POSITIVE_INFINITY)) ? reachedWatts * reachedWatts : 0;
             double sellableWatts = SELLABLE_SHARE * reachedWatts;
             joules += unitJoules;
             now.add(unit.maker.number, watts, dropoutChance);
@@ -88,15 +94,16 @@ final class Census {
 
         Figures.Direction figures(double targetWatts) {
             double usedWatts = Math.max(0, sign * targetWatts);
+            long sureWatts = Math.round(Math.max(0, inTimeWatts - SLEEPERS_MARGIN * Math.sqrt(sleepersSquares)));
             return new Figures.Direction(
                     Math.round(usableWatts),
                     now.firmWatts(),
                     Math.round(Math.max(0, usableWatts - usedWatts)),
                     coverTime.firmWatts(),
-                    Math.round(inTimeWatts),
+                    sureWatts,
                     Math.round(joules / HOUR_SECONDS),
-                    Math.min(quarterHour.firmWatts(), Math.round(inTimeWatts)),
-                    Math.min(fourHours.firmWatts(), Math.round(inTimeWatts)),
+                    Math.min(quarterHour.firmWatts(), sureWatts),
+                    Math.min(fourHours.firmWatts(), sureWatts),
                     Math.round(untestedWatts));
         }
     }

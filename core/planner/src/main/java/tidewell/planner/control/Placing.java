@@ -13,11 +13,22 @@ final class Placing {
     private static final int TIMED_FLAGS =
             UnitTable.RENEWABLE | UnitTable.IN_BUDGET | UnitTable.LOCKED | UnitTable.ON_PROBATION;
 
+    /** A move leaves the unit enough of its budget for a renewal. */
+    private static final int COMMANDS_TO_MOVE = 2;
+
+    /** One that could be left out also leaves enough for one that cannot. */
+    private static final int COMMANDS_WHILE_SAVING = 3;
+
     private final UnitTable table;
     private final Makers makers;
     private final BitSet quietMakers = new BitSet();
     private final BitSet expired = new BitSet();
+
+    /** The rows whose flags depend on whether {@link #saving}. */
+    private final BitSet lowOnCommands = new BitSet();
+
     private double[] standsUntilSeconds = {};
+    private boolean saving;
 
     Placing(UnitTable table, Makers makers) {
         this.table = table;
@@ -30,6 +41,19 @@ final class Placing {
 
     double touch(int slot) {
         return standsUntilSeconds[slot];
+    }
+
+    /**
+     * A few quick units would spend all their commands on small corrections, and have none for the next target or loss.
+     * It holds from the next {@link #advance} on. See journal/decisions/a-command-in-reserve.md.
+     */
+    void saveCommands(boolean save) {
+        if (save != saving) {
+            saving = save;
+            for (int slot = lowOnCommands.nextSetBit(0); slot >= 0; slot = lowOnCommands.nextSetBit(slot + 1)) {
+                standsUntilSeconds[slot] = Double.NEGATIVE_INFINITY;
+            }
+        }
     }
 
     /** Leaves just the units within reach steered, and their rows right for this time. */
@@ -115,8 +139,9 @@ final class Placing {
     private int timedFlags(int slot, double nowSeconds) {
         double paidSeconds = table.seconds(slot, UnitTable.COMMANDS_PAID_UNTIL);
         double renewableSeconds = UnitLink.sparesFromSeconds(paidSeconds, 1);
-        // A move leaves the unit enough of its budget for a renewal.
-        double movableSeconds = UnitLink.sparesFromSeconds(paidSeconds, 2);
+        double ampleSeconds = UnitLink.sparesFromSeconds(paidSeconds, COMMANDS_WHILE_SAVING);
+        double movableSeconds = saving ? ampleSeconds : UnitLink.sparesFromSeconds(paidSeconds, COMMANDS_TO_MOVE);
+        lowOnCommands.set(slot, nowSeconds < ampleSeconds);
         double changeSeconds = table.seconds(slot, UnitTable.CHANGE_FROM);
         double trustedSeconds = table.seconds(slot, UnitTable.TRUSTED_FROM);
         boolean outOfReach =
