@@ -108,14 +108,18 @@ public final class Episode {
         });
     }
 
-    /** An end is never taken back, and no trouble is hidden. So an alarm that has ended here comes back under a new id. */
+    /** An end is never taken back, and no trouble is hidden. So an alarm that has ended here comes back under the id of the one that stands, or a new one. */
     private void settle() {
         if (newest == null) {
             return;
         }
         if (settled == null || settled.getId() != newest.getId() || (settled.hasEndUs() && !newest.hasEndUs())) {
             boolean back = !newest.hasEndUs() && shownIds.contains(newest.getId());
-            shownId = back ? Collections.max(shownIds) + 1 : newest.getId();
+            if (!back) {
+                shownId = newest.getId();
+            } else if (settled == null || settled.hasEndUs()) {
+                shownId = Collections.max(shownIds) + 1;
+            }
             shownIds.addLast(shownId);
         }
         if (shownIds.size() > IDS_REMEMBERED) {
