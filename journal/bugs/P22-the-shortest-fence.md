@@ -1,4 +1,4 @@
-# P22: With the shortest fence, a failover can leave the corridor (open)
+# P22: With the shortest fence, a failover can leave the corridor
 
 Found by: `SubstitutionTest`, after a change of timing.
 
@@ -7,4 +7,7 @@ at 6b0ec3d9, for 1.0 and 0.5 s. It does at one now, for 0.6 s, with the planner 
 
 **Cause.** Not traced.
 
-**Test.** `SubstitutionTest.andAtEveryMoment` is marked. `soTheyDoWithTheShortestAtNearlyAnyMoment` holds it to that rate.
+**Now.** A window that short [follows the links](../decisions/fence-window.md), and a successor's is whole for its first 10 s. None of 60 failovers on three seeds left the corridor, where 3 of 20 had at 2d473e5c.
+The planner changed meanwhile too, and an earlier one still failed with the new window. So the credit is not sure.
+
+**Test.** `SubstitutionTest.soTheyDoWithTheShortestAtEveryMoment`.

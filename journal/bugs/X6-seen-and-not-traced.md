@@ -73,7 +73,7 @@ None of these has a fix or a test.
 | C17 | `local`, 11024 | The streams of notices and of verdicts differed in 21 notices. | The three that were printed are a starting node's warnings under epoch 0. |
 | C55 | `local`, 11024 | Seven warnings of a coordinator had no alarm in time. | The nodes were starved, and the audit stalled for up to 0.4 s. |
 | C53 | `thousand-pools` | Two misses in each run had no alarm, and pools overshot by 169 to 325%. | Reported by the authors. |
-| none | by hand | Deleting `syncs/` on all nodes after a crash loses accepted targets, with no warning. | Reported by the authors. The manual says never to delete it. |
+| none | by hand | Deleting `syncs/` on all nodes after a crash loses accepted targets, with no warning. | Since [mended](../decisions/missing-and-slow-syncs.md). |
 
 ## Checks that were wrong
 

@@ -55,6 +55,28 @@ class QuickFailoverTest {
     }
 
     @Test
+    void aLeapOfTheTokenWaitsOutTheLeadersOwnCommands() {
+        reviseAndReachTheNextTarget();
+        bench.tokenBase = 1_000;
+
+        assertThat(bench.answer(0, 2, 6_000)).isInstanceOf(Answer.Accepted.class);
+        assertThat(leftMillis()).singleElement().matches(left -> left < 0);
+    }
+
+    @Test
+    void aShortWindowGrowsWithSlowCommits() {
+        var quick = new Bench(Bench.POOL.toBuilder().setFenceMs(500).build());
+        quick.committing = false;
+        quick.node(0).offer(1, 5_000, 0);
+        quick.run(600);
+        quick.committing = true;
+        quick.answer(0, 2, 6_000);
+
+        assertThat(quick.allocations().getFirst().getFenceMs()).isEqualTo(500);
+        assertThat(quick.allocations().getLast().getFenceMs()).isBetween(950, 1_060);
+    }
+
+    @Test
     void aRevisionJustBeforeATargetGetsItsWholeWindow() {
         reviseAndReachTheNextTarget();
 

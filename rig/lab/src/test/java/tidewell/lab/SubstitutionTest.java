@@ -11,7 +11,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.checker.PoolScore;
 import tidewell.scenario.Scenario;
 import tidewell.scenario.SimUnit;
-import tidewell.testkit.ExpectedToFail;
 
 class SubstitutionTest {
     private static final String OUTAGE = "{at_s: 16.3, do: silence, units: {maker: m1}, for_s: 12}";
@@ -44,17 +43,8 @@ class SubstitutionTest {
     }
 
     @Test
-    void soTheyDoWithTheShortestAtNearlyAnyMoment() {
-        assertThat(secondsOutsideWithTheShortestFence().filter(seconds -> seconds > 0))
-                .hasSizeLessThanOrEqualTo(2)
-                .allMatch(seconds -> seconds < 1.5);
-    }
-
-    @Test
-    @ExpectedToFail("P22")
-    void andAtEveryMoment() {
-        assertThat(secondsOutsideWithTheShortestFence().allMatch(seconds -> seconds == 0))
-                .isTrue();
+    void soTheyDoWithTheShortestAtEveryMoment() {
+        assertThat(secondsOutsideWithTheShortestFence()).containsOnly(0.0);
     }
 
     private static DoubleStream secondsOutsideWithTheShortestFence() {
