@@ -2,6 +2,7 @@ package tidewell.dispatch.understudy;
 
 import java.util.Arrays;
 import java.util.List;
+import tidewell.planner.Planner;
 import tidewell.protocol.log.Setpoints;
 
 /** Which commands bear on the time of their units' {@link RecentReports}. A successor has no time to spare for the rest. */
@@ -10,30 +11,43 @@ final class NeededCommands {
     /** A command may end a fence window later than it was meant to, and a reading shows a time before its report. */
     private static final int BEARS_MILLIS = 5_000;
 
+    private static final int MILLIS_PER_COMMAND = (int) Math.ceil(Planner.SECONDS_PER_COMMAND * 1e3);
+
     private final long nowMillis;
 
     // These count from now. A unit that is not heard, or whose maker counts its changes, needs all its commands.
     private final int[] neededFromMillis;
     private final int[] lastLoadEndMillis;
-    private final int[] lastCommandMillis;
+
+    // When each unit's budget was last whole, and when it is again. The commands since are needed to know its debt.
+    private final int[] indebtedFromMillis;
+    private final int[] paidMillis;
+
+    /** Until then any unit may be paying for commands that were not seen. */
+    private int unseenPaidMillis = Integer.MIN_VALUE;
 
     NeededCommands(RecentReports reports, List<Script.Line> lines, long nowMillis) {
         this.nowMillis = nowMillis;
         neededFromMillis = new int[reports.slots()];
         Arrays.fill(neededFromMillis, Integer.MIN_VALUE);
         lastLoadEndMillis = neededFromMillis.clone();
-        lastCommandMillis = neededFromMillis.clone();
+        indebtedFromMillis = neededFromMillis.clone();
+        paidMillis = neededFromMillis.clone();
         var reader = reports.new Reader();
         for (var report = reader.next(); report != null; report.advance(), report = reader.next()) {
             if (neededFromMillis[report.slot()] == Integer.MIN_VALUE) {
                 neededFromMillis[report.slot()] = fromNow(report.heardMillis() - BEARS_MILLIS);
             }
         }
-        lines.forEach(line -> note(line.cue()));
+        lines.forEach(this::note);
     }
 
-    private void note(Cue cue) {
-        if (cue instanceof Cue.Enrolled enrolled) {
+    private void note(Script.Line line) {
+        Cue cue = line.cue();
+        if (cue instanceof Cue.Missed) {
+            unseenPaidMillis =
+                    Math.max(unseenPaidMillis, fromNow(line.atMillis()) + Planner.BURST_COMMANDS * MILLIS_PER_COMMAND);
+        } else if (cue instanceof Cue.Enrolled enrolled) {
             enrolled.changed().stream()
                     .filter(unit -> unit.getCommandGapMs() != 0)
                     .forEach(unit -> neededFromMillis[unit.getSlot()] = Integer.MIN_VALUE);
@@ -42,13 +56,21 @@ final class NeededCommands {
             long atMillis = revision.atMillis();
             for (int i = 0; i < setpoints.getSlotsCount(); i++) {
                 int slot = setpoints.getSlots(i);
-                lastCommandMillis[slot] = fromNow(atMillis);
+                charge(slot, fromNow(atMillis));
                 if (setpoints.getWatts(i) != 0) {
                     lastLoadEndMillis[slot] =
                             Math.max(lastLoadEndMillis[slot], fromNow(atMillis + setpoints.getHoldMs(i)));
                 }
             }
         }
+    }
+
+    private void charge(int slot, int leftMillis) {
+        int owedUntilMillis = Math.max(paidMillis[slot], unseenPaidMillis);
+        if (owedUntilMillis <= leftMillis) {
+            indebtedFromMillis[slot] = leftMillis;
+        }
+        paidMillis[slot] = Math.max(owedUntilMillis, leftMillis) + MILLIS_PER_COMMAND;
     }
 
     /** Before its first reading a unit counts as anything until its last load has ended, so that load always stays. */
@@ -64,7 +86,7 @@ final class NeededCommands {
             int endMillis = fromNow(revision.atMillis() + all.getHoldMs(i));
             if (endMillis >= neededFromMillis[slot]
                     || endMillis == lastLoadEndMillis[slot]
-                    || leftMillis == lastCommandMillis[slot]) {
+                    || leftMillis >= indebtedFromMillis[slot]) {
                 kept.addSlots(slot).addWatts(all.getWatts(i)).addHoldMs(all.getHoldMs(i));
             }
         }

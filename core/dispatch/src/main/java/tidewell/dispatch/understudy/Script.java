@@ -117,7 +117,7 @@ final class Script {
                 .map(Line::cue)
                 .dropWhile(Cue.GaveUpEarlierAims.class::isInstance)
                 .forEach(gist::add);
-        return Stream.concat(gist.stream().map(cue -> new Line(cue, NEVER, 0)), lines.stream())
+        return Stream.concat(gist.stream().map(cue -> new Line(cue, unknownUntilMillis, 0)), lines.stream())
                 .toList();
     }
 }
