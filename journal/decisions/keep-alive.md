@@ -55,6 +55,16 @@ In the lab, 2,000 units in 2 pools, one seed, before the rule for repeating mete
 The differences are one or two targets of 110. The messages and their timing are the same, but records come at other times, so the runs diverge. On RegD there are 0.22 rows a unit and second. Of every 100 messages
 there, 43 change the setpoint or follow a zero, 47 are keep-alives, and 10 are renewals that remain commands.
 
+## In the log
+
+A keep-alive took 13 to 15 bytes, as five varints. Since 44618ee4 the slots are a bitmap, and the kept command and the pace one index into a short table. A round of 7,000 takes under half the room (`KeepAlivesTest`),
+and sealing passes over the values unparsed. Its gain in CPU was not measured by itself, and by the profile cannot pass 100 ns a unit-second.
+
+| option | why not |
+| --- | --- |
+| A plain bitmap | 6 KB for each revision of a full log, though most have few keep-alives. Words of zero are left out. |
+| Only the bitmap, with each unit's last command in the replicas' state | About 3 bytes. But that state would enter the snapshot, and a replica that got it wrong would renew the wrong setpoint. |
+
 ## The price
 
 - A trip loses the open record, which is now up to 7 s long and not 1.75 s. Nobody is paid for that energy.

@@ -1,5 +1,7 @@
 # Followers that skim
 
+Followers no longer do: [only the leader estimates](leader-only.md).
+
 ## The problem
 
 `bench` served 28,400 units for each busy core, against an aim of 100,000. [Earlier profiles](cost.md) blamed following every unit on three replicas.

@@ -41,4 +41,4 @@ Full campaigns of the same size. Other changes landed between the two commits, a
 The five that remain left the corridor by at most 1.2 bands, in the last moments before the successor's first command took effect.
 In the two like them that were read in the smaller drill, the last revision had overdriven, and counted on a next one to take that back.
 
-After a restart of every node nobody has anything to teach. Charge reckoning and the ceilings of suspect units are not passed on.
+After a restart of every node nobody has anything to teach. The lessons have since grown into [a checkpoint](leader-only.md).
