@@ -69,4 +69,5 @@ A node that needs 0.3 cores fails where one that needs 0.6 does well, and sealin
 | A restore's leap raised the token with no fence wait, so a fenced-out command was applied. | `Succession` waits again. |
 | A planner that had not followed a target gave bounds of exactly zero. | It gives none. |
 | An alarm came back under a new id, when a coordinator's own timer took back its end, or a successor had missed that. | The end stays, and it comes back under the id that stands. |
+| A replica left a node and came back, and an alarm that had ended there stood again. | The stream gives it a new id. |
 | With no fault of a node, five units tripped 18 ms before a target, and its notice's bounds were 3.7 kW too narrow or more. | Not mended here. It showed in one draw that no test has. |

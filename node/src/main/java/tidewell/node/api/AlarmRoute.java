@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -47,6 +48,7 @@ public final class AlarmRoute {
 
     private void listen(Identity listener, OutputStream out) throws IOException, InterruptedException {
         Map<String, Alarm> told = Map.of();
+        var endedByLeaving = new HashMap<String, Long>();
         for (long look = 0; streams.goOn(); look++) {
             var now = new TreeMap<>(newestByPool.get());
             now.keySet().removeIf(pool -> !listener.mayRead(pool));
@@ -56,6 +58,7 @@ public final class AlarmRoute {
                         .setDetail(NoticeRoute.BARE_CAUSE)
                         .build());
             }
+            renameReturned(told, now, endedByLeaving);
             List<AlarmView> news = news(told, now, clock.wallMicros());
             for (AlarmView alarm : news) {
                 write(out, "data: " + Json.MAPPER.writeValueAsString(alarm) + "\n\n");
@@ -67,6 +70,19 @@ public final class AlarmRoute {
             told = now;
             Thread.sleep(LOOK_EVERY);
         }
+    }
+
+    /** A replica that comes back does not know which alarm its leaving has ended here, and an end is final. */
+    static void renameReturned(Map<String, Alarm> told, Map<String, Alarm> now, Map<String, Long> endedByLeaving) {
+        told.forEach((pool, before) -> {
+            if (!now.containsKey(pool) && (before.hasEndUs() || before.getCause() == Alarm.Cause.NO_COORDINATOR)) {
+                endedByLeaving.merge(pool, before.getId(), Math::max);
+            }
+        });
+        endedByLeaving.forEach((pool, id) -> now.computeIfPresent(
+                pool,
+                (_, alarm) ->
+                        alarm.getId() == id ? alarm.toBuilder().setId(id + 1).build() : alarm));
     }
 
     /** An alarm that another has replaced ends here now. So does this node's own, when its replica leaves: the pool's goes on. */

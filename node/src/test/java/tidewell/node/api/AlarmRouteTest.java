@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.wire.Alarm;
@@ -40,6 +41,18 @@ class AlarmRouteTest {
         assertThat(AlarmRoute.news(TOLD, north(AT_RISK.toBuilder().setId(8)), NOW_MICROS))
                 .extracting(AlarmView::id, AlarmView::end)
                 .containsExactly(tuple(7L, now), tuple(8L, null));
+    }
+
+    @Test
+    void oneThatEndedAsItsReplicaLeftComesBackUnderANewId() {
+        var ended = new HashMap<String, Long>();
+        AlarmRoute.renameReturned(
+                north(AT_RISK.toBuilder().setCause(Alarm.Cause.NO_COORDINATOR)), new HashMap<>(), ended);
+        var now = new HashMap<>(TOLD);
+
+        AlarmRoute.renameReturned(Map.of(), now, ended);
+
+        assertThat(now.values()).extracting(Alarm::getId).containsExactly(8L);
     }
 
     private static Map<String, Alarm> north(Alarm.Builder alarm) {
