@@ -19,6 +19,7 @@ The audit put nothing in its place, and the seeded worlds took any alarm within 
 **Fix, in part.** [The estimate has a doubt](../decisions/on-track.md#doubt), which takes such misses from about 10% to about 1%.
 
 **What is left.** Units stall in a way that their kind has not shown yet, or a loss of two bands lies on units that report every 3 s. Or reports that come seconds late refute an estimate that had already reached the target. Among thousands of rules that were replayed on recorded estimates,
-none had no such miss within the aim for false alarms. The audit's runs were not repeated.
+none had no such miss within the aim for false alarms.
+[Three more parts of the doubt](../decisions/on-track.md#small-pools) nearly ended it in pools of under 30 units, but showed no gain on fresh seeds with 40. The audit's runs were not repeated.
 
 **Test.** One case of `UnalarmedMissTest` holds the share under 3%, and the other is expected to fail. The audit's `3s` checks the same on real processes.

@@ -1,10 +1,12 @@
-# N33: The first `short` of a jump can be too small in a pool with shards (open)
+# N33: The first `short` of a jump can be too small in a pool with shards
 
-Found by: `ShortSizeTest`, whose seed 2 passed at 6b0ec3d9 and no longer does.
+Found by: `ShortSizeTest`, whose seed 2 passed at 6b0ec3d9 and then failed.
 
 **Showed.** 120 real units in three shards jump from charging at their sold power to a target just beyond all of them. The first `short` stated 73% of what then lacked, where 80% is required.
 That is one seed of 40, and the next lowest has 88%. At 6b0ec3d9 it had 91%, and none of the 40 was under 88%.
 
-**Cause.** Not traced. It also shows without the [vector passes](../decisions/vector-passes.md).
+**Cause.** As the target jumped, nearly all quick units of all three shards had spent their commands on corrections of 2 kW or less. They set out up to 0.9 s later than the size presumed.
 
-**Tests.** `soItDoesInEveryFleetWithShards` keeps the seed and the limit, and is expected to fail. Another test holds that seed to 70%.
+**Fix.** [A command is kept in reserve](../decisions/a-command-in-reserve.md). The lowest of 200 seeds now has 82%.
+
+**Test.** `ShortSizeTest.soItDoesInEveryFleetWithShards`, on 60 seeds. Seed 68 gets an `unconfirmed` in place of a `short`, since its target is too near to what its units state.

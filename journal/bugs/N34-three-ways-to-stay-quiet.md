@@ -11,3 +11,5 @@ Found by: the market's world. Three of 1,500 seeds broke `NEVER_SILENT`.
 **Cost.** The end of a cut can bring one more marked notice. A successor that never saw a target raises an alarm for it if the last revision came before its last call.
 
 **Tests.** One each in `LateVerdictTest`, `LimitToAwardTest` and `VerdictsTest`, and the seeds in `RareMarketSeedsTest`.
+
+**A fourth, of sizes.** In the node world, units tripped 18 ms before a target was due, and a notice bounded a lack of 4.3 kW by 0. By reading, the bounds took the last tick before the due time for the power at that time. The next tick now counts too (`VerdictsTest`). That run was not replayed.

@@ -32,7 +32,7 @@ Steering then drives homes far through zero, against a load that is gone half a 
 | a jump may use the last spare command | 2 | 54% | 121 |
 | small corrections leave one more command spare | 9 | 48% | 124 |
 
-That is the most promising change so far, and is not in. It also took shifts of a share for jumps, and a split missed a target (`ShardedPoolTest`). A pool with no quick units strayed by over 1% (`StrayPowerTest.alsoWithNoQuickUnits`).
+The third row [is in now](../decisions/a-command-in-reserve.md), and the second is not. It also took shifts of a share for jumps, and a split missed a target (`ShardedPoolTest`). A pool with no quick units strayed by over 1% (`StrayPowerTest.alsoWithNoQuickUnits`).
 
 Three narrower forms were tried, on 96 such runs:
 

@@ -61,3 +61,21 @@ Two changes paid for the false alarms. While power moves, counters correct the e
 And a counter that is refreshed only now and then is passed over: with late counters, a calm pool of 120 had 10% without that, and about 1% with it.
 
 **Cost.** Small pools get more false alarms under a signal that jumps. So do pools with late counters, through faults: `real-three-failures` went from 2.7 to 6.5% on four seeds. Under 1,000 units, each survey that is judged reads every unit once more.
+
+## Small pools
+
+Traces of the misses that were left showed three gaps in that doubt. Rules were again replayed on recorded estimates. A cell has false alarms in percent, and unalarmed misses of targets.
+
+| rule, each on top of the last | under 40 units, calm signal, 100 seeds | 40 units, sharp, 300 runs | 120 units, sharp, 60 runs |
+| --- | --- | --- | --- |
+| As above | | 3.2, 6 | 1.8, 1 |
+| The unread move includes the commands since a unit's last report | 0.7, 14 | 3.1, 5 | 1.7, 1 |
+| Under 30 units the doubt grows as their number falls, up to twice | 2.5, 2 | the same | the same |
+| **Under 400 units, all that the counters dispute counts on its own side** | 3.2, 0 | 4.0, 2 | 2.6, 0 |
+| That also counts against the estimates of the 1.5 s before | | 4.5, 1 | 3.1, 0 |
+| And a fifth more doubt, and less of the forecast | | 6.2, 0 | 4.1, 0 |
+
+The aim is 4%, so the last two lost. The chosen rule also asks whether power is outside the corridor. Shards do not pass that sum on.
+
+In whole runs, pools of under 40 units went from 17 unalarmed among 787 misses to 1 among 381, and from 0.6 to 2.9% of false alarms. Those are the seeds that it was tuned on.
+**On 150 fresh seeds of 40 units it showed no gain:** 8 of 609 plain misses had no alarm, where the code before it, with its own steering, had 2 of 644. In most of the eight the estimate was sure for a moment, and counters refuted it a second later. The fifth row is for those.
