@@ -22,4 +22,6 @@ The audit put nothing in its place, and the seeded worlds took any alarm within 
 none had no such miss within the aim for false alarms.
 [Three more parts of the doubt](../decisions/on-track.md#small-pools) nearly ended it in pools of under 30 units, but showed no gain on fresh seeds with 40. The audit's runs were not repeated.
 
+In seed 645 of the market's world, the counters of twelve units with no lag showed a finished jump as 7 kW more to come. That correction carried the estimate through a target that power missed by two bands.
+
 **Test.** One case of `UnalarmedMissTest` holds the share under 3%, and the other is expected to fail. The audit's `3s` checks the same on real processes.

@@ -7,4 +7,6 @@ Power stayed there long enough for the check to take it for the return of a targ
 
 **Cause.** Not traced. The targets were of 0.4 and 3.6 kW, so it looks like [P4](P4-overshoot-without-fault.md) at a step of the schedule, and not like a return.
 
-**Test.** `RareMarketSeedsTest` is expected to fail. Any change of timing moves the fault: it now shows in seeds 718 and 1366, two of 1,500.
+**Test.** `RareMarketSeedsTest` is expected to fail. Any change of timing moves the fault: it now shows in seed 264.
+
+**One cause is mended.** In seed 41 a new coordinator took a schedule's step of 7 s before for a fresh jump, and moved 1.9 kW onto units that it presumed slow. They were quick, behind late meters. Slow units now get that leap only before the target's deadline.

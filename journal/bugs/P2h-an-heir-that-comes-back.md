@@ -13,9 +13,15 @@ If the parent's last units were released meanwhile, the quick ones too kept thei
 
 **Tried.** Counting only what is forecast for a second ahead left 18%, since units that had just been raised were still on their way up.
 
-**Still open**, as P2. Of 44 pauses between 41.2 and 47.9 s, 9 overshot by over 3% at 6b0ec3d9, by 11% at worst. Now 14 do, by 9% at worst. So few runs cannot tell those rates apart.
-Any change of timing moves which pauses they are, so the test's eight had passed by luck. It now allows three, of up to 11%.
-The load still goes back in one step, and the forecast of so large a fall is not exact.
+**The step itself.** Of 44 pauses between 41.2 and 47.9 s, 9 to 14 still overshot by over 3%, by 11% at worst. The load went back in one step, and the parent was released on the clock.
+It then had either that load, or hundreds of kW on units that cancelled each other, and their holds ran out unevenly.
+Now the parent's ramp begins anew while an heir is lost (`Sharing`), and so does the handover's wait while an heir has no leader (`Handover`). None of 44 pauses is over 3%, but the worst has 2.98%, and on an earlier commit 2 of 20 had up to 3.8%.
+A split now waits for as long as an heir has no leader.
+
+**Shards that recover from slow links** (part of P1) overshot for a like reason. Their shares were raised while the quick units of the others were still on their way up.
+An excess of over three bands on such units now holds a raise back, and one of six counts in full. None of 160 seeds overshoots by over 1%. Counting every excess lost: sound splits missed 22 targets of 470, where they miss 10.
+
+**Still open**, as P2. A released parent can still have some load on units that cancel each other.
 A parent that is itself a shard is waited for as before, since its forecast can be older than its share. It has other shards beside it to take a lost heir's load. That case was not run.
 
 **Cost.** With no fault, 14 such splits missed 35 targets, where they missed 28. Two overshot by over 3% where one did, and the worst by 5.2% where it was 3.5%.

@@ -27,6 +27,6 @@ class RareMarketSeedsTest {
     @Test
     @ExpectedToFail("P19")
     void powerKeepsToTheScheduleOnceTheOperatorIsSilent() {
-        assertKept(Check.STAYS_OUT, 576, 592, 718, 1366);
+        assertKept(Check.STAYS_OUT, 264, 576, 592, 718, 1366);
     }
 }
