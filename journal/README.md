@@ -16,6 +16,7 @@ figures of their time. The [docs](../docs/README.md) describe today.
 - [How long a silence stays in doubt](decisions/holds-and-trips.md)
 - [Commands that are safe if nothing follows](decisions/safe-commands.md)
 - [Loads that cancel each other come off at their own pace](decisions/no-fighting.md)
+- [A pool that is on course keeps a command in reserve](decisions/a-command-in-reserve.md)
 
 ## Real batteries
 
@@ -286,7 +287,8 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N29: A lost proposal lent its due time to a later target](bugs/N29-due-time-of-a-lost-proposal.md)
 - [N30: Some misses get no alarm (open)](bugs/N30-misses-with-no-alarm.md)
 - [N31: A repeated `short` could be too small](bugs/N31-size-of-a-repeated-short.md)
-- [N33: The first `short` of a jump can be too small in a pool with shards (open)](bugs/N33-first-short-of-a-jump.md)
+- [N33: The first `short` of a jump can be too small in a pool with shards](bugs/N33-first-short-of-a-jump.md)
+- [N34: Three ways in which the judge took one fact for another](bugs/N34-three-ways-to-stay-quiet.md)
 
 ### Power
 
@@ -337,7 +339,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P9b: A weak unit got a setpoint beyond its rating](bugs/P9b-setpoints-of-weak-units.md)
 - [P18: A retired unit got a second zero](bugs/P18-a-second-zero-for-a-retired-unit.md)
 - [P19: Power can pass the schedule after the operator falls silent (open)](bugs/P19-beyond-the-schedule.md)
-- [P21: A pool of sleepers offers more than comes in time (open)](bugs/P21-sleepers-are-overrated.md)
+- [P21: A pool of sleepers offers more than comes in time](bugs/P21-sleepers-are-overrated.md)
 
 ### Money
 
