@@ -59,6 +59,7 @@ class FirstHeirTest {
         }
 
         granted(nowMillis, 100_000, 1);
+        granted(nowMillis + 200, 100_000, 1);
 
         assertThat(sharing.wattsOf(table.ownLog().orElseThrow())).isGreaterThan(TARGET_WATTS * 2 / 5);
     }
