@@ -11,7 +11,7 @@ Builds ran side by side in one JVM, taking turns every 100 ms of the trace, on a
 | limit | measured | for a report |
 | --- | --- | --- |
 | Memory | 6 ns a cache line that lies next to another, with 32 units fetched at once; 20 for one by itself | 32 lines before (190 ns), 17 and the survey's rows now (150), 7 for one row (45) |
-| Instructions | About 8 a nanosecond on a shared core. There were no hardware counters, so 256 reports were single-stepped. | About 4,000 for a settled unit, without rows or fetch (500 ns) |
+| Instructions | About 8 a nanosecond on a shared core. There were no hardware counters, so 256 reports were single-stepped. | About 4,000 for a settled unit, without rows (500 ns) |
 | The review's prototype | It has few of the rules, and steers nothing. | 416 ns |
 
 With all units in the cache, a report still cost 560 of its 970 ns, rows left out. So instructions bound it, and no method has a tenth of them.
@@ -45,7 +45,21 @@ The short way gains nothing by itself. It pays by what need not be fetched, and 
 
 In pools of 200 the fit of kinds was half of all. Searching only where new readings are badly explained took a report there from 5,280 to 3,490 ns, between seconds 40 and 110.
 
-BENCH
+That was before young fits searched in full again (below).
+
+**All together**, on a quiet machine: `ReplayBenchmark` at 2a902f25 and 68c5b8fd, in turn, in ns a unit-second. The survey still wrote whole rows then.
+
+| | before | after | medians |
+| --- | --- | --- | --- |
+| Reports, `5000 1 12` | 1,475, 1,354, 1,363 | 1,202, 1,302, 1,176 | 12% less |
+| Commands | 260, 229, 231 | 209, 230, 209 | 10% less, within the spread |
+| Reports, `200 4 30` | 3,639, 3,406, 3,619 | 2,625, 2,815, 2,514 | 27% less |
+| Outlooks there, with the doubt of the estimate | 1,542, 1,537, 1,556 | 1,356, 1,437, 1,320 | 12% less |
+| Revising there | 814, 774, 866 | 921, 997, 895 | 13% more, not traced |
+
+At 0.76 reports and 0.5 commands a unit-second, that is about 1,580 ns a report and 420 a command. With the survey's lighter rows for settled units too, one run side by side gave 1,441 against 1,909, and 375 against 522.
+
+**Heap.** A planner took 2.1 KB a unit. The estimator gave up 0.2, and the survey's running sums have taken as much. In a drill of 30,000 units the leader held 150 MB and its followers 100 and 98, fixed parts and 55 s of record included.
 
 ## What it uncovered
 
@@ -55,7 +69,7 @@ BENCH
 - **A safeguard had been off for such slow reporters.** A repeated value that the counter disputes is struck from the proof only while the unit is steady. Now that they are, `real-late-counters` proves 9 ± 3 points fewer of its targets.
   Leaving the safeguard off for them gave that back. It is kept on, since the price is a notice and the risk a false `met`. Passing over records above the setpoint gave back only 2 points.
 
-The gate passes, with no false `met` or silent miss. GATE
+The gate passes, with no false `met` or silent miss. At 7551fe29, with others' changes too, it delivers 96.31% against 96.27%. But `met` is lower in real fleets with faults: by 10 points in `real-late-counters`, and 2 to 4 in three others. Two of those are just inside the gate's limit.
 
 ## What failed
 
@@ -64,10 +78,11 @@ The gate passes, with no false `met` or silent miss. GATE
 | Comparisons in place of `Math.min`, `max` and `clamp`, which take five instructions each | 5% slower. |
 | Each stage as its own pass over 64 reports, so that units overlap | 886 against 889 ns. We had guessed that chains of latency bound it. |
 | Batches of 20, which fit the first cache | Within the noise. |
+| One loop to fetch all parts, and a shorter write of a settled unit's `Tails` | 2% each, which is the noise. Left out. |
 | Fewer searches from a kind's first readings on | 163 of 280 small pools fell short after a reversal, against 152. So a fit searches in full for its first 45 s. |
 | Tables for ringing | Not built. All stepping of responses is about an eighth of a report when held, and a fifth when moving. Ramp and power limits would still need it. |
 
-Only one rule was dropped: that for a follower's view of a sudden loss. Each trial without a rule costs a whole gate, and there was processor time for three. So the code is a little longer than it was, in smaller files.
+Only one rule was dropped: that for a follower's view of a sudden loss. Each trial without a rule costs a whole gate, and there was no processor time for that. So the code grew, from 7,965 lines to 8,454.
 
 ## What is left
 
