@@ -12,8 +12,11 @@ public final class ReportRow extends Row {
     static final int OPEN_RECORD = Report.DOUBT_W_FIELD_NUMBER + 1;
     /** Where its encoding begins, and its size. */
     static final int SPAN = OPEN_RECORD + RecordRow.CELLS;
+
+    private static final int HELD_UP = SPAN + 1;
+
     /** Without the listed records, which follow. The cell of their field counts them. */
-    static final int CELLS = SPAN + 1;
+    static final int CELLS = HELD_UP + 1;
 
     private final RecordRow record;
 
@@ -67,6 +70,15 @@ public final class ReportRow extends Row {
 
     public void setSlot(int slot) {
         set(Report.SLOT_FIELD_NUMBER, slot);
+    }
+
+    /** At least so much longer than its boot's quickest it took to reach this replica. No unit can state it. */
+    public int heldUpMillis() {
+        return (int) cell(HELD_UP);
+    }
+
+    public void setHeldUpMillis(int millis) {
+        set(HELD_UP, millis);
     }
 
     /** Like the next, only of a row that is no copy, and until its rows decode another array. */

@@ -3,6 +3,7 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Planner;
@@ -27,6 +28,21 @@ class SuccessorTest {
             assertThat(run.silentMisses()).isEmpty();
             assertThat(run.recording.claims.falseOnes(run.recording.samples)).isZero();
             assertThat(run.score().verdicts().getLast().reached()).isTrue();
+        });
+    }
+
+    /** None of the reports that it reads was prompt, so they cannot show how late they are. */
+    @Test
+    void oneThatHasHeardOnlyLateReportsGoesOnSteeringBlind() {
+        ManySeeds.upTo(8).allPass(seed -> {
+            Hearing run = Hearing.of("""
+                    seed: %d, units: 150, duration_s: 50,
+                    events: [{at_s: 14, do: delay, delay_s: 6, direction: up}, {at_s: %s, do: kill, node: 0, for_s: 3}]
+                    """.formatted(seed, 30 + seed / 4.0), seconds -> seconds < 36 ? 0.6 : -0.3)
+                    .run();
+
+            assertThat(run.kw(28_000, 36_000).min().orElseThrow()).isGreaterThan(0.8 * run.targetKw(0));
+            assertThat(run.score().overshoot()).isLessThan(0.1);
         });
     }
 

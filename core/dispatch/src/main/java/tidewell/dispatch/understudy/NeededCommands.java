@@ -36,7 +36,7 @@ final class NeededCommands {
         var reader = reports.new Reader();
         for (var report = reader.next(); report != null; report.advance(), report = reader.next()) {
             if (neededFromMillis[report.slot()] == Integer.MIN_VALUE) {
-                neededFromMillis[report.slot()] = fromNow(report.heardMillis() - BEARS_MILLIS);
+                neededFromMillis[report.slot()] = fromNow(report.heardMillis() - report.heldUpMillis() - BEARS_MILLIS);
             }
         }
         lines.forEach(this::note);

@@ -17,8 +17,9 @@ final class ReportRing {
     private static final int SIZE_AND_SERIAL = 4;
     private static final int HEARD_MILLIS = 8;
     private static final int NUMBER = 12;
-    /** Under strain it is longer than the one that the unit encoded. */
+    // The next two are not as the unit encoded them.
     private static final int PERIOD_MILLIS = 16;
+    private static final int HELD_UP_MILLIS = 18;
 
     private static final int HEADER_BYTES = 20;
 
@@ -95,8 +96,8 @@ final class ReportRing {
             return block.firstMillis + block.bytes.getInt(at + HEARD_MILLIS);
         }
 
-        private int periodMillis() {
-            return block.bytes.getInt(at + PERIOD_MILLIS);
+        int heldUpMillis() {
+            return block.bytes.getChar(at + HELD_UP_MILLIS);
         }
 
         private int size() {
@@ -108,7 +109,8 @@ final class ReportRing {
                 into.clear();
                 ReportRow row = into.decode(block.bytes.array(), at + HEADER_BYTES, at + HEADER_BYTES + size());
                 row.setSlot(slot());
-                row.setPeriodMs(periodMillis());
+                row.setPeriodMs(block.bytes.getChar(at + PERIOD_MILLIS));
+                row.setHeldUpMillis(heldUpMillis());
                 return row;
             } catch (InvalidProtocolBufferException malformed) {
                 throw new IllegalStateException("a report that was decoded once does not decode again", malformed);
@@ -127,23 +129,25 @@ final class ReportRing {
     }
 
     void add(ReportRow report, long number, long heardMillis) {
-        int at = begin(report.getSlot(), report.encodedSize(), (byte) 0, number, heardMillis, report.getPeriodMs());
-        report.copyEncoded(newest.bytes.array(), at);
+        int at = begin(report.getSlot(), report.encodedSize(), (byte) 0, number, heardMillis);
+        long periodMillis = Math.min(Integer.toUnsignedLong(report.getPeriodMs()), Character.MAX_VALUE);
+        newest.bytes.putChar(at + PERIOD_MILLIS, (char) periodMillis).putChar(at + HELD_UP_MILLIS, (char)
+                report.heldUpMillis());
+        report.copyEncoded(newest.bytes.array(), at + HEADER_BYTES);
     }
 
     void add(Cursor report) {
-        int at = begin(
-                report.slot(),
-                report.size(),
-                report.serial(),
-                report.number(),
-                report.heardMillis(),
-                report.periodMillis());
-        System.arraycopy(report.block.bytes.array(), report.at + HEADER_BYTES, newest.bytes.array(), at, report.size());
+        int at = begin(report.slot(), report.size(), report.serial(), report.number(), report.heardMillis());
+        System.arraycopy(
+                report.block.bytes.array(),
+                report.at + PERIOD_MILLIS,
+                newest.bytes.array(),
+                at + PERIOD_MILLIS,
+                HEADER_BYTES - PERIOD_MILLIS + report.size());
     }
 
-    /** Gives the place of its bytes. */
-    private int begin(int slot, int size, byte serial, long number, long heardMillis, int periodMillis) {
+    /** Writes what comes before its period, and gives its place. */
+    private int begin(int slot, int size, byte serial, long number, long heardMillis) {
         if (newest.usedBytes + HEADER_BYTES + size > newest.size()
                 || Math.max(heardMillis - newest.firstMillis, number - newest.firstNumber) > Integer.MAX_VALUE) {
             newest = newest.next = emptyBlock(HEADER_BYTES + size);
@@ -155,11 +159,10 @@ final class ReportRing {
                 .putInt(at + SLOT, slot)
                 .putInt(at + SIZE_AND_SERIAL, size << Byte.SIZE | Byte.toUnsignedInt(serial))
                 .putInt(at + HEARD_MILLIS, (int) (heardMillis - newest.firstMillis))
-                .putInt(at + NUMBER, (int) (number - newest.firstNumber))
-                .putInt(at + PERIOD_MILLIS, periodMillis);
+                .putInt(at + NUMBER, (int) (number - newest.firstNumber));
         newest.usedBytes += HEADER_BYTES + size;
         heldBytes += HEADER_BYTES + size;
-        return at + HEADER_BYTES;
+        return at;
     }
 
     private Block emptyBlock(int leastBytes) {
