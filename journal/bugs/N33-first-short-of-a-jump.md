@@ -1,4 +1,4 @@
-# N33: The first `short` of a jump can be too small in a pool with shards
+# N33: The first `short` of a jump can be too small in a pool with shards (partly open)
 
 Found by: `ShortSizeTest`, whose seed 2 passed at 6b0ec3d9 and then failed.
 
@@ -9,4 +9,6 @@ That is one seed of 40, and the next lowest has 88%. At 6b0ec3d9 it had 91%, and
 
 **Fix.** [A command is kept in reserve](../decisions/a-command-in-reserve.md). The lowest of 200 seeds now has 82%.
 
-**Test.** `ShortSizeTest.soItDoesInEveryFleetWithShards`, on 60 seeds. Seed 68 gets an `unconfirmed` in place of a `short`, since its target is too near to what its units state.
+**Test.** `ShortSizeTest.soItDoesInEveryFleetWithShards`, on 98 seeds.
+
+**Still open.** `alsoWhereUnitsStateNearlyEnough` is expected to fail. Its seed 68 gets an `unconfirmed` in place of a `short`, since its target is too near to what its units state.

@@ -227,7 +227,7 @@ class LateVerdictTest {
         bench.answer(0, 1, 50_000);
         bench.run(10_000);
         bench.heard.clear();
-        say(new Outlook.Unconfirmed(50_000, "a follower that skims knows little"));
+        say(new Outlook.Unconfirmed(50_000, "only the coordinator may be asked"));
         bench.node(0).planner.outlook = AWAITING;
         bench.nodes.forEach(node -> node.planner.proofAgeMillis = 3_750);
 

@@ -238,7 +238,7 @@ class LimitToAwardTest {
     @Test
     void aSuccessorDoesNotDoubtWhatItsPredecessorHasJudged() {
         Bench bench = awarded(true);
-        bench.node(1).planner.outlookByEpoch.put(1L, new Outlook.Unconfirmed(30_000, "it only skimmed"));
+        bench.node(1).planner.outlookByEpoch.put(1L, new Outlook.Unconfirmed(30_000, "it came too late"));
         bench.answer(0, 1, 41_000);
         bench.run(2_000);
         bench.answer(0, 2, 0);
@@ -247,7 +247,7 @@ class LimitToAwardTest {
         bench.elect(1);
         bench.run(4_000);
 
-        assertThat(bench.heard).noneMatch(notice -> notice.getCause().contains("skimmed"));
+        assertThat(bench.heard).noneMatch(notice -> notice.getCause().contains("came too late"));
     }
 
     @Test

@@ -36,7 +36,7 @@ class MarkedNoticeTest {
 
     @Test
     void promptMetersProveItWithinTheShortestDeadlineThatCanBeSet() {
-        ManySeeds.upTo(80).atMostFail(1, seed -> {
+        ManySeeds.upTo(80).allPass(seed -> {
             Hearing run = standing("drops_per_h: 0, seed: " + seed, 3_000);
             run.trial.runPastTheLastTarget(90_000);
 

@@ -107,8 +107,8 @@ class SizeBoundsTest {
     }
 
     @Test
-    void andInNearlyEveryFleetForFiveTimesTheSoldPower() {
-        ManySeeds.upTo(80).atMostFail(1, seed -> new SizeBoundsTest().forABriefTargetFarBeyondAllUnits(seed, 5));
+    void andInManyFleetsForFiveTimesTheSoldPower() {
+        ManySeeds.upTo(80).allPass(seed -> new SizeBoundsTest().forABriefTargetFarBeyondAllUnits(seed, 5));
     }
 
     /** No reading has shown how slow its units are. */
