@@ -12,6 +12,7 @@ So the planner has no second way in, and a successor is a young replica that has
 
 - **The checkpoint** has what three reports would not show again, about 200 bytes a unit. One method in each class both writes and reads it (`Lesson`).
   It has neither clock offsets nor commands, so an old one cannot misdate a reading or hide a setpoint. The quickest round trip is left out too: it vouches only for the offset that was found with it.
+- **A report keeps what its replica knew of it:** [how far it was thinned](../bugs/P24-thinned-reports-at-a-takeover.md), and [how late it was](../bugs/P24b-late-reports-at-a-takeover.md).
 - **What is forgotten is said.** The new planner is told that commands were missed up to the last one that was dropped. Until its first reading, a unit then counts as anything within its nameplate.
 - **The planner's age is inherited.** Rules on sleep depend on how long a planner has listened.
 - **A takeover works in turns of 10 ms**, so that the new leader's log goes on. Targets are held meanwhile, as during the fence wait. A shard's leader sends news without sums, so that it does not count as lost.

@@ -107,12 +107,22 @@ final class FleetDesk {
                 .collect(Collectors.joining("", "pool,sold_kw,period_ms,deadline_ms,offtake_positive\n", ""));
     }
 
+    /** That table has every pool, and a row that names a market sets its band again. */
+    private void expectMarketsBands() {
+        confirmed.forEach((subject, values) -> {
+            if (town.inMarkets && town.pools.containsKey(subject)) {
+                values.put("band_pct", "" + town.books(subject).terms.mostBandPct());
+            }
+        });
+    }
+
     /** A restore takes the fleet back to a backup from after then, and on to today's tables. */
     void forgetSince(long trueMicros) {
         confirmed.keySet().removeIf(subject -> touchedMicros.getOrDefault(subject, 0L) >= trueMicros);
         confirmed
                 .values()
                 .forEach(values -> values.keySet().removeAll(List.of("pool", "maker", "discharge_kw", "standing")));
+        expectMarketsBands();
         if (town.nodes.ids().size() < 5) {
             // It warns that it has too few nodes for those.
             confirmed.values().forEach(values -> values.remove("replicas", "5"));
@@ -139,7 +149,11 @@ final class FleetDesk {
         var books = new Books(town, "p" + town.pools.size());
         town.pools.put(books.name, books);
         onNewPool.accept(books);
+        if (town.inMarkets) {
+            confirmed.values().forEach(values -> values.remove("band_pct"));
+        }
         require(person.insist("pools apply " + person.save("pools.csv", poolsTable())));
+        expectMarketsBands();
         confirmed(books.name)
                 .putAll(Map.of("period_ms", "" + books.periodMillis, "deadline_ms", "" + books.deadlineMillis));
         set(person, books.name, "schedule_ramp_ms=" + timeline.anyOf(List.of(0, 10_000, 60_000)));
