@@ -18,3 +18,4 @@ Units with late meters go on learning, since their ceilings are often false. The
 **Cost.** A unit with a lasting ceiling one way keeps the response that it had, until that ceiling is lifted.
 
 **Still open.** Those three runs begin to ignore at most 0.3 s before the reversal, probably too late to be seen to fall short (`norIfTheyStoppedJustBeforeIt`, expected to fail).
+Where they begin 0.9 s before it, 25 of 1,200 seeds overshoot by over 3% at 78ab19c2, and 30 did at 5d42f7e7. But the worst two now do so by 13 and 20% (seeds 372 and 841), where the worst was 9%. That is not traced.
