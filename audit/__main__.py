@@ -36,10 +36,11 @@ def parse() -> argparse.Namespace:
     backups = modes.add_parser("backups", help="the same, with faults in backups, a lost pool, and a restore")
     orders = modes.add_parser("orders", help="the same, with a fault at each order of the control room")
     prequalify = modes.add_parser("prequalify", help="the same, with a group under a test that meets faults")
+    starts = modes.add_parser("starts", help="the same, with lost shared files, starved nodes and warm-ups")
     upgrade = modes.add_parser("upgrade", help="start an earlier release, and upgrade all nodes at once under load")
     upgrade.add_argument("--earlier", type=Path, required=True, help="the launcher in a checkout of that release")
     here = [local, staged, answers, rejoin, steps, moves, schedule, links, outages, resize, changes, backups, orders,
-            prequalify, upgrade]
+            prequalify, starts, upgrade]
     remote = modes.add_parser("remote", help="use a running cluster, whose faults are yours to cause")
     again = modes.add_parser("judge", help="judge a saved history again")
     for mode in *here, remote:

@@ -15,9 +15,13 @@ CATCH_UP_S = 10
 
 
 def _stood(history: History, events: list[Alarm]) -> tuple[float, float]:
-    """One alarm's time, by the audit's clock. One whose end was never told ends with its pool's next."""
+    """
+    One alarm's time, by the audit's clock. One whose end was never told ends with its pool's next,
+    unless the node that told of the next went back to this one.
+    """
     first = events[0]
-    later = (each.received for each in history.alarms if each.pool == first.pool and each.id > first.id)
+    later = (each.received for each in history.alarms if each.pool == first.pool and each.id > first.id
+             and not any(event.node == each.node and event.received > each.received for event in events))
     return first.received, min((each.received for each in events if each.ended), default=min(later, default=inf))
 
 

@@ -13,7 +13,7 @@ K = TypeVar("K", bound=Hashable)
 Cases = Iterator[tuple[bool, object]]
 Check = Callable[[History], Cases]
 
-KILLS = {"kill", "empty_disk", "old_disk", "torn_write", "flipped_byte", "power_loss"}
+KILLS = {"kill", "empty_disk", "old_disk", "torn_write", "flipped_byte", "lost_syncs", "power_loss"}
 # What keeps a node from its pool's log.
 CUTS = {"partition", "one_way_partition", "link_cut", "full_disk", "hung_disk", "given_up"}
 WARNINGS = {"short", "unconfirmed"}

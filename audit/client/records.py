@@ -194,12 +194,28 @@ class Records:
         self._export(self.pools[0], "csv")
         for export in self.exports:
             self.history.probe("exports", f"verify {export.name} exits with", 0, self.tidewell.run("verify", export))
-        forged = shutil.copytree(list(self.exports)[-1], self.tidewell.out / "export-forged")
-        table = forged / "settlement.csv"
+        export = list(self.exports)[-1]
+        self._forge("exports", export, "settlement.csv")
+        self._forge("exported", export, "series.csv")
+        self._compare_series(export)
+
+    def _compare_series(self, export: Path) -> None:
+        """A node may have settled more than was sealed."""
+        rows = Reply(200, (export / "series.csv").read_bytes()).table()
+        end = utc(datetime.fromisoformat(rows[-1]["time"]).timestamp() + 1)
+        path = f"/v1/pools/{self.exports[export]}/series.csv?from={rows[0]['time']}&to={end}"
+        wanted, got = ([tuple(value for column, value in row.items() if not column.startswith("settled"))
+                        for row in table] for table in (self.nodes.get(path).table(), rows))
+        self.history.probe("exported", f"the series of {export.name}: its rows, and those that differ",
+                           (len(wanted), []), (len(got), sorted({*got} ^ {*wanted})[:2]))
+
+    def _forge(self, promise: str, export: Path, name: str) -> None:
+        forged = shutil.copytree(export, self.tidewell.out / f"forged-{promise}")
+        table = forged / name
         lines = table.read_bytes().splitlines(keepends=True)
         del lines[random.randrange(1, len(lines))]
         table.write_bytes(b"".join(lines))
-        self.history.probe("exports", "verify of an export less one row exits with", 1,
+        self.history.probe(promise, f"verify of an export less one row of {name} exits with", 1,
                            self.tidewell.run("verify", forged))
 
     def kept(self) -> list[str]:

@@ -7,6 +7,7 @@ import socket
 import subprocess
 from pathlib import Path
 
+from ..history import Span
 from ..launcher import Launcher
 from .relays import Relays
 
@@ -16,7 +17,8 @@ EXIT_S = 60
 PORT_KINDS = ["peer_port", "http_port", "mqtt_port"]
 ERROR = re.compile(r" ERROR |^(java|tidewell|io)\.\S*(Exception|Error)")
 CAUSED = re.compile("is damaged at|File too large|which a person gave up")
-SHARED_DAMAGE = "syncs is damaged."
+MISSING_SYNCS = "folder syncs, where files are missing"
+SHARED_DAMAGE = {"flipped_byte": "syncs is damaged.", "lost_syncs": MISSING_SYNCS}
 
 
 def free_ports() -> tuple[socket.socket, range]:
@@ -92,12 +94,16 @@ class Cluster:
         """Gives each one's exit code."""
         return {node: code for node, process in list(self.processes.items()) if (code := process.poll()) is not None}
 
-    def logged_errors(self, flipped: set[int]) -> list[str]:
-        """But for those that name what the audit did. Only a node with flipped bytes may find a shared file damaged."""
+    def logged_errors(self, spans: list[Span]) -> list[str]:
+        """But for those that name what the audit did. Only a node whose shared files were harmed may say so."""
+        def harmed(node: int, line: str) -> bool:
+            return any(span.fault in SHARED_DAMAGE and node in span.nodes and SHARED_DAMAGE[span.fault] in line
+                       for span in spans)
+
         return [f"{log.name}: {line}" for log in sorted(self.tidewell.out.glob("node[0-9]*.log"))
                 for line in log.read_text(errors="replace").splitlines()
                 if ERROR.search(line) and not CAUSED.search(line)
-                and not (SHARED_DAMAGE in line and int(log.stem.removeprefix("node")) in flipped)]
+                and not harmed(int(log.stem.removeprefix("node")), line)]
 
     def kill_all(self) -> None:
         self.kill(list(self.processes))

@@ -3,9 +3,10 @@ import random
 import time
 from collections.abc import Callable
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 from statistics import fmean
-from typing import Any
+from typing import Any, NamedTuple
 
 from ..checks.cases import same_kw
 from ..checks.notices import powers_kw
@@ -23,12 +24,19 @@ RESUMED_S = 10
 MARGIN_SHARE = 0.05
 
 
+class Given(NamedTuple):
+    action: str
+    asked: float
+    confirmed: float
+
+
 def play(seed: int, harm: Harm) -> None:
     """It comes after the record was collected, since the other checks take every epoch for an operator's."""
     harm.run.fleet.calm()
     room = ControlRoom(harm, seed)
     with harm.run.targets(harm.run.history.pools):
         room.order_through_faults()
+        room.compare_statement()
         room.order_through_a_restore()
 
 
@@ -40,6 +48,7 @@ class ControlRoom:
         self.chance = random.Random(f"orders {seed}")
         self.probe = partial(self.history.probe, "orders")
         self.numbers = [0]
+        self.given: list[Given] = []
 
     def order_through_faults(self) -> None:
         strikes: list[Callable[[list[int]], None]] = [
@@ -62,6 +71,17 @@ class ControlRoom:
                   if row["subject"] == "order"]
         self.probe("the orders that changes.csv lists", self.numbers[1:], list(map(int, listed)))
 
+    def compare_statement(self) -> None:
+        """It counts the seconds whose middle lies under an order."""
+        rows = self.run.nodes.get(f"/v1/pools/{self.pool.name}/statement.csv?day={self.run.statements.day}").table()
+        for action, column in ("stop", "stopped_s"), ("manual", "manual_s"):
+            spans = [(order, resume) for order, resume in pairwise(self.given) if order.action == action]
+            least_s = sum(round(resume.asked) - round(order.confirmed) for order, resume in spans)
+            most_s = sum(round(resume.confirmed) - round(order.asked) for order, resume in spans)
+            stated_s = sum(float(row[column] or 0) for row in rows)
+            self.history.probe("ordered", f"{column} of {stated_s} is from {least_s} to {most_s}", True,
+                               least_s <= stated_s <= most_s)
+
     def order_through_a_restore(self) -> None:
         number = self._give({"action": "stop"})
         self.probe("backup under a stop exits with", 0, self.run.records.command("backup", self.run.records.backup))
@@ -79,9 +99,11 @@ class ControlRoom:
 
     def _give(self, order: dict[str, Any]) -> int:
         say(f"order {order}")
+        asked = now()
         if (reply := self._post(order, self.numbers[-1])).status != 200:
             raise RuntimeError(f"{order}: {reply}")
         self.numbers.append(reply.json()["epoch"])
+        self.given.append(Given(order["action"], asked, now()))
         return self.numbers[-1]
 
     def _lose(self, fault: NodeFault, nodes: list[int]) -> None:

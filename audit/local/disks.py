@@ -45,3 +45,8 @@ def flipped_sync(data: Path, chance: random.Random) -> None:
         if written := [place for place, byte in enumerate(content) if byte]:
             content[chance.choice(written)] ^= 1 << chance.randrange(8)
             shared.write_bytes(content)
+
+
+def lose_syncs(data: Path, pattern: str) -> None:
+    for file in data.glob(f"syncs/{pattern}"):
+        file.unlink()

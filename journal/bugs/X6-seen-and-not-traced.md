@@ -45,6 +45,9 @@ The audit's runs were on 01682744, with a load of 40 to 60 on 32 cores.
 | none | `CountedEnergyTest`, seed 7 | A sound counter's records were bridged for minutes. | Its battery rested after a reboot, and the idle agent took a step that no setpoint explained for a coarse digit. Readings now explain one too (`CoarseCounterTest`). |
 | none | a calm pool on busy cores | Followers' timers gave marked notices seconds early. | [One judge](../decisions/one-judge.md#mended-later) |
 | C4 | the market's world, seeds 384, 478 and 931 | Two misses had no alarm, and a lapse had no warning for 5 s. | [N34](N34-three-ways-to-stay-quiet.md) |
+| E11 | 12001, 12002, 12004, 12005 | After a failover, a unit's burst reached 6.7 commands. | A successor replayed only the last 16 s of a unit's commands, and so forgot an older debt. It came with [the leader's sole planner](../decisions/leader-only.md). It now replays all since the budget was last whole. |
+| E61 | `starts`, 12017 | A second node of three was paused while a rested one warmed up. That one was up 3 s later, but no target was accepted for the 33 s of the pause. | The leader had dropped the stopped node after 0.4 s, so the paused one was one of two voters. Any restart has that window, and a warm-up makes it ten times as long. A node now warms up only if its pools have five replicas or more. |
+| none | by hand | Deleting `syncs/` on all nodes after a crash lost accepted targets, with no warning. | Each log now [reports that as damage](../decisions/missing-and-slow-syncs.md). |
 | none | 8704, 8706, 8711 | The audit's checks `3o`, `restated` and `1h` failed. | [X8](X8-three-checks-of-the-audit.md) |
 
 ## Not traced
@@ -63,7 +66,7 @@ None of these has a fix or a test.
 | C19 | drill `calm`, real, 9703 | Power overshot by 11.9% with no fault. | The simulator was up to 1.2 s behind. The run's files were not kept. |
 | none | the market's world, seed 462 | Power seemed to return after `operator_silent`. | 0.5.0 passes that seed. It looks like [P19](P19-beyond-the-schedule.md). |
 | none | `thousand-pools` | Two drills of three did not finish. | See [one judge](../decisions/one-judge.md). |
-| D2, D6 | 11010, 11015, 11017, 11018 | Bounds were up to 25% too wide for owners, and 57% for a shortfall. | The truth lay within them. |
+| D2, D6 | 11010, 11015, 11017, 11018, 12015 | Bounds were up to 48% too wide for energy, and 57% for a shortfall. | The truth lay within them. 5d42f7e7 states bounds as wide from the record of 12015. |
 | C15 | `staged`, 11027 | Two sound nodes streamed an `unconfirmed` for `seq` 83 under epoch 29, which went to `seq` 87. | It was raised 0.13 s after the third node woke with `seq` 83 in its socket, so it seems to be that node's, passed on. The promise allows that node the epoch. The check goes by the stream. |
 | C24 | `rejoin`, 11005 | A marked notice came 0.24 s after one that a shard's setpoints were not known to be stored. | Power stayed off its target for 8 s more. |
 | C50 | 11010, 11022 | One episode had two ids, 101 and 28 ms apart. | Each time a node raised `no_coordinator` with no fault near, on busy cores. |
@@ -73,7 +76,8 @@ None of these has a fix or a test.
 | C17 | `local`, 11024 | The streams of notices and of verdicts differed in 21 notices. | The three that were printed are a starting node's warnings under epoch 0. |
 | C55 | `local`, 11024 | Seven warnings of a coordinator had no alarm in time. | The nodes were starved, and the audit stalled for up to 0.4 s. |
 | C53 | `thousand-pools` | Two misses in each run had no alarm, and pools overshot by 169 to 325%. | Reported by the authors. |
-| none | by hand | Deleting `syncs/` on all nodes after a crash loses accepted targets, with no warning. | Since [mended](../decisions/missing-and-slow-syncs.md). |
+| C27 | `starts`, 12017 | One revision of 959 stated 343 kW, where units had been told at least 384. | Its coordinator had woken 0.5 s before, from a pause of 33 s, and had just given load to units that it took for silent. The revisions before and after it were right. |
+| C11, F1 | `answers`, 12006 | All units failed without admitting it. The first `short` came just after the check's 10 s. | An unmarked `unconfirmed` came after 3 s. No unit of that pool has a current meter. |
 
 ## Checks that were wrong
 
@@ -85,3 +89,6 @@ None of these has a fix or a test.
 | `listed` | 11005 to 11007, 11010, 11011 | A move is listed as a retirement. | As a change of `pool`, in both pools. Those histories keep that. |
 | `orders` | 11011 | An order is listed under the column `action`. It is `state`. | Each has one row. |
 | `tested` | 11010 | The failed phase is named after the word `FAILED`. It comes before. | That phase is named, and no other. |
+| `alarmed` | 12007 | An alarm whose end was never told ends with the next id. A node had ended that next one, and gone back to the first. | The same, unless that very node goes back. |
+| `ordered` | 12010 | `stopped_s` is within 1 s of four stops' length. It was 74 for 75.6. | It is exactly the seconds whose middle lay under a stop, which were 74. |
+| `syncs` | 12016 | Dispatch resumes once the one whole replica is back. With damage on a majority it waits, as the manual says. | It resumes after the manual's step, a restart of the damaged nodes. |
