@@ -64,8 +64,21 @@ class PrequalificationTest {
 
     @Test
     void aDipOf15PercentFailsPjmsTestToo() throws IOException {
+        // The limit that takes off 15% depends on how the planner has spread the load, so a first run finds it.
+        Run first = pjmWithLimitsCutTo(27);
+        Run run = pjmWithLimitsCutTo(27 * 0.85 * first.kw / kwInTheDip(first));
+
+        assertThat(kwInTheDip(run)).isCloseTo(0.85 * run.kw, withinPercentage(1));
+        assertThat(run.verdict.faults()).singleElement().asString().startsWith("phase 'full power': 4");
+    }
+
+    private static double kwInTheDip(Run run) {
+        return run.pool.wattsByMillis().ceilingEntry(512_000L).getValue() / 1e3;
+    }
+
+    private Run pjmWithLimitsCutTo(double pct) throws IOException {
         Profile whole = Profile.read("pjm");
-        Run run = run(
+        return run(
                 new Profile(
                         "",
                         null,
@@ -73,11 +86,8 @@ class PrequalificationTest {
                         whole.leastScorePct(),
                         whole.tracking(),
                         whole.phases().subList(2, 3)),
-                "units: 16, duration_s: 2, hardware: real, events: [{at_s: 500, do: derate, to_pct: 27.1, for_s: 20}]");
-
-        assertThat(run.pool.wattsByMillis().ceilingEntry(512_000L).getValue() / 1e3)
-                .isCloseTo(0.85 * run.kw, withinPercentage(3));
-        assertThat(run.verdict.faults()).singleElement().asString().startsWith("phase 'full power': 4");
+                "units: 16, duration_s: 2, hardware: real, events: [{at_s: 500, do: derate, to_pct: " + pct
+                        + ", for_s: 20}]");
     }
 
     @Test
