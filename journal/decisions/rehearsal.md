@@ -66,7 +66,7 @@ Nearly all targets of the 13 s after that restart were lost, in every row.
 ## Who may warm up
 
 The first rule was that all partners are ready. A drill then killed one node of three, and paused another while the first warmed up. The pool had no majority for 6 s, which it would have had before.
-So after a fault a node warms up only with five replicas. With three it must have been rested, or be new. **A crashed node of three thus still comes back cold**, and only a rehearsal beside the running node could mend that.
+So after a fault a node warms up only with five replicas. A rested node of three did so too at first. In an audit a second node was then paused, and the pool took no target for 33 s: its leader had already dropped the first from the vote. So that exception went. **A restarted node of three thus still comes back cold**, and only a rehearsal beside the running node could mend that.
 
 ## What it costs
 

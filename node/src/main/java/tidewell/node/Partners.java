@@ -11,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import tidewell.catalog.Directory;
 import tidewell.catalog.NodeAddress;
-import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.web.NodeClient;
 
@@ -21,9 +20,6 @@ final class Partners implements AutoCloseable {
 
     /** With these a pool can lose a second node meanwhile. After one fault, another is likely. */
     private static final int LEAST_REPLICAS = 5;
-
-    /** A node that a person has rested is being restarted in calm, so a bare majority will do. */
-    private static final int LEAST_REPLICAS_IF_RESTED = 3;
 
     private enum Answer {
         READY,
@@ -52,11 +48,7 @@ final class Partners implements AutoCloseable {
 
     /** Whether the node's pools would have enough replicas without it, if all others were well. */
     static boolean areEnough(int self, Directory stored) {
-        boolean rested = stored.nodeRow(self)
-                .filter(row -> row.getState() == NodeRow.State.RESTING)
-                .isPresent();
-        int least = rested ? LEAST_REPLICAS_IF_RESTED : LEAST_REPLICAS;
-        return groupsOf(self, stored).allMatch(pool -> pool.getReplicasCount() >= least);
+        return groupsOf(self, stored).allMatch(pool -> pool.getReplicasCount() >= LEAST_REPLICAS);
     }
 
     private static Stream<PoolRow> groupsOf(int self, Directory stored) {

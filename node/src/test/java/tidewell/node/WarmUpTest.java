@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.catalog.Directory;
 import tidewell.catalog.StoredNodes;
+import tidewell.catalog.wire.NodeRow;
 
 @Isolated
 class WarmUpTest {
@@ -74,11 +75,11 @@ class WarmUpTest {
     }
 
     @Test
-    void aRestedNodeWithALargeFleetWarmsUpUntilAnotherIsLostEvenIfItsRehearsalHangs() throws Exception {
-        try (var cluster = new TestCluster(folder, 3, null)) {
-            cluster.start(0, 1, 2);
+    void aNodeWithALargeFleetWarmsUpUntilAnotherIsLostEvenIfItsRehearsalHangs() throws Exception {
+        try (var cluster = new TestCluster(folder, 5, null)) {
+            cluster.start(0, 1, 2, 3, 4);
+            createPool(cluster, 5);
             enrolLargeFleet(cluster);
-            rest(cluster);
             cluster.stop(0);
             Eventually.holds(
                     "the others go on without it",
@@ -100,15 +101,12 @@ class WarmUpTest {
 
     @ParameterizedTest
     @CsvSource({"3, false", "5, true"})
-    void afterAFaultItWarmsUpOnlyIfItsPoolsCanLoseAnotherNode(int replicas, boolean warmsUp) throws Exception {
+    void evenARestedNodeWarmsUpOnlyIfItsPoolsCanLoseAnotherNode(int replicas, boolean warmsUp) throws Exception {
         try (var cluster = new TestCluster(folder, replicas, null)) {
             cluster.start(IntStream.range(0, replicas).toArray());
-            String pool = "pool,sold_kw,replicas\nnorth,100," + replicas + "\n";
-            Eventually.holds(
-                    "it is created",
-                    () -> cluster.send(0, "POST", "/v1/pools", "text/csv", pool).statusCode() == 200);
-            Eventually.holds(
-                    "its disk knows it", () -> stored(cluster).poolRow("north").isPresent());
+            createPool(cluster, replicas);
+            assertThat(Partners.areEnough(0, stored(cluster))).isEqualTo(warmsUp);
+            rest(cluster);
             cluster.stop(0);
 
             cluster.accepted(1, "north", 1, 0);
@@ -117,6 +115,15 @@ class WarmUpTest {
             Eventually.holds(
                     "it starts as it should", () -> warmUp(cluster, ON, INSTANT).isEmpty() != warmsUp);
         }
+    }
+
+    private static void createPool(TestCluster cluster, int replicas) throws Exception {
+        String pool = "pool,sold_kw,replicas\nnorth,100," + replicas + "\n";
+        Eventually.holds(
+                "it is created",
+                () -> cluster.send(0, "POST", "/v1/pools", "text/csv", pool).statusCode() == 200);
+        Eventually.holds(
+                "its disk knows it", () -> stored(cluster).poolRow("north").isPresent());
     }
 
     private static boolean othersAreReady(TestCluster cluster) {
@@ -136,13 +143,14 @@ class WarmUpTest {
                 () -> cluster.send(0, "POST", "/v1/nodes/0/rest", "application/json", "")
                                 .statusCode()
                         == 200);
-        Eventually.holds("its disk knows that", () -> Partners.areEnough(0, stored(cluster)));
+        Eventually.holds(
+                "its disk knows that",
+                () -> stored(cluster).nodeRow(0).orElseThrow().getState() == NodeRow.State.RESTING);
     }
 
     private static void enrolLargeFleet(TestCluster cluster) throws Exception {
-        cluster.enrol(null);
-        String units = IntStream.range(0, 30_000)
-                .mapToObj(number -> "n" + number + ",up,acme,cloud,5,5,10\n")
+        String units = IntStream.rangeClosed(0, 30_000)
+                .mapToObj(number -> "n" + number + ",north,acme,cloud,5,5,10\n")
                 .collect(Collectors.joining("", "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh\n", ""));
         Eventually.holds(
                 "they are enrolled",
