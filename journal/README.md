@@ -17,6 +17,7 @@ figures of their time. The [docs](../docs/README.md) describe today.
 - [Commands that are safe if nothing follows](decisions/safe-commands.md)
 - [Loads that cancel each other come off at their own pace](decisions/no-fighting.md)
 - [A pool that is on course keeps a command in reserve](decisions/a-command-in-reserve.md)
+- [Evidence of a trip](decisions/trip-evidence.md)
 
 ## Real batteries
 
@@ -61,6 +62,9 @@ figures of their time. The [docs](../docs/README.md) describe today.
 - [A node that has had peers never acts alone](decisions/never-alone.md)
 - [Liveness by node](decisions/node-liveness.md)
 - [Syncs that logs share](decisions/shared-syncs.md)
+- [A fence window that follows the links](decisions/fence-window.md)
+- [Shared files that are missing, and a slow disk beside a dead node](decisions/missing-and-slow-syncs.md)
+- [One measure of strain, and a fixed order of shedding](decisions/shedding.md)
 
 ## Shards and scale
 
@@ -91,6 +95,12 @@ figures of their time. The [docs](../docs/README.md) describe today.
 - [One tick for a node, and overload without silence](decisions/one-tick.md)
 - [A segment's file is made once](decisions/seal-once.md)
 - [The cost of each stage](decisions/stage-costs.md)
+- [What a small pool costs](decisions/cheap-pools.md)
+- [Only the leader estimates](decisions/leader-only.md)
+- [Links that come back quickly](decisions/native-tls.md)
+- [The estimator: a short way, and no single row](decisions/one-row.md)
+- [Rehearsing before a node starts](decisions/rehearsal.md)
+- [A survey that follows what changed](decisions/running-survey.md)
 
 ## The record and money
 
@@ -287,7 +297,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N29: A lost proposal lent its due time to a later target](bugs/N29-due-time-of-a-lost-proposal.md)
 - [N30: Some misses get no alarm (open)](bugs/N30-misses-with-no-alarm.md)
 - [N31: A repeated `short` could be too small](bugs/N31-size-of-a-repeated-short.md)
-- [N33: The first `short` of a jump can be too small in a pool with shards](bugs/N33-first-short-of-a-jump.md)
+- [N33: The first `short` of a jump can be too small in a pool with shards (partly open)](bugs/N33-first-short-of-a-jump.md)
 - [N34: Three ways in which the judge took one fact for another](bugs/N34-three-ways-to-stay-quiet.md)
 
 ### Power
@@ -320,7 +330,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P4f: A small pool is off its schedule after the last target is ramped down (open)](bugs/P4f-off-a-schedule-after-a-fall.md)
 - [P4g: Units with no lag overshoot a pool's first large move (open)](bugs/P4g-units-with-no-lag.md)
 - [P23: A tripped maker is covered a little late (open)](bugs/P23-a-late-cover.md)
-- [P22: With the shortest fence, a failover can leave the corridor (open)](bugs/P22-the-shortest-fence.md)
+- [P22: With the shortest fence, a failover can leave the corridor](bugs/P22-the-shortest-fence.md)
 - [P5: A meter's lag of over 10 s was accepted and cut](bugs/P5-very-late-meters.md)
 - [P6: `covered` and the power in time offered power that was not there](bugs/P6-power-in-time.md)
 - [P6b: Trial loads made a pool of sleepers stray at a target of zero](bugs/P6b-sleepers-strayed-at-zero.md)
@@ -340,6 +350,9 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P18: A retired unit got a second zero](bugs/P18-a-second-zero-for-a-retired-unit.md)
 - [P19: Power can pass the schedule after the operator falls silent (open)](bugs/P19-beyond-the-schedule.md)
 - [P21: A pool of sleepers offers more than comes in time](bugs/P21-sleepers-are-overrated.md)
+- [P1g: A pool overshoots when all its reports are nearly 4 s late](bugs/P1g-reports-at-the-edge-of-silence.md)
+- [P24: A strained successor took its units for silent](bugs/P24-thinned-reports-at-a-takeover.md)
+- [P24b: A successor took late reports for fresh ones](bugs/P24b-late-reports-at-a-takeover.md)
 
 ### Money
 
@@ -398,8 +411,8 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M16b: The audit held its own delay against a target's date](bugs/M16b-an-age-that-was-written-late.md)
 - [M17: Today's statement booked the future as shortfall](bugs/M17-requested-in-the-future.md)
 - [M18: Late commands and agents without counters](bugs/M18-late-commands-without-counters.md)
-- [M19: A few batteries that reverse in an instant deliver more than a statement's high bound (open)](bugs/M19-reversals-with-no-ramp.md)
-- [M20: A small pool's time in band is stated 5% too low (open)](bugs/M20-time-in-band-of-a-small-pool.md)
+- [M19: A few batteries that reverse in an instant delivered more than a statement's high bound](bugs/M19-reversals-with-no-ramp.md)
+- [M20: A small pool's time in band was stated 5% too low](bugs/M20-time-in-band-of-a-small-pool.md)
 - [M3j: A deposed leader had a new slot's records stored under the former one too](bugs/M3j-passed-back-by-a-deposed-leader.md)
 - [M3k: Under a target that had run out, a unit applied commands out of order](bugs/M3k-a-new-slot-under-a-target-that-ran-out.md)
 
