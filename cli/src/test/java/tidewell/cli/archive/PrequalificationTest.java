@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
@@ -77,6 +78,7 @@ class PrequalificationTest {
     }
 
     private Run pjmWithLimitsCutTo(double pct) throws IOException {
+        archive = Files.createTempDirectory(archive, "run");
         Profile whole = Profile.read("pjm");
         return run(
                 new Profile(
