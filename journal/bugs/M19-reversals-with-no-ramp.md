@@ -11,3 +11,20 @@ of a meter. They allowed a share of the energy in its place, which is too little
 **Fix.** Shapes are compared between the grid's lags, and [each turn has bounds of its own](../decisions/bounds.md#turns). Such a handful is still paid about 1.4% less than it gave, within its bounds. Its counters lack some of that.
 
 **Tests.** `StatedEnergyTest`, and the node world's check `PAID`.
+
+## A modelled fall that went past zero
+
+Found by: seed 92 of the node world, at 2a1a5ec8.
+
+**Showed.** A pool of one unit gave 12.2 kJ up, and its `_low` was 16.6 kJ. The unit was charging when its lease ran out and it was retired, so no counter ever showed that fall.
+
+**Causes.** Its first minute had eight records with small steps, which fitted a lag of 7.1 s. The next fitted 0.26 s. The later steps overtook the earlier ones,
+so the model fell past zero, and drew about 725 W of discharge for 9 s. And a fall's doubt was its net energy, spread evenly over its first 3 s, wherever the fall itself was drawn.
+So whatever lay later, or above that even level, stayed in `_low`.
+
+**Fix.** A modelled fall is paid only in a direction that the last record's setpoint or mean had. And at each instant its doubt reaches at least to zero.
+The even doubt stays, since it was calibrated to cover a fall that is slower than the model.
+
+**Left.** A step keeps the timing of the fit that it was drawn with. So a poor first fit still misplaces energy within records, and can draw a fall too long, which is paid but is not in `_low`.
+
+**Test.** `ModelledFallTest`, with that unit's records.

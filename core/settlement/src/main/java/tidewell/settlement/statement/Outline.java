@@ -1,10 +1,14 @@
 package tidewell.settlement.statement;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import tidewell.protocol.Counted;
 
 /** A unit's modelled power over one record or fall, as steps. One instance takes stretch after stretch. */
 final class Outline {
+    record Level(long fromMillis, long toMillis, long milliwatts) {}
+
     /** A model that shows less of a direction than this part of its counter is no guide to where the rest lay. */
     private static final double MOST_SCALE = 4;
 
@@ -66,13 +70,28 @@ final class Outline {
         long drawn = 0;
         for (int i = 0; i < steps; i++) {
             level += milliwatts[i];
-            long next = Math.round(level * (level > 0 ? upScale : downScale));
+            long next = scaled(level, upScale, downScale);
             sink.change(atMillis[i], next - drawn);
             drawn = next;
             energy += drawn * lengthMillis(i);
         }
         sink.change(endMillis, -drawn);
         return energy;
+    }
+
+    /** The power that is drawn with these scales, from each step to the next. */
+    List<Level> levels(double upScale, double downScale) {
+        List<Level> levels = new ArrayList<>(steps);
+        long level = 0;
+        for (int i = 0; i < steps; i++) {
+            level += milliwatts[i];
+            levels.add(new Level(atMillis[i], atMillis[i] + lengthMillis(i), scaled(level, upScale, downScale)));
+        }
+        return levels;
+    }
+
+    private static long scaled(long level, double upScale, double downScale) {
+        return Math.round(level * (level > 0 ? upScale : downScale));
     }
 
     private long lengthMillis(int step) {

@@ -144,12 +144,17 @@ final class UnitDoubt {
         possible.add(new Possible(command.setpointWatts(), endMillis + millis));
     }
 
-    /** A fall from this power was paid by the model. */
-    void modelledFall(long wattMillis, long watts, long fromMillis, long toMillis) {
+    /** A fall from this power was paid by the model. At each instant the bounds reach to none of it, however long it is drawn. */
+    void modelledFall(List<Outline.Level> drawn, long wattMillis, long watts, long fromMillis, long toMillis) {
         long millis = Math.min(toMillis - fromMillis, FALL_MILLIS);
         long leastWattMillis = watts * Math.min(millis, LEAST_FALL_MILLIS);
         long doubtWattMillis = Math.abs(wattMillis) > Math.abs(leastWattMillis) ? wattMillis : leastWattMillis;
-        eitherWay(Math.abs(doubtWattMillis), fromMillis, fromMillis + millis);
+        long evenMilliwatts = eitherWay(Math.abs(doubtWattMillis), fromMillis, fromMillis + millis);
+        for (Outline.Level level : drawn) {
+            long evenUntilMillis = Math.clamp(fromMillis + millis, level.fromMillis(), level.toMillis());
+            towardsZero(level.milliwatts(), evenMilliwatts, level.fromMillis(), evenUntilMillis);
+            towardsZero(level.milliwatts(), 0, evenUntilMillis, level.toMillis());
+        }
         payee.mayBeLess(wattMillis);
         payee.mayBeMore(doubtWattMillis);
     }
@@ -166,10 +171,21 @@ final class UnitDoubt {
         trippedWithNotes = false;
     }
 
-    private void eitherWay(long wattMillis, long fromMillis, long toMillis) {
+    /** Doubts as much of this power as is not in doubt already. */
+    private void towardsZero(long milliwatts, long doubtedMilliwatts, long fromMillis, long toMillis) {
+        sink.doubt(
+                fromMillis,
+                toMillis,
+                Math.max(0, milliwatts - doubtedMilliwatts),
+                Math.max(0, -milliwatts - doubtedMilliwatts));
+    }
+
+    /** Spreads the doubt evenly, and gives its power in milliwatts. */
+    private long eitherWay(long wattMillis, long fromMillis, long toMillis) {
         long millis = Math.max(1, toMillis - fromMillis);
         long milliwatts = Math.ceilDiv(wattMillis * 1_000, millis);
         sink.doubt(fromMillis, fromMillis + millis, milliwatts, milliwatts);
+        return milliwatts;
     }
 
     /** Passes on the most that was possible in each direction, until this time. */
