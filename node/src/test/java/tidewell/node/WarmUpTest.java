@@ -109,7 +109,7 @@ class WarmUpTest {
             rest(cluster);
             cluster.stop(0);
 
-            cluster.accepted(1, "north", 1, 0);
+            cluster.accepted(1, "north", 2, 0);
             Eventually.holds("the others are ready", () -> othersAreReady(cluster));
 
             Eventually.holds(
@@ -124,6 +124,8 @@ class WarmUpTest {
                 () -> cluster.send(0, "POST", "/v1/pools", "text/csv", pool).statusCode() == 200);
         Eventually.holds(
                 "its disk knows it", () -> stored(cluster).poolRow("north").isPresent());
+        // A new pool starts only while all of its nodes run.
+        cluster.accepted(1, "north", 1, 0);
     }
 
     private static boolean othersAreReady(TestCluster cluster) {
