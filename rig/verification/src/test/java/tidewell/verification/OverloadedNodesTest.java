@@ -13,7 +13,7 @@ class OverloadedNodesTest {
         Seeds seeds = Seeds.run(
                 "overloaded nodes",
                 seed -> NodeSeeds.SHIPPED.apply(FIRST_OVERLOADED_SEED + seed % FIRST_OVERLOADED_SEED),
-                30);
+                80);
         for (Check check : Check.values()) {
             seeds.assertKept(check);
         }
