@@ -2,7 +2,7 @@
 
 Found by: the audit.
 
-The audit's runs were on 01682744, with a load of 40 to 60 on 32 cores.
+The first runs were on 01682744, with a load of 40 to 60 on 32 cores. [The list of promises](../../audit/promises.md) gives the commit and load of those from 12001 on.
 
 | promise | run | what showed | what it was |
 | --- | --- | --- | --- |
@@ -66,7 +66,7 @@ None of these has a fix or a test.
 | C19 | drill `calm`, real, 9703 | Power overshot by 11.9% with no fault. | The simulator was up to 1.2 s behind. The run's files were not kept. |
 | none | the market's world, seed 462 | Power seemed to return after `operator_silent`. | 0.5.0 passes that seed. It looks like [P19](P19-beyond-the-schedule.md). |
 | none | `thousand-pools` | Two drills of three did not finish. | See [one judge](../decisions/one-judge.md). |
-| D2, D6 | 11010, 11015, 11017, 11018, 12015 | Bounds were up to 48% too wide for energy, and 57% for a shortfall. | The truth lay within them. 5d42f7e7 states bounds as wide from the record of 12015. |
+| D2, D6 | 11010, 11015, 11017, 11018, 12013, 12015 | Bounds were up to 48% too wide for energy, and 57% for a shortfall. | The truth lay within them. 5d42f7e7 states bounds as wide from the record of 12015. |
 | C15 | `staged`, 11027 | Two sound nodes streamed an `unconfirmed` for `seq` 83 under epoch 29, which went to `seq` 87. | It was raised 0.13 s after the third node woke with `seq` 83 in its socket, so it seems to be that node's, passed on. The promise allows that node the epoch. The check goes by the stream. |
 | C24 | `rejoin`, 11005 | A marked notice came 0.24 s after one that a shard's setpoints were not known to be stored. | Power stayed off its target for 8 s more. |
 | C50 | 11010, 11022 | One episode had two ids, 101 and 28 ms apart. | Each time a node raised `no_coordinator` with no fault near, on busy cores. |
@@ -77,7 +77,7 @@ None of these has a fix or a test.
 | C55 | `local`, 11024 | Seven warnings of a coordinator had no alarm in time. | The nodes were starved, and the audit stalled for up to 0.4 s. |
 | C53 | `thousand-pools` | Two misses in each run had no alarm, and pools overshot by 169 to 325%. | Reported by the authors. |
 | C27 | `starts`, 12017 | One revision of 959 stated 343 kW, where units had been told at least 384. | Its coordinator had woken 0.5 s before, from a pause of 33 s, and had just given load to units that it took for silent. The revisions before and after it were right. |
-| C11, F1 | `answers`, 12006 | All units failed without admitting it. The first `short` came just after the check's 10 s. | An unmarked `unconfirmed` came after 3 s. No unit of that pool has a current meter. |
+| C11, F1 | `answers`, 12006 | All units failed without admitting it. The first `short` came after 10.2 s, and the check allows 10. | An unmarked `unconfirmed` came after 2.5 s. No unit of that pool has a current meter. On 5d42f7e7 the same seed took 9.4 s. |
 
 ## Checks that were wrong
 
