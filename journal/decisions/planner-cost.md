@@ -49,7 +49,7 @@ out of reach now counts as four others when surveys are spaced, and not as ten. 
 Reading each unit's objects took 28 ms for a step of 2%, and flat rows took that to 4.4 ms (d9a0555). Three quarters of a plan is still the survey, which reads 9 MB.
 Keeping its sums up to date with each report would remove it, but would add to the cost of reports, which is the larger bill.
 
-[JMH](../../docs/internals/lab.md#micro-benchmarks) on 5 cores of a shared 32-core machine, in milliseconds. The last six rows alternate the three programs.
+[JMH](../../rig/lab/README.md#micro-benchmarks) on 5 cores of a shared 32-core machine, in milliseconds. The last six rows alternate the three programs.
 
 | step of 2%: 0.2.0 | now | full reversal: 0.2.0 | now | OpenEMS: read and solve | solve alone |
 | --- | --- | --- | --- | --- | --- |

@@ -4,7 +4,7 @@
 
 **Method.** The calls that each replica's planner got in the lab were captured, and played into fresh planners: 30,000 real units in pools of 5,000 at 95% activation, and 19,200 in pools of 200.
 Figures are profiles of the last 70 of 110 s. They are single runs on a busy machine, whose load alone moves them by a quarter. A drill of the larger pools had much the same profile.
-[`ReplayBenchmark`](../../docs/internals/lab.md#micro-benchmarks) does the same.
+[`ReplayBenchmark`](../../rig/lab/README.md#micro-benchmarks) does the same.
 
 | work, in ns a unit-second | pools of 5,000 | pools of 200 | change |
 | --- | --- | --- | --- |

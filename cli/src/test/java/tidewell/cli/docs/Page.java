@@ -32,13 +32,15 @@ record Page(String name, String text) {
     /** What a user reads. The journal is left out, since it tells of commands as they once were. */
     static List<Page> manual() throws IOException {
         var pages = new ArrayList<>(List.of(read("README.md"), read("CHANGELOG.md")));
-        pages.addAll(under("docs"));
-        pages.addAll(under("examples"));
+        for (String folder : List.of("docs", "examples", "core", "site", "rig")) {
+            pages.addAll(under(folder));
+        }
         return pages;
     }
 
+    /** Pages lie at most one folder down. Deeper ones, which other modules' builds are writing, are not walked. */
     static List<Page> under(String folder) throws IOException {
-        try (Stream<Path> files = Files.walk(ROOT.resolve(folder))) {
+        try (Stream<Path> files = Files.walk(ROOT.resolve(folder), 2)) {
             return files.map(file -> ROOT.relativize(file).toString())
                     .filter(name -> name.endsWith(".md"))
                     .sorted()

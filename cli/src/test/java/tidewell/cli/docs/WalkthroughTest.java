@@ -79,7 +79,7 @@ class WalkthroughTest {
         assertThat(terminal.follow("docs/operating/fleet.md", WalkthroughTest::onLocal))
                 .contains("Dry run, nothing was changed", "enrol u1 in north");
         terminal.follow("docs/reference/pool-settings.md", WalkthroughTest::onLocal);
-        terminal.follow("docs/reference/scenarios.md", WalkthroughTest::onLocal);
+        terminal.follow("rig/scenario/README.md", WalkthroughTest::onLocal);
     }
 
     @Test
