@@ -32,7 +32,7 @@ record Page(String name, String text) {
     /** What a user reads. The journal is left out, since it tells of commands as they once were. */
     static List<Page> manual() throws IOException {
         var pages = new ArrayList<>(List.of(read("README.md"), read("CHANGELOG.md")));
-        for (String folder : List.of("docs", "examples", "core", "site", "rig")) {
+        for (String folder : List.of("docs", "examples", "core", "edge", "site", "rig")) {
             pages.addAll(under(folder));
         }
         return pages;

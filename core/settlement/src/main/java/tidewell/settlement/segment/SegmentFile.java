@@ -24,7 +24,7 @@ import tidewell.settlement.wire.Withholding;
 
 /**
  * A sealed segment on disk, read a section at a time. Every read is checked against its CRC. A file that ends after
- * its link is a stub: it keeps the chain whole where the rows were given up. See docs/reference/archive-format.md.
+ * its link is a stub: it keeps the chain whole where the rows were given up. See core/settlement/formats.md.
  */
 public final class SegmentFile implements Segment {
     private static final byte[] MAGIC = "TIDEWELL".getBytes(US_ASCII);
