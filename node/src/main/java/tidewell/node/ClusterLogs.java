@@ -9,6 +9,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.Directory;
+import tidewell.catalog.UnitRows;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.UnitQuery;
@@ -80,8 +81,8 @@ final class ClusterLogs implements Logs, AutoCloseable {
                 throw HttpException.unavailable(page.getProblem());
             }
             page.getUnitsList()
-                    .forEach(found -> eachSlot.accept(
-                            found.getRow().getUnit().getName(), found.getRow().getLabelsMap()));
+                    .forEach(found ->
+                            eachSlot.accept(found.getRow().getUnit().getName(), UnitRows.labels(found.getRow())));
             query.setFromSlot(page.getNextSlot());
         } while (page.hasNextSlot());
     }

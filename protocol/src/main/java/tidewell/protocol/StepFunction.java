@@ -9,7 +9,15 @@ import tidewell.protocol.log.Steps;
 public final class StepFunction {
     private final TreeMap<Long, Long> wattsFrom = new TreeMap<>();
 
+    private final long wattsBefore;
+
     public StepFunction(Steps steps) {
+        this(steps, 0);
+    }
+
+    /** With another value than zero before the first step. */
+    public StepFunction(Steps steps, long wattsBefore) {
+        this.wattsBefore = wattsBefore;
         for (int i = 0; i < steps.getFromSCount(); i++) {
             wattsFrom.put(steps.getFromS(i), steps.getWatts(i));
         }
@@ -21,14 +29,14 @@ public final class StepFunction {
     }
 
     /** The number of the step that is in force, or -1 before the first. */
-    static int stepAt(Steps steps, long second) {
+    public static int stepAt(Steps steps, long second) {
         int found = Collections.binarySearch(steps.getFromSList(), second);
         return found >= 0 ? found : -found - 2;
     }
 
     public void set(long fromSecond, long untilSecond, long watts) {
         Map.Entry<Long, Long> after = wattsFrom.floorEntry(untilSecond);
-        wattsFrom.put(untilSecond, after == null ? 0 : after.getValue());
+        wattsFrom.put(untilSecond, after == null ? wattsBefore : after.getValue());
         wattsFrom.subMap(fromSecond, untilSecond).clear();
         wattsFrom.put(fromSecond, watts);
     }

@@ -5,10 +5,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tidewell.catalog.Contents.PageKey;
 import tidewell.catalog.wire.DatedChange;
 import tidewell.catalog.wire.Delta;
@@ -29,6 +32,7 @@ final class Draft {
     private final Set<String> concerned = new TreeSet<>();
     private final Set<String> withNewOwners = new TreeSet<>();
 
+    private final Set<String> withChangedAreas = new TreeSet<>();
     private Optional<Delta> regained = Optional.empty();
     private long versionForAllNodes;
     private long versionForWitnesses;
@@ -75,6 +79,15 @@ final class Draft {
 
     UnitRow unit(String pool, int slot) {
         return Codec.decode(UnitRow.parser(), pageOf(pool, slot).get(slot % Contents.PAGE_SLOTS));
+    }
+
+    /** A pool's slots as they would be. */
+    Stream<UnitRow> units(PoolRow pool) {
+        String name = pool.getSettings().getName();
+        return IntStream.range(0, pool.getPageVersionsCount())
+                .mapToObj(index -> new PageKey(name, index))
+                .flatMap(key -> Objects.requireNonNullElseGet(openPages.get(key), () -> storedRows(key)).stream())
+                .map(bytes -> Codec.decode(UnitRow.parser(), bytes));
     }
 
     /** Gives the unit the pool's next slot. */
@@ -167,6 +180,11 @@ final class Draft {
         return withNewOwners;
     }
 
+    /** The pools in which a unit that has an area, or had one, was written. */
+    Set<String> withChangedAreas() {
+        return withChangedAreas;
+    }
+
     static boolean retired(UnitRow row) {
         return row.getUnit().getStanding() == Unit.Standing.RETIRED;
     }
@@ -204,6 +222,7 @@ final class Draft {
         openPages.clear();
         concerned.clear();
         withNewOwners.clear();
+        withChangedAreas.clear();
         versionForAllNodes = 0;
         versionForWitnesses = 0;
         leavesTrace = false;
@@ -254,7 +273,11 @@ final class Draft {
         pool.setPageVersions(row.getUnit().getSlot() / Contents.PAGE_SLOTS, version());
     }
 
-    private static void count(PoolRow.Builder pool, UnitRow row, int step) {
+    private void count(PoolRow.Builder pool, UnitRow row, int step) {
+        if (!row.getUnit().getArea().isEmpty()
+                || !UnitRows.latest(row).getArea().isEmpty()) {
+            withChangedAreas.add(pool.getSettings().getName());
+        }
         if (!retired(row)) {
             pool.setUnits(pool.getUnits() + step);
             pool.setDirectUnits(pool.getDirectUnits() + (row.getUnit().getDirect() ? step : 0));
@@ -266,8 +289,10 @@ final class Draft {
 
     private List<ByteString> pageOf(String pool, int slot) {
         return openPages.computeIfAbsent(
-                new PageKey(pool, slot / Contents.PAGE_SLOTS),
-                key -> new ArrayList<>(
-                        base.page(pool, key.index()).map(Contents::encodedRows).orElse(List.of())));
+                new PageKey(pool, slot / Contents.PAGE_SLOTS), key -> new ArrayList<>(storedRows(key)));
+    }
+
+    private List<ByteString> storedRows(PageKey key) {
+        return base.page(key.pool(), key.index()).map(Contents::encodedRows).orElse(List.of());
     }
 }

@@ -5,13 +5,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import tidewell.catalog.wire.UnitEdit;
 import tidewell.catalog.wire.UnitRow;
 import tidewell.input.Labels;
 
 /** The labels in one request's rows, and their limits. */
 final class LabelEditor {
-    private final Spellings groups = new Spellings();
+    /** A second spelling would leave units out of their group's test, or of their area's limit. */
+    private final Map<String, Spellings> spellings =
+            new TreeMap<>(Map.of(Labels.GROUP, new Spellings(), Labels.AREA, new Spellings()));
+
     private final Set<String> requested = new HashSet<>();
     private final Set<String> enrolled = new HashSet<>();
 
@@ -23,21 +27,22 @@ final class LabelEditor {
             }
         });
         if (!restores) {
-            groups.requested(edit.getLabelsOrDefault(Labels.GROUP, ""), edit.getLine());
+            spellings.forEach((column, names) -> names.requested(edit.getLabelsOrDefault(column, ""), edit.getLine()));
         }
     }
 
     /** Comes after all that is requested. */
-    void enrolled(UnitRow row, boolean keepsGroup) {
-        enrolled.addAll(row.getLabelsMap().keySet());
-        groups.enrolled(row.getLabelsOrDefault(Labels.GROUP, ""), keepsGroup);
+    void enrolled(UnitRow row, Predicate<String> keeps) {
+        Map<String, String> labels = UnitRows.labels(row);
+        enrolled.addAll(labels.keySet());
+        spellings.forEach((column, names) -> names.enrolled(labels.getOrDefault(column, ""), keeps.test(column)));
     }
 
     /** A second spelling would leave units out of their group's test. */
     void check() {
-        groups.forEachClash((problem, line) -> {
-            throw Tally.refusal(line, "group " + problem);
-        });
+        spellings.forEach((column, names) -> names.forEachClash((problem, line) -> {
+            throw Tally.refusal(line, column + " " + problem);
+        }));
         var all = new TreeSet<>(enrolled);
         if (all.addAll(requested)
                 && all.stream().filter(column -> column.startsWith(Labels.TAG)).count() > Labels.MAX_TAGS) {
@@ -51,6 +56,7 @@ final class LabelEditor {
     static Map<String, String> merged(Map<String, String> old, UnitEdit edit) {
         var labels = new TreeMap<>(old);
         labels.putAll(edit.getLabelsMap());
+        labels.remove(Labels.AREA);
         labels.values().removeIf(String::isEmpty);
         if (Labels.bytes(labels) > Labels.MAX_BYTES) {
             throw Tally.refusal(

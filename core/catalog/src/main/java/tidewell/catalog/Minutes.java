@@ -1,5 +1,6 @@
 package tidewell.catalog;
 
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,12 @@ final class Minutes {
     private int changed;
     private int unitBytes;
     private int unlistedChanges;
+
+    /** As ISO 8601 writes it. One that ends at the largest number has no end. */
+    static String stretch(long fromSecond, long untilSecond) {
+        return Instant.ofEpochSecond(fromSecond) + "/"
+                + (untilSecond == Long.MAX_VALUE ? ".." : Instant.ofEpochSecond(untilSecond));
+    }
 
     void note(String pool, Subject subject, String name, Differences differences) {
         if (!differences.none()) {

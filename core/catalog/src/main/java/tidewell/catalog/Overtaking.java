@@ -16,6 +16,7 @@ final class Overtaking {
     private enum Subject {
         POOLS,
         UNITS,
+        LIMITS,
         NODES
     }
 
@@ -52,6 +53,7 @@ final class Overtaking {
         return switch (request.getKindCase()) {
             case POOLS, SCHEDULE, ENERGY_SCHEDULE, TRIAL -> Optional.of(Subject.POOLS);
             case UNITS -> Optional.of(Subject.UNITS);
+            case LIMITS -> Optional.of(Subject.LIMITS);
             case NODES -> Optional.of(Subject.NODES);
             // The first two change nothing that a client has set.
             case RESTORE, ENLIST, FIND_UNIT, LIST_UNITS, LIST_LABELS, SURVEY, WHERE_LOGS_ARE, KIND_NOT_SET ->

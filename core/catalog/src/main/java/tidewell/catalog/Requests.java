@@ -19,6 +19,7 @@ final class Requests {
             case SCHEDULE -> new ScheduleEditor(draft, tally, request.getSchedule()).apply();
             case ENERGY_SCHEDULE -> new ScheduleEditor(draft, tally, request.getEnergySchedule()).apply();
             case TRIAL -> new TrialEditor(draft, tally, request.getTrial()).apply();
+            case LIMITS -> new LimitEditor(draft, tally, request.getLimits()).apply();
             case UNITS -> new UnitEditor(draft, tally, request.getUnits()).apply();
             case NODES -> new NodeEditor(draft, tally).apply(request.getNodes());
             case FIND_UNIT ->
@@ -28,7 +29,7 @@ final class Requests {
             case LIST_UNITS -> list(request.getListUnits(), contents, outcome);
             case LIST_LABELS ->
                 contents.units()
-                        .flatMap(found -> found.getRow().getLabelsMap().keySet().stream())
+                        .flatMap(found -> UnitRows.labels(found.getRow()).keySet().stream())
                         .distinct()
                         .sorted()
                         .forEach(outcome::addLabelColumns);
@@ -38,6 +39,10 @@ final class Requests {
             case SURVEY -> outcome.addAllNodes(census.survey(contents.directory()));
             case KIND_NOT_SET ->
                 throw new InputException("the catalog's leader does not know this request. Upgrade it.");
+        }
+        Areas.followUnits(draft, tally.minutes());
+        if (request.hasLimits() || request.hasUnits()) {
+            LimitEditor.checkSize(draft);
         }
         if (request.hasSignature()) {
             tally.minutes().file(request.getSignature(), draft, tally, census);
@@ -53,7 +58,7 @@ final class Requests {
         contents.directory().poolRow(query.getPool()).ifPresent(pool -> {
             contents.units(pool, query.getFromSlot())
                     .limit(Catalog.MAX_UNITS_LISTED)
-                    .filter(found -> Labels.match(found.getRow().getLabelsMap(), query.getLabelsMap()))
+                    .filter(found -> Labels.match(UnitRows.labels(found.getRow()), query.getLabelsMap()))
                     .forEach(outcome::addUnits);
             if (pool.getSlots() - query.getFromSlot() > Catalog.MAX_UNITS_LISTED) {
                 outcome.setNextSlot(query.getFromSlot() + Catalog.MAX_UNITS_LISTED);

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -60,12 +61,9 @@ final class ScheduleEditor {
     }
 
     void apply() {
-        long past = request.getEditsList().stream()
+        tally.warnOfThePast(request.getEditsList().stream()
                 .filter(edit -> edit.getUntilS() <= request.getNowS())
-                .count();
-        if (past > 0) {
-            tally.warn("rows that lie in the past, which stays as it was: " + past);
-        }
+                .count());
         request.getEditsList().stream()
                 .sorted(Comparator.comparingLong(ScheduleEdit::getFromS))
                 .collect(groupingBy(ScheduleEdit::getPool, TreeMap::new, toList()))
@@ -114,8 +112,7 @@ final class ScheduleEditor {
                 .flatMap(schedule -> Stream.of(schedule.getUp(), schedule.getDown(), schedule.getEnergy()))
                 .forEach(steps -> starts.addAll(steps.getFromSList()));
         for (long from : starts.tailSet(request.getNowS())) {
-            Long until = starts.higher(from);
-            String stretch = Instant.ofEpochSecond(from) + "/" + (until == null ? ".." : Instant.ofEpochSecond(until));
+            String stretch = Minutes.stretch(from, Objects.requireNonNullElse(starts.higher(from), Long.MAX_VALUE));
             Award old = Award.at(before, from);
             Award award = Award.at(after, from);
             tally.minutes()

@@ -33,6 +33,12 @@ final class Tally {
         }
     }
 
+    void warnOfThePast(long rows) {
+        if (rows > 0) {
+            warn("rows that lie in the past, which stays as it was: " + rows);
+        }
+    }
+
     Minutes minutes() {
         return minutes;
     }

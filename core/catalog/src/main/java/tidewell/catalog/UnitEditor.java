@@ -38,6 +38,7 @@ final class UnitEditor {
         final boolean givesMaker;
         final boolean givesOwner;
         final boolean givesGroup;
+        final boolean givesArea;
 
         @Nullable
         String pool;
@@ -49,6 +50,11 @@ final class UnitEditor {
             givesMaker = edit.hasMaker();
             givesOwner = edit.hasOwner();
             givesGroup = edit.containsLabels(Labels.GROUP);
+            givesArea = edit.containsLabels(Labels.AREA);
+        }
+
+        boolean gives(String label) {
+            return label.equals(Labels.AREA) ? givesArea : givesGroup;
         }
     }
 
@@ -139,7 +145,7 @@ final class UnitEditor {
         var unit = UnitRows.latest(found.getRow());
         boolean serves = unit.getStanding() != Standing.RETIRED;
         units.enrolled(unit.getName(), serves);
-        labels.enrolled(found.getRow(), serves && (whereabouts == null || !whereabouts.givesGroup));
+        labels.enrolled(found.getRow(), label -> serves && (whereabouts == null || !whereabouts.gives(label)));
         makers.enrolled(unit.getMaker(), serves && (whereabouts == null || !whereabouts.givesMaker));
         owners.enrolled(ownerNow(unit), serves && Owners.isChanging(unit, request.getAskedUs()));
         owners.enrolled(unit.getOwner(), serves && (whereabouts == null || !whereabouts.givesOwner));
@@ -191,6 +197,7 @@ final class UnitEditor {
     /** Any such value may be one that the old pool has missed, though its slot here has it. */
     private static boolean describesUnit(UnitEdit edit) {
         return edit.hasStanding()
+                || edit.containsLabels(Labels.AREA)
                 || edit.hasOwner()
                 || edit.hasMaker()
                 || edit.hasDirect()
@@ -376,6 +383,7 @@ final class UnitEditor {
                 .setMeterErrorPermille(
                         edit.hasMeterErrorPermille() ? edit.getMeterErrorPermille() : old.getMeterErrorPermille())
                 .setCommandGapMs(edit.hasCommandGapMs() ? edit.getCommandGapMs() : old.getCommandGapMs())
+                .setArea(edit.getLabelsOrDefault(Labels.AREA, old.getArea()))
                 .setStanding(edit.hasStanding() ? edit.getStanding() : old.getStanding())
                 .build();
     }
@@ -482,6 +490,7 @@ final class UnitEditor {
                 .note("meter_lag_ms", old.getMeterLagMs(), unit.getMeterLagMs())
                 .note("command_gap_ms", old.getCommandGapMs(), unit.getCommandGapMs())
                 .note(FleetRow.METER_ERROR, old.getMeterErrorPermille() / 10.0, unit.getMeterErrorPermille() / 10.0)
+                .note(Labels.AREA, old.getArea(), unit.getArea())
                 .note("owner", old.getOwner(), unit.getOwner())
                 .note(
                         "former_owner",

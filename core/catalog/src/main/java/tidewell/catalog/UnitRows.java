@@ -1,11 +1,25 @@
 package tidewell.catalog;
 
+import java.util.Map;
+import java.util.TreeMap;
 import tidewell.catalog.wire.UnitRow;
+import tidewell.input.Labels;
 import tidewell.protocol.log.Unit;
 
 /** A retired slot keeps the values that its record was made under, and later changes stand beside them. */
 public final class UnitRows {
     private UnitRows() {}
+
+    /** By column. The area is stored in the unit, since its pool needs it. */
+    public static Map<String, String> labels(UnitRow row) {
+        String area = latest(row).getArea();
+        if (area.isEmpty()) {
+            return row.getLabelsMap();
+        }
+        var labels = new TreeMap<>(row.getLabelsMap());
+        labels.put(Labels.AREA, area);
+        return labels;
+    }
 
     /** The unit as the desk has last described it. */
     public static Unit latest(UnitRow row) {

@@ -130,7 +130,7 @@ record Uptake(
     }
 
     /** What any replica has applied is committed. That of a pool speaks for its shards too. No listing may still call it pending. */
-    private static boolean logged(PoolRow pool, long version, Census census) {
+    static boolean logged(PoolRow pool, long version, Census census) {
         return census.latest(pool).anyMatch(report -> report.getEnrolmentVersion() >= version)
                 && Dating.isDone(pool, version);
     }

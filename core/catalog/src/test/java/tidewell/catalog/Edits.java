@@ -9,6 +9,7 @@ import tidewell.catalog.wire.PoolEdit;
 import tidewell.catalog.wire.PoolEdits;
 import tidewell.catalog.wire.UnitEdit;
 import tidewell.catalog.wire.UnitEdits;
+import tidewell.protocol.AreaLimits;
 import tidewell.protocol.log.PoolSettings;
 
 /** Requests for tests. */
@@ -74,6 +75,18 @@ final class Edits {
 
     static CatalogRequest.Builder fleet(int units, int pools) {
         return units(IntStream.range(0, units).mapToObj(i -> unit("u" + i, "p" + i % pools)));
+    }
+
+    /** On discharge, from second 0 and with no end. */
+    static CatalogRequest.Builder limit(String area, long watts, String reference) {
+        var request = CatalogRequest.newBuilder();
+        request.getLimitsBuilder()
+                .addEditsBuilder()
+                .setArea(area)
+                .setUntilS(AreaLimits.NO_END)
+                .setUpW(watts)
+                .setReference(reference);
+        return request;
     }
 
     static CatalogRequest.Builder state(int node, NodeRow.State state) {

@@ -238,6 +238,24 @@ class SavedFleetTest {
         assertThat(settings.getReadingChanges()).isPositive();
     }
 
+    @Test
+    void poolsThatWereSavedAtDifferentTimesAllGetTheNewerLimit() throws InterruptedException {
+        cluster.insist(
+                0,
+                Edits.units(Stream.of("p0", "p1")
+                        .map(pool -> Edits.unit("in-" + pool, pool).putLabels("area", "F7"))));
+        cluster.insist(0, Edits.limit("F7", 8_000, "A"));
+        SavedFleet older = save(() -> {});
+        cluster.insist(0, Edits.limit("F7", 2_000, "A"));
+
+        restore(save(() -> {}).toBuilder().setPools(0, older.getPools(0)).build());
+
+        assertThat(List.of("p0", "p1"))
+                .map(pool -> cluster.pool(pool).getSettings().getLimits(0).getUp())
+                .allMatch(up ->
+                        up.getPart() == 0.5 && up.getLimit().getWattsList().equals(List.of(2_000L)));
+    }
+
     private void restore(SavedFleet fleet) {
         cluster = new Cluster(root.resolve("new"), 3, 2);
         assertThat(cluster.insist(0, CatalogRequest.newBuilder().setRestore(fleet))

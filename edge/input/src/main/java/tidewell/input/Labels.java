@@ -6,14 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 
-/** The columns that only describe a unit, and by which lists and queries select units. Dispatch never sees them. */
+/** The columns that describe a unit, and by which lists and queries select units. Dispatch sees only the area. */
 public final class Labels {
+    public static final String AREA = "area";
     public static final String CONNECTION = "connection_id";
     public static final String GROUP = "group";
     public static final String TAG = "tag_";
 
     /** As messages and routes name them. */
-    public static final List<String> COLUMNS = List.of(CONNECTION, GROUP, TAG + "*");
+    public static final List<String> COLUMNS = List.of(CONNECTION, GROUP, AREA, TAG + "*");
 
     /** Stands for no value, where an empty cell would leave the value as it is. */
     public static final String NONE = "(none)";
@@ -31,6 +32,7 @@ public final class Labels {
     public static boolean isColumn(String column) {
         return column.equals(CONNECTION)
                 || column.equals(GROUP)
+                || column.equals(AREA)
                 || (column.startsWith(TAG) && TAG_COLUMN.matcher(column).matches());
     }
 

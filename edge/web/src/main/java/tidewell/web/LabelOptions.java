@@ -17,6 +17,9 @@ public final class LabelOptions {
     @Option(names = "--group", paramLabel = "NAME", description = "Only the units of this group.")
     private @Nullable String group;
 
+    @Option(names = "--area", paramLabel = "NAME", description = "Only the units in this area of the grid.")
+    private @Nullable String area;
+
     @Option(names = "--connection-id", paramLabel = "ID", description = "Only the units at this grid connection.")
     private @Nullable String connection;
 
@@ -35,6 +38,9 @@ public final class LabelOptions {
         }
         if (group != null) {
             wanted.put(Labels.GROUP, group);
+        }
+        if (area != null) {
+            wanted.put(Labels.AREA, area);
         }
         if (connection != null) {
             wanted.put(Labels.CONNECTION, connection);

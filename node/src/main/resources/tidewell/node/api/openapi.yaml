@@ -304,6 +304,68 @@ paths:
           description: What changed, or in a dry run would change.
           content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/limits:
+    get:
+      operationId: listLimits
+      tags: [fleet]
+      x-access: read_filtered
+      summary: Lists the grid's limits that have not ended, in the areas of the pools that the caller may read
+      parameters:
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200":
+          description: The limits, and each pool's part of them.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Limits"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: editLimits
+      tags: [fleet]
+      x-access: administer
+      summary: Loads the grid's limits, all rows or none
+      description: >-
+        The columns are area, from, until, max_up_kw, max_down_kw and reference. A row replaces what its area had under its
+        reference for that time. Of several references the least holds. It is confirmed once every pool in the area has logged it.
+      parameters:
+        - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/ticket"
+        - $ref: "#/components/parameters/file"
+        - $ref: "#/components/parameters/tableZone"
+        - $ref: "#/components/parameters/ignore"
+        - $ref: "#/components/parameters/move"
+        - $ref: "#/components/parameters/oddRatings"
+      requestBody:
+        required: true
+        content:
+          text/csv: {schema: {type: string}}
+      responses:
+        "200":
+          description: What changed, or in a dry run would change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/limits/withdraw:
+    post:
+      operationId: withdrawLimits
+      tags: [fleet]
+      x-access: administer
+      summary: Lifts the grid's limits, both ways
+      description: The columns are area, and optionally from, until and reference. A row with no reference lifts all of its area's.
+      parameters:
+        - $ref: "#/components/parameters/dryRun"
+        - $ref: "#/components/parameters/ticket"
+        - $ref: "#/components/parameters/file"
+        - $ref: "#/components/parameters/tableZone"
+        - $ref: "#/components/parameters/ignore"
+        - $ref: "#/components/parameters/move"
+        - $ref: "#/components/parameters/oddRatings"
+      requestBody:
+        required: true
+        content:
+          text/csv: {schema: {type: string}}
+      responses:
+        "200":
+          description: What changed, or in a dry run would change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Changes"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/schedule:
     get:
       operationId: listSchedule
@@ -372,6 +434,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pool"
         - $ref: "#/components/parameters/fromSlot"
+        - $ref: "#/components/parameters/area"
         - $ref: "#/components/parameters/connectionId"
         - $ref: "#/components/parameters/group"
         - $ref: "#/components/parameters/tag"
@@ -471,7 +534,7 @@ paths:
       summary: Names the labels that any unit has
       responses:
         "200":
-          description: Of connection_id, group and tags. A grid operator is shown no tags.
+          description: Of connection_id, group, area and tags. A grid operator is shown no tags.
           content:
             application/json:
               schema: {type: object, required: [columns], properties: {columns: {type: array, items: {type: string}}}}
@@ -689,6 +752,7 @@ paths:
           in: query
           description: Only the rows of this shard, or with `none` those of the pool's own log. Not with as_of or seal.
           schema: {type: string}
+        - $ref: "#/components/parameters/area"
         - $ref: "#/components/parameters/connectionId"
         - $ref: "#/components/parameters/group"
         - $ref: "#/components/parameters/tag"
@@ -714,6 +778,7 @@ paths:
         - $ref: "#/components/parameters/unitQuery"
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/seal"
+        - $ref: "#/components/parameters/area"
         - $ref: "#/components/parameters/connectionId"
         - $ref: "#/components/parameters/group"
         - $ref: "#/components/parameters/tag"
@@ -739,6 +804,7 @@ paths:
         - $ref: "#/components/parameters/unitQuery"
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/seal"
+        - $ref: "#/components/parameters/area"
         - $ref: "#/components/parameters/connectionId"
         - $ref: "#/components/parameters/group"
         - $ref: "#/components/parameters/tag"
@@ -763,6 +829,7 @@ paths:
         - $ref: "#/components/parameters/unitQuery"
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/seal"
+        - $ref: "#/components/parameters/area"
         - $ref: "#/components/parameters/connectionId"
         - $ref: "#/components/parameters/group"
         - $ref: "#/components/parameters/tag"
@@ -820,6 +887,7 @@ paths:
         - $ref: "#/components/parameters/unitQuery"
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/seal"
+        - $ref: "#/components/parameters/area"
         - $ref: "#/components/parameters/connectionId"
         - $ref: "#/components/parameters/group"
         - $ref: "#/components/parameters/tag"
@@ -909,6 +977,7 @@ paths:
         - $ref: "#/components/parameters/unitQuery"
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/seal"
+        - $ref: "#/components/parameters/area"
         - $ref: "#/components/parameters/connectionId"
         - $ref: "#/components/parameters/group"
         - $ref: "#/components/parameters/tag"
@@ -945,9 +1014,10 @@ paths:
       parameters:
         - $ref: "#/components/parameters/pool"
         - {name: day, in: query, required: true, schema: {type: string}}
-        - {name: by, in: query, description: "connection_id, group or a tag.", schema: {type: string}}
+        - {name: by, in: query, description: "connection_id, group, area or a tag.", schema: {type: string}}
         - {name: step, in: query, schema: {enum: [5m, 15m], default: 15m}}
         - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/area"
         - $ref: "#/components/parameters/connectionId"
         - $ref: "#/components/parameters/group"
         - $ref: "#/components/parameters/tag"
@@ -1310,6 +1380,7 @@ components:
       in: query
       description: What messages call the table.
       schema: {type: string}
+    area: {name: area, in: query, description: "Only the units that are in this area of the grid now.", schema: {type: string}}
     connectionId: {name: connection_id, in: query, description: "Only the units that are at this grid connection now.", schema: {type: string}}
     group: {name: group, in: query, description: "Only the units that are in this group now.", schema: {type: string}}
     tag: {name: "tag_*", in: query, explode: true, description: "Only the units that have these tags now, such as tag_feeder=F7.", schema: {type: object, additionalProperties: {type: string}}}
@@ -1591,6 +1662,30 @@ components:
         counts: {type: object, additionalProperties: {type: integer}}
         changes: {type: array, items: {type: string}, description: "The first hundred."}
         warnings: {type: array, items: {type: string}}
+    Limits:
+      type: object
+      properties:
+        limits:
+          type: array
+          items:
+            type: object
+            properties:
+              area: {type: string}
+              from: {type: string, format: date-time}
+              until: {type: string, format: date-time, description: Left out if it has no end.}
+              max_up_kw: {type: number, description: Left out if it sets no limit that way.}
+              max_down_kw: {type: number, description: Left out if it sets no limit that way.}
+              reference: {type: string}
+        parts:
+          type: array
+          items:
+            type: object
+            description: How much of an area's limits one pool may use, from 0 to 1.
+            properties:
+              area: {type: string}
+              pool: {type: string}
+              up: {type: number}
+              down: {type: number}
     Scheduled:
       type: object
       required: [pool, from, until]
@@ -1650,7 +1745,7 @@ components:
         owner_from: {type: string, description: "Only while a change of owner is still to come."}
         pending: {type: boolean, description: "The pool is not known to have taken the last change of owner, and until then pays by what it had."}
         owner_since: {type: string, description: "From when the record names the owner, if a sale of this slot has come into force."}
-        labels: {type: object, additionalProperties: {type: string}, description: "Its connection_id, group and tags, if it has any."}
+        labels: {type: object, additionalProperties: {type: string}, description: "Its connection_id, group, area and tags, if it has any."}
     Order:
       type: object
       required: [number, action, state]

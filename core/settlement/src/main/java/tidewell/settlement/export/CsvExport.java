@@ -186,9 +186,11 @@ public final class CsvExport {
     }
 
     public static void units(String pool, List<Unit> bySlot, Predicate<Unit> superseded, OutputStream out) {
+        boolean areas = bySlot.stream().anyMatch(unit -> !unit.getArea().isEmpty());
         var table = TableWriter.to(
                 out,
-                "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,owner,standing,superseded,meter_lag_ms,command_gap_ms,former_owner,owner_from,meter_error_pct");
+                "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,owner,standing,superseded,meter_lag_ms,command_gap_ms,former_owner,owner_from,meter_error_pct"
+                        + (areas ? ",area" : ""));
         for (Unit unit : bySlot) {
             table.text(unit.getName());
             table.text(pool).text(unit.getMaker()).text(unit.getDirect() ? "direct" : "cloud");
@@ -203,7 +205,11 @@ public final class CsvExport {
             table.text(former.map(FormerOwner::getOwner).orElse(""));
             table.text(former.map(last -> Times.text(last.getUntilUs() / 1_000_000 * 1_000_000))
                     .orElse(""));
-            table.number(unit.getMeterErrorPermille() / 10.0).endRow();
+            table.number(unit.getMeterErrorPermille() / 10.0);
+            if (areas) {
+                table.text(unit.getArea());
+            }
+            table.endRow();
         }
         table.flush();
     }

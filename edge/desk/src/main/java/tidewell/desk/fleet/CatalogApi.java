@@ -14,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ import tidewell.catalog.Lineups;
 import tidewell.catalog.NodeAddress;
 import tidewell.catalog.PoolSetting;
 import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.LimitEdits;
 import tidewell.catalog.wire.NodeEdits;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.NodeRow.State;
@@ -92,6 +94,17 @@ public final class CatalogApi {
                 .post("/v1/pools", Access.ADMINISTER, tableKeys("leap"), api::editPools)
                 .get("/v1/schedule", Access.READ_FILTERED, List.of("stale"), api::listSchedule)
                 .post("/v1/schedule", Access.ADMINISTER, tableKeys("zone"), api::editSchedule)
+                .get(LimitsCommand.ROUTE, Access.READ_FILTERED, List.of("stale"), api::listLimits)
+                .post(
+                        LimitsCommand.ROUTE,
+                        Access.ADMINISTER,
+                        tableKeys("zone"),
+                        request -> api.editLimits(request, LimitSheet::read))
+                .post(
+                        LimitsCommand.WITHDRAW_ROUTE,
+                        Access.ADMINISTER,
+                        tableKeys("zone"),
+                        request -> api.editLimits(request, LimitSheet::readWithdrawals))
                 .get(
                         "/v1/pools/{pool}/units",
                         Access.READ,
@@ -197,6 +210,17 @@ public final class CatalogApi {
         return change(
                 request,
                 energy ? question().setEnergySchedule(edits) : question().setSchedule(edits));
+    }
+
+    private Response listLimits(Request request) throws InterruptedException {
+        return Response.json(
+                LimitSheet.list(readable(request).map(PoolRow::getSettings).toList(), clock.wallSeconds()));
+    }
+
+    private Response editLimits(Request request, Function<Sheet, LimitEdits.Builder> reader)
+            throws IOException, InterruptedException {
+        var edits = reader.apply(sheet(request, MAX_POOLS_BYTES));
+        return change(request, question().setLimits(edits.setNowS(clock.wallSeconds())));
     }
 
     private Response editUnits(Request request) throws IOException, InterruptedException {

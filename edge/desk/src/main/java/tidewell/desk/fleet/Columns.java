@@ -31,6 +31,14 @@ final class Columns {
         out.flush();
     }
 
+    static void print(PrintWriter out, List<String> header, List<List<String>> body, boolean csv) {
+        if (csv) {
+            printCsv(out, header, body);
+        } else {
+            print(out, header, body);
+        }
+    }
+
     /** As a table that can be applied again. */
     static void printCsv(PrintWriter out, List<String> header, List<List<String>> body) {
         var table = new TableWriter(out, header);

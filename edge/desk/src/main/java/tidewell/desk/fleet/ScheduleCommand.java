@@ -35,11 +35,7 @@ public final class ScheduleCommand implements Subcommand {
             List<List<String>> rows = listed.stream()
                     .map(row -> row.cells().subList(0, columns.size()))
                     .toList();
-            if (csv) {
-                Columns.printCsv(spec.commandLine().getOut(), columns, rows);
-            } else {
-                Columns.print(spec.commandLine().getOut(), columns, rows);
-            }
+            Columns.print(spec.commandLine().getOut(), columns, rows, csv);
         }
     }
 

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -29,7 +28,6 @@ import tidewell.protocol.log.Schedule;
 final class ScheduleSheet {
     static final List<String> COLUMNS = List.of("pool", "from", "until", "up_kw", "down_kw", "scheduled_kw");
 
-    private static final int MAX_ROWS = 100_000;
     private static final List<String> IN_MEGAWATTS = List.of("up_mw", "down_mw", "scheduled_mw");
     private static final List<String> BID = List.of("bid", "bid_id");
 
@@ -61,17 +59,9 @@ final class ScheduleSheet {
         var withoutEnd = new ArrayList<ScheduleEdit>();
         List<String> bid =
                 BID.stream().filter(column -> !sheet.ignored().contains(column)).toList();
-        Table.readStrictly(sheet.source(), sheet.text(), List.of("pool", "from"), row -> {
-            if (edits.getEditsCount() == 0) {
-                sheet.checkColumns(
-                        row,
-                        Stream.of(COLUMNS, IN_MEGAWATTS, bid)
-                                .flatMap(List::stream)
-                                .toList());
-            }
-            if (edits.getEditsCount() == MAX_ROWS) {
-                throw row.error("there are more than " + MAX_ROWS + " rows. Split the table.");
-            }
+        List<String> known =
+                Stream.of(COLUMNS, IN_MEGAWATTS, bid).flatMap(List::stream).toList();
+        PowerRows.read(sheet, List.of("pool", "from"), known, row -> {
             ScheduleEdit edit = edit(row, sheet.zone())
                     .setBid(bid.stream().filter(row::has).map(row::name).collect(Collectors.joining(" ")))
                     .build();
@@ -80,7 +70,6 @@ final class ScheduleSheet {
                 withoutEnd.add(edit);
             }
         });
-        Sheets.refuseEmpty(sheet.source(), edits.getEditsCount());
         refuseLongerBlocks(sheet.source(), withoutEnd);
         return edits;
     }
@@ -110,40 +99,22 @@ final class ScheduleSheet {
     private static ScheduleEdit.Builder edit(Table row, Optional<ZoneId> zone) {
         long fromSecond = quarterHour(row, "from", zone);
         long untilSecond = row.has("until") ? quarterHour(row, "until", zone) : fromSecond + Award.QUARTER_SECONDS;
-        if (row.has("until") && Moments.isDateAlone(row, "until")) {
-            throw row.error("until", "a date alone may mean the start of that day or its end. Add 00:00 or 24:00.");
-        }
+        PowerRows.checkEnd(row, fromSecond, untilSecond);
         if (!row.has("until") && Moments.isDateAlone(row, "from")) {
             throw row.error("from", "a date alone may mean that day, or its first quarter-hour. Add an until.");
-        }
-        if (untilSecond <= fromSecond) {
-            throw row.error("until", "this is not after from.");
         }
         var edit = ScheduleEdit.newBuilder()
                 .setLine((int) row.line())
                 .setPool(row.name("pool"))
                 .setFromS(fromSecond)
                 .setUntilS(untilSecond);
-        watts(row, "up", 0).ifPresent(edit::setUpW);
-        watts(row, "down", 0).ifPresent(edit::setDownW);
-        watts(row, "scheduled", -PoolRow.MAX_SOLD_KW).ifPresent(edit::setScheduledW);
+        PowerRows.watts(row, "up", 0).ifPresent(edit::setUpW);
+        PowerRows.watts(row, "down", 0).ifPresent(edit::setDownW);
+        PowerRows.watts(row, "scheduled", -PoolRow.MAX_SOLD_KW).ifPresent(edit::setScheduledW);
         if (!edit.hasUpW() && !edit.hasDownW() && !edit.hasScheduledW()) {
             throw row.error("it gives no power. The columns are: " + String.join(", ", COLUMNS) + ".");
         }
         return edit;
-    }
-
-    private static OptionalLong watts(Table row, String power, double leastKw) {
-        boolean mega = row.has(power + "_mw");
-        if (mega && row.has(power + "_kw")) {
-            throw row.error(power + "_mw", "the row has " + power + "_kw too. Give one of them.");
-        }
-        String column = power + (mega ? "_mw" : "_kw");
-        double unitKw = mega ? 1e3 : 1;
-        return row.has(column)
-                ? OptionalLong.of(Math.round(
-                        row.largeNumber(column, leastKw / unitKw, PoolRow.MAX_SOLD_KW / unitKw) * unitKw * 1e3))
-                : OptionalLong.empty();
     }
 
     private static long quarterHour(Table row, String column, Optional<ZoneId> zone) {

@@ -169,7 +169,7 @@ final class Sheets {
         return edit;
     }
 
-    private static String nameOrNone(Table row, String column) {
+    static String nameOrNone(Table row, String column) {
         return row.text(column).equals(Labels.NONE) ? "" : row.name(column);
     }
 

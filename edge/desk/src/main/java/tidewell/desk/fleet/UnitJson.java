@@ -135,7 +135,7 @@ record UnitJson(
                 && seller.isEmpty()
                 && row.getSale().getFromUs() > 0
                 && Owners.areSame(slot, unit);
-        var labels = new TreeMap<>(row.getLabelsMap());
+        var labels = new TreeMap<>(UnitRows.labels(row));
         labels.keySet().removeIf(column -> !isShown(column, withOwner));
         return new UnitJson(
                 unit.getName(),

@@ -90,7 +90,8 @@ abstract class DeskFixture {
                 .addSubcommand(new PoolsCommand())
                 .addSubcommand(new UnitsCommand())
                 .addSubcommand(new NodesCommand())
-                .addSubcommand(new ScheduleCommand());
+                .addSubcommand(new ScheduleCommand())
+                .addSubcommand(new LimitsCommand());
         command.setOut(new PrintWriter(out))
                 .setErr(new PrintWriter(out))
                 .setExecutionExceptionHandler((problem, _, _) -> {

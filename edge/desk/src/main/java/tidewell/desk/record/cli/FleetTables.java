@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import tidewell.input.FleetRow;
+import tidewell.input.Labels;
 import tidewell.input.Numbers;
 import tidewell.input.Table;
 import tidewell.input.TableWriter;
@@ -52,7 +53,7 @@ final class FleetTables {
         return Files.isRegularFile(pool.resolve(SETTINGS)) && Files.isRegularFile(pool.resolve(UNITS));
     }
 
-    /** {@code logged} gives what the tables lack: the schedule, the shards and the leap. */
+    /** {@code logged} gives what the tables lack: the schedule, the limits, the shards and the leap. */
     static SavedPool read(Path pool, PoolSettings logged) throws IOException {
         if (!areIn(pool)) {
             throw new AuditFailure(SETTINGS + " or " + UNITS + " is missing");
@@ -147,6 +148,7 @@ final class FleetTables {
                 .setChargeW(thousandths(row, "charge_kw"))
                 .setCapacityWh(thousandths(row, "capacity_kwh"))
                 .setOwner(row.text("owner", ""))
+                .setArea(row.text(Labels.AREA, ""))
                 .setStanding(row.choice("standing", Unit.Standing.class))
                 .setMeterLagMs(whole(row, "meter_lag_ms"))
                 .setCommandGapMs(whole(row, "command_gap_ms"))

@@ -1,0 +1,208 @@
+package tidewell.catalog;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import tidewell.catalog.wire.LimitEdit;
+import tidewell.catalog.wire.LimitEdits;
+import tidewell.catalog.wire.PoolRow;
+import tidewell.input.Names;
+import tidewell.input.Numbers;
+import tidewell.input.TextFiles;
+import tidewell.protocol.AreaLimits;
+import tidewell.protocol.log.AreaLimit;
+
+/** Loads and withdraws the grid's limits. */
+public final class LimitEditor {
+    public static final String UP = "max_up_kw";
+    public static final String DOWN = "max_down_kw";
+
+    private static final Duration FURTHEST_START = Duration.ofDays(180);
+
+    /** A pool's clock may be behind the desk's, and must not lose a limit before its end. */
+    private static final Duration PAST_KEPT = Duration.ofMinutes(1);
+
+    /** In one direction. */
+    private static final int MAX_ROWS_OF_AREA = 1_000;
+
+    /** They ride on each enrolment and each segment of a pool. */
+    private static final int MAX_POOL_BYTES = 512 << 10;
+
+    /** Every node copies all pools' rows. A request's lines in the record wait there too. */
+    private static final int MAX_CLUSTER_BYTES = 4 << 20;
+
+    private static final int MAX_NOTED = 30_000;
+
+    private record Column(String name, int sign, Predicate<LimitEdit> given, ToLongFunction<LimitEdit> watts) {}
+
+    private static final List<Column> COLUMNS = List.of(
+            new Column(UP, 1, LimitEdit::hasUpW, LimitEdit::getUpW),
+            new Column(DOWN, -1, LimitEdit::hasDownW, LimitEdit::getDownW));
+
+    private final Draft draft;
+    private final Tally tally;
+    private final LimitEdits request;
+    private final Areas areas;
+    private int noted;
+
+    LimitEditor(Draft draft, Tally tally, LimitEdits request) {
+        this.draft = draft;
+        this.tally = tally;
+        this.request = request;
+        areas = new Areas(draft);
+    }
+
+    void apply() {
+        areas.countAll();
+        Set<String> known = areas.known();
+        request.getEditsList().forEach(edit -> check(edit, known));
+        tally.warnOfThePast(request.getEditsList().stream().filter(this::isOver).count());
+        areas.limited().stream()
+                .filter(area -> isEmpty(kept(LimitRows.of(areas.limitOf(area))).build()))
+                .forEach(areas::drop);
+        request.getEditsList().stream()
+                .sorted(Comparator.comparingLong(LimitEdit::getFromS))
+                .collect(groupingBy(LimitEdit::getArea, TreeMap::new, toList()))
+                .forEach(this::change);
+        areas.write();
+    }
+
+    private boolean isOver(LimitEdit edit) {
+        return edit.getUntilS() <= request.getNowS();
+    }
+
+    private AreaLimit.Builder kept(LimitRows rows) {
+        return rows.toLimit(request.getNowS() - PAST_KEPT.toSeconds());
+    }
+
+    private static boolean isEmpty(AreaLimit limit) {
+        return limit.getUp().getRowsCount() + limit.getDown().getRowsCount() == 0;
+    }
+
+    private void check(LimitEdit edit, Set<String> known) {
+        if (!known.contains(edit.getArea())) {
+            String fix = known.stream()
+                    .filter(area -> Names.folded(area).equals(Names.folded(edit.getArea())))
+                    .findFirst()
+                    .map(area -> "Spell it " + TextFiles.quote(area) + ".")
+                    .orElse("Correct the name, or first give its units that area.");
+            throw Tally.refusal(edit.getLine(), "no unit is in area " + TextFiles.quote(edit.getArea()) + ". " + fix);
+        }
+        if (edit.getFromS() > request.getNowS() + FURTHEST_START.toSeconds()) {
+            throw Tally.refusal(
+                    edit.getLine(), "it begins over " + FURTHEST_START.toDays() + " days from now. Check the date.");
+        }
+    }
+
+    private void change(String area, List<LimitEdit> byStart) {
+        List<LimitEdit> toCome = byStart.stream().filter(edit -> !isOver(edit)).toList();
+        COLUMNS.forEach(column -> refuseOverlaps(column, toCome));
+        AreaLimit old = areas.limitOf(area);
+        LimitRows rows = LimitRows.of(old);
+        toCome.forEach(edit -> rows.apply(edit, request.getNowS()));
+        AreaLimit limit = kept(rows)
+                .setEdition(Math.max(old.getEdition() + 1, request.getNowS() * 1_000))
+                .build();
+        COLUMNS.forEach(column -> checkResult(column, limit, toCome));
+
+        Set<String> pools = areas.poolsIn(area);
+        pools.forEach(draft::concerns);
+        List<LimitRows.Change> changes = rows.changesFrom(LimitRows.of(old), request.getNowS());
+        if (changes.isEmpty()) {
+            tally.unchanged();
+            return;
+        }
+        noted += changes.size() * pools.size();
+        if (noted > MAX_NOTED) {
+            throw Tally.refusal(
+                    0,
+                    "this makes over %d changes, counting each once for every pool in its area. Split the table."
+                            .formatted(MAX_NOTED));
+        }
+        areas.share(limit, isEmpty(old));
+        for (LimitRows.Change change : changes) {
+            tally.changed("changed", () -> "limit " + change.name() + ": " + change.differences());
+            pools.forEach(pool -> change.noteIn(tally.minutes(), pool));
+        }
+    }
+
+    private static void refuseOverlaps(Column column, List<LimitEdit> byStart) {
+        var lastOfReference = new HashMap<String, LimitEdit>();
+        for (LimitEdit edit : byStart.stream().filter(column.given()).toList()) {
+            LimitEdit earlier = lastOfReference.put(edit.getReference(), edit);
+            if (earlier != null && earlier.getUntilS() > edit.getFromS()) {
+                throw Tally.refusal(
+                        edit.getLine(),
+                        "%s overlaps line %d. Remove one, or to have the lower hold, give each its own reference."
+                                .formatted(column.name(), earlier.getLine()));
+            }
+        }
+    }
+
+    private void checkResult(Column column, AreaLimit limit, List<LimitEdit> edits) {
+        List<AreaLimit.Row> rows = AreaLimits.side(limit, column.sign()).getRowsList();
+        if (rows.size() > MAX_ROWS_OF_AREA) {
+            throw Tally.refusal(
+                    0,
+                    "area %s would have over %d rows of %s. Load the later days later."
+                            .formatted(TextFiles.quote(limit.getArea()), MAX_ROWS_OF_AREA, column.name()));
+        }
+        // Its sender may believe that a new order replaces the old.
+        Set<String> named =
+                Set.copyOf(edits.stream().map(LimitEdit::getReference).toList());
+        List<AreaLimit.Row> others =
+                rows.stream().filter(row -> !named.contains(row.getReference())).toList();
+        for (LimitEdit edit : edits.stream().filter(column.given()).toList()) {
+            others.stream()
+                    .filter(row -> row.getWatts() < column.watts().applyAsLong(edit)
+                            && row.getFromS() < edit.getUntilS()
+                            && row.getUntilS() > Math.max(edit.getFromS(), request.getNowS()))
+                    .findFirst()
+                    .ifPresent(row -> tally.warn("line %d: the lower %s of %s under reference %s still holds"
+                            .formatted(
+                                    edit.getLine(),
+                                    column.name(),
+                                    Numbers.plain(row.getWatts() / 1e3),
+                                    TextFiles.quote(row.getReference()))));
+        }
+    }
+
+    /** Enrolling a unit can give its pool another area's limits, so that is checked too. */
+    static void checkSize(Draft draft) {
+        Directory before = draft.base().directory();
+        long allBytes = 0;
+        long addedBytes = 0;
+        for (PoolRow pool : Areas.pools(draft.directory())) {
+            String name = pool.getSettings().getName();
+            long bytes = bytes(pool);
+            long added = bytes - before.poolRow(name).map(LimitEditor::bytes).orElse(0L);
+            refuseGrowth("pool " + name, bytes, added, MAX_POOL_BYTES);
+            allBytes += bytes;
+            addedBytes += added;
+        }
+        refuseGrowth("all pools", allBytes, addedBytes, MAX_CLUSTER_BYTES);
+    }
+
+    private static void refuseGrowth(String whose, long bytes, long addedBytes, int maxBytes) {
+        if (bytes > maxBytes && addedBytes > 0) {
+            throw Tally.refusal(
+                    0,
+                    "the grid limits of %s would take %d KiB, and %d fit. Withdraw the later days, and load them later."
+                            .formatted(whose, Math.ceilDiv(bytes, 1 << 10), maxBytes >> 10));
+        }
+    }
+
+    private static long bytes(PoolRow pool) {
+        return pool.getSettings().getLimitsList().stream()
+                .mapToLong(AreaLimit::getSerializedSize)
+                .sum();
+    }
+}
