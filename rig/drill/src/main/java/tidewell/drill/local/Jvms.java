@@ -7,14 +7,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The command lines of a drill's nodes and simulators. {@code optionsFor} gives further JVM options for each command. */
-public record Jvms(Sizing sizing, Function<String, List<String>> optionsFor) {
-    private static final int BASE_HEAP_MIB = 512;
-    private static final int NODE_HEAP_KIB_PER_UNIT = 12;
-    private static final int SIMULATOR_HEAP_KIB_PER_UNIT = 24;
-    /** With a fixed young generation, the time spent collecting would grow as the square of the units. */
-    private static final int SIMULATOR_YOUNG_KIB_PER_UNIT = 6;
-
-    private static final int MIN_YOUNG_MIB = 128;
+public final class Jvms {
     private static final int MAX_GC_THREADS = 4;
     /** With no core to spare, the optimising compiler and G1's threads cost more during a drill than they save. */
     private static final List<String> WITHOUT_BACKGROUND_WORK = List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
@@ -22,14 +15,27 @@ public record Jvms(Sizing sizing, Function<String, List<String>> optionsFor) {
     /** Real batteries do not slow down when a node is busy, so it is the nodes that must bear a full machine. */
     private static final List<String> BEHIND_SIMULATORS = List.of("nice", "-n", "10");
 
+    private final Sizing sizing;
+    private final Heaps heaps;
+    private final Function<String, List<String>> optionsFor;
+
+    /** Refuses a fleet that the machine's memory cannot hold. */
+    public Jvms(Sizing sizing, Function<String, List<String>> optionsFor) {
+        this.sizing = sizing;
+        this.optionsFor = optionsFor;
+        heaps = Heaps.of(sizing);
+    }
+
     public Jvms(Sizing sizing) {
         this(sizing, _ -> List.of());
     }
 
-    /** A node may hold up to twice its even share, since pools differ in size. */
+    public Sizing sizing() {
+        return sizing;
+    }
+
     ProcessBuilder node(List<String> arguments) {
-        long held = Math.min(sizing.units(), 2L * sizing.units() * sizing.replicas() / sizing.nodes());
-        ProcessBuilder node = java(held * NODE_HEAP_KIB_PER_UNIT, List.of(), "TIDEWELL_NODE_JAVA_OPTS", arguments);
+        ProcessBuilder node = java(heaps.nodeMib(), List.of(), "TIDEWELL_NODE_JAVA_OPTS", arguments);
         if (sizing.mayStarveSimulators()) {
             node.command().addAll(0, BEHIND_SIMULATORS);
         }
@@ -37,8 +43,7 @@ public record Jvms(Sizing sizing, Function<String, List<String>> optionsFor) {
     }
 
     ProcessBuilder simulator(List<String> arguments) {
-        long held = sizing.units() / sizing.simulators();
-        long youngMib = Math.max(MIN_YOUNG_MIB, held * SIMULATOR_YOUNG_KIB_PER_UNIT / 1_024);
+        long youngMib = heaps.simulatorYoungMib();
         // The fleet lives for good, so it is promoted at once and not copied in 15 collections.
         var young = List.of(
                 "-XX:MaxTenuringThreshold=1",
@@ -46,12 +51,11 @@ public record Jvms(Sizing sizing, Function<String, List<String>> optionsFor) {
                 "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:-G1UseConcRefinement",
                 "-Xmn" + youngMib + "m",
-                "-Xms" + (BASE_HEAP_MIB - MIN_YOUNG_MIB + youngMib) + "m");
-        return java(held * SIMULATOR_HEAP_KIB_PER_UNIT, young, "TIDEWELL_SIMULATOR_JAVA_OPTS", arguments);
+                "-Xms" + (Heaps.BASE_MIB - Heaps.LEAST_YOUNG_MIB + youngMib) + "m");
+        return java(heaps.simulatorMib(), young, "TIDEWELL_SIMULATOR_JAVA_OPTS", arguments);
     }
 
-    private ProcessBuilder java(
-            long heapKibForUnits, List<String> options, String optionsVariable, List<String> arguments) {
+    private ProcessBuilder java(long heapMib, List<String> options, String optionsVariable, List<String> arguments) {
         var command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
@@ -59,7 +63,7 @@ public record Jvms(Sizing sizing, Function<String, List<String>> optionsFor) {
                 "@"
                         + Path.of(System.getProperty("tidewell.home", "."), "jvm.options")
                                 .toAbsolutePath(),
-                "-Xmx" + (BASE_HEAP_MIB + heapKibForUnits / 1_024) + "m",
+                "-Xmx" + heapMib + "m",
                 "-XX:ParallelGCThreads=" + Math.min(sizing.machine().cores(), MAX_GC_THREADS)));
         command.addAll(options);
         command.addAll(optionsFor.apply(arguments.getFirst()));
