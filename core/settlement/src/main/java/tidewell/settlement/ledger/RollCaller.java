@@ -2,7 +2,9 @@ package tidewell.settlement.ledger;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
@@ -95,32 +97,74 @@ final class RollCaller {
         lastMicros = nowMicros;
     }
 
+    /** All of a node's logs do this at once, and too seldom to be compiled. So it calls only code that is, and no builder. */
     private ByteString encode(Roster roster) {
-        var call = RollCall.newBuilder().setMinute(minute);
-        boolean anyBeyond = false;
-        for (int at = 0; at < heard.length; at += COLUMNS) {
-            Unit unit = roster.unit(at / COLUMNS);
+        int units = heard.length / COLUMNS;
+        var call = new Columns(units);
+        try {
+            for (int slot = 0; slot < units; slot++) {
+                call.add(slot, roster);
+            }
+        } catch (IOException impossible) {
+            throw new IllegalStateException("a column has room for every unit", impossible);
+        }
+        return call.encoded();
+    }
+
+    private final class Columns {
+        private final PackedColumn states;
+        private final PackedColumn baselines;
+        private final PackedColumn charges;
+        private final PackedColumn dischargeLimits;
+        private final PackedColumn chargeLimits;
+        private final PackedColumn missing;
+        private final PackedColumn beyondRatings;
+        private final PackedColumn handedStates;
+        private long anyBeyondWatts;
+
+        Columns(int units) {
+            states = new PackedColumn(RollCall.STATES_FIELD_NUMBER, units);
+            baselines = new PackedColumn(RollCall.BASELINE_W_FIELD_NUMBER, units);
+            charges = new PackedColumn(RollCall.CHARGE_PCT_FIELD_NUMBER, units);
+            dischargeLimits = new PackedColumn(RollCall.DISCHARGE_LIMIT_W_FIELD_NUMBER, units);
+            chargeLimits = new PackedColumn(RollCall.CHARGE_LIMIT_W_FIELD_NUMBER, units);
+            missing = new PackedColumn(RollCall.MISSING_FIELD_NUMBER, units);
+            beyondRatings = new PackedColumn(RollCall.BEYOND_RATINGS_W_FIELD_NUMBER, units);
+            handedStates = new PackedColumn(RollCall.HANDED_STATES_FIELD_NUMBER, units);
+        }
+
+        void add(int slot, Roster roster) throws IOException {
+            int at = slot * COLUMNS;
+            Unit unit = roster.unit(slot);
             boolean isHeard = heard[at] != RollCall.State.SILENT_VALUE;
-            boolean serves = unit.getStanding() == Unit.Standing.ACTIVE
-                    && (isHeard || served.get(at / COLUMNS))
-                    && !Trials.owns(roster.settings(), at / COLUMNS, lastMicros / 1_000_000);
+            boolean serves = unit.getStandingValue() == Unit.Standing.ACTIVE_VALUE
+                    && (isHeard || served.get(slot))
+                    && !Trials.owns(roster.settings(), slot, lastMicros / 1_000_000);
             boolean handed = unit.getHandedOver() && isHeard;
             handedMinute = handed ? minute : handedMinute;
             long beyondWatts = beyond(heard[at + 3], unit.getDischargeW()) + beyond(heard[at + 4], unit.getChargeW());
-            anyBeyond |= beyondWatts > 0;
-            call.addStatesValue(serves ? heard[at] : RollCall.State.OUT_OF_SERVICE_VALUE)
-                    .addBaselineW(heard[at + 1])
-                    .addChargePct(heard[at + 2])
-                    .addDischargeLimitW(heard[at + 3])
-                    .addChargeLimitW(heard[at + 4])
-                    .addMissing(heard[at + 5])
-                    .addBeyondRatingsW(beyondWatts)
-                    .addHandedStatesValue(handed ? heard[at] : RollCall.State.SILENT_VALUE);
+            anyBeyondWatts |= beyondWatts;
+            states.numbers.writeUInt32NoTag(serves ? heard[at] : RollCall.State.OUT_OF_SERVICE_VALUE);
+            baselines.numbers.writeSInt32NoTag(heard[at + 1]);
+            charges.numbers.writeUInt32NoTag(heard[at + 2]);
+            dischargeLimits.numbers.writeUInt32NoTag(heard[at + 3]);
+            chargeLimits.numbers.writeUInt32NoTag(heard[at + 4]);
+            missing.numbers.writeUInt32NoTag(heard[at + 5]);
+            beyondRatings.numbers.writeUInt64NoTag(beyondWatts);
+            handedStates.numbers.writeUInt32NoTag(handed ? heard[at] : RollCall.State.SILENT_VALUE);
         }
-        if (handedMinute != minute) {
-            call.clearHandedStates();
+
+        ByteString encoded() {
+            var columns = new ArrayList<>(List.of(states, baselines, charges, dischargeLimits, chargeLimits, missing));
+            if (anyBeyondWatts != 0) {
+                columns.add(beyondRatings);
+            }
+            if (handedMinute == minute) {
+                columns.add(handedStates);
+            }
+            ByteString head = RollCall.newBuilder().setMinute(minute).build().toByteString();
+            return columns.stream().map(PackedColumn::encoded).reduce(head, ByteString::concat);
         }
-        return (anyBeyond ? call : call.clearBeyondRatingsW()).build().toByteString();
     }
 
     private static long beyond(int limitWatts, int ratingWatts) {
