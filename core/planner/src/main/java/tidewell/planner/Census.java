@@ -2,6 +2,9 @@ package tidewell.planner;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
+import tidewell.planner.control.Areas;
 import tidewell.planner.control.Headcount;
 import tidewell.planner.control.Leeway;
 import tidewell.planner.estimate.Maker;
@@ -45,14 +48,24 @@ final class Census {
         private final Reserve quarterHour;
         private final Reserve coverTime;
         private final Reserve fourHours;
+        private final IntToDoubleFunction allowedNow;
+        private final IntToDoubleFunction allowedQuarterHour;
+        private final IntToDoubleFunction allowedCoverTime;
+        private final IntToDoubleFunction allowedFourHours;
         private double usableWatts;
         private double inTimeWatts;
         private double untestedWatts;
         private double sleepersSquares;
         private double joules;
 
-        Side(int sign, int makers) {
+        Side(int sign, int makers, Areas areas) {
             this.sign = sign;
+            IntFunction<IntToDoubleFunction> allowed =
+                    minutes -> areas.allowedShares(sign, nowSeconds, listenedSeconds, minutes * 60.0);
+            allowedNow = allowed.apply(0);
+            allowedQuarterHour = allowed.apply(BesideSchedule.SELLING_QUARTER_MINUTES);
+            allowedCoverTime = allowed.apply(Figures.COVER_MINUTES);
+            allowedFourHours = allowed.apply(BesideSchedule.FOUR_HOURS_MINUTES);
             now = new Reserve(makers);
             quarterHour = new Reserve(makers);
             coverTime = new Reserve(makers);
@@ -60,7 +73,8 @@ final class Census {
         }
 
         void add(TrackedUnit unit, double dropoutChance) {
-            double watts = unit.dependableWatts(sign);
+            double ownWatts = unit.dependableWatts(sign);
+            double watts = allowedNow.applyAsDouble(unit.slot) * ownWatts;
             double unitJoules = watts > 0 ? unit.charge.joules(sign) : 0;
             usableWatts += watts;
             double awakeWatts = reachedWatts(unit, watts);
@@ -72,11 +86,18 @@ final class Census {
             double sellableWatts = SELLABLE_SHARE * reachedWatts;
             joules += unitJoules;
             now.add(unit.maker.number, watts, dropoutChance);
+            double quarterHourWatts =
+                    Math.min(sellableWatts, SELLABLE_SHARE * allowedQuarterHour.applyAsDouble(unit.slot) * ownWatts);
+            double coverTimeWatts = allowedCoverTime.applyAsDouble(unit.slot) * ownWatts;
+            double fourHoursWatts =
+                    Math.min(sellableWatts, SELLABLE_SHARE * allowedFourHours.applyAsDouble(unit.slot) * ownWatts);
             quarterHour.add(
-                    unit.maker.number, Math.min(sellableWatts, unitJoules * (1 / QUARTER_HOUR_SECONDS)), dropoutChance);
-            coverTime.add(unit.maker.number, Math.min(watts, unitJoules * (1 / COVER_SECONDS)), dropoutChance);
+                    unit.maker.number,
+                    Math.min(quarterHourWatts, unitJoules * (1 / QUARTER_HOUR_SECONDS)),
+                    dropoutChance);
+            coverTime.add(unit.maker.number, Math.min(coverTimeWatts, unitJoules * (1 / COVER_SECONDS)), dropoutChance);
             fourHours.add(
-                    unit.maker.number, Math.min(sellableWatts, unitJoules * (0.25 / HOUR_SECONDS)), dropoutChance);
+                    unit.maker.number, Math.min(fourHoursWatts, unitJoules * (0.25 / HOUR_SECONDS)), dropoutChance);
         }
 
         /** How far a unit gets from rest toward this power by the deadline. Plans leave out one that must wait long. */
@@ -114,15 +135,16 @@ final class Census {
             Headcount counted,
             double nowSeconds,
             double listenedSeconds,
-            PoolSettings settings) {
+            PoolSettings settings,
+            Areas areas) {
         deadlineSeconds = settings.getDeadlineMs() / 1e3;
         this.makers = makers;
         this.nowSeconds = nowSeconds;
         this.listenedSeconds = listenedSeconds;
         diagnosis = new Diagnosis(listenedSeconds);
         this.counted = counted;
-        up = new Side(1, makers.size());
-        down = new Side(-1, makers.size());
+        up = new Side(1, makers.size(), areas);
+        down = new Side(-1, makers.size(), areas);
         units.forEach(this::add);
     }
 

@@ -214,6 +214,7 @@ public final class Understudy implements Planner {
         if (planner == null) {
             throw new IllegalStateException("a replica that has no planner was asked what only a leader knows");
         }
+        planner.dated(clock.wallMicros() / 1_000, clock.nowMillis());
         return planner;
     }
 

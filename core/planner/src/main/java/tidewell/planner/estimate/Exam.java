@@ -142,7 +142,7 @@ final class Exam {
     private double loadWatts(int way) {
         double watts =
                 MARGIN * Math.max(tellingWatts(), (leastWatts() - way * unit.charge.baselineWatts()) / WEAKEST_GAIN);
-        return watts < unit.charge.usableWatts(way) ? way * watts : 0;
+        return watts < Math.min(unit.charge.usableWatts(way), unit.quotaWatts(way)) ? way * watts : 0;
     }
 
     boolean isTelling(double setpointWatts) {

@@ -126,18 +126,27 @@ public final class KnownCommands {
 
     /** The nameplates of the units that may be under an unknown command, once these setpoints have left. */
     public double unknownWatts(List<TrackedUnit> units, Setpoints leaving, double nowSeconds) {
-        double leftSeconds = Math.min(missedSeconds, nowSeconds);
-        if (nowSeconds > leftSeconds + SentCommands.LONGEST_HOLD_SECONDS) {
+        if (haveUnknownEnded(nowSeconds)) {
             return 0;
         }
         var replaced = new BitSet();
         leaving.getSlotsList().forEach(replaced::set);
         return units.stream()
                 .filter(unit -> !unit.isRetired() && !replaced.get(unit.slot))
-                .filter(unit -> unit.link.sentSeconds() <= leftSeconds
-                        && unit.link.reportSeconds() <= leftSeconds + unit.link.fenceSeconds())
+                .filter(unit -> mayBeUnderUnknown(unit, nowSeconds))
                 .mapToDouble(unit -> unit.nameplateWatts)
                 .sum();
+    }
+
+    public boolean mayBeUnderUnknown(TrackedUnit unit, double nowSeconds) {
+        double leftSeconds = Math.min(missedSeconds, nowSeconds);
+        return !haveUnknownEnded(nowSeconds)
+                && unit.link.sentSeconds() <= leftSeconds
+                && unit.link.reportSeconds() <= leftSeconds + unit.link.fenceSeconds();
+    }
+
+    private boolean haveUnknownEnded(double nowSeconds) {
+        return nowSeconds > missedSeconds + SentCommands.LONGEST_HOLD_SECONDS;
     }
 
     /** Commands that are unknown here may have left up to this time. */

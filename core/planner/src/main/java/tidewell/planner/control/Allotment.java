@@ -1,0 +1,65 @@
+package tidewell.planner.control;
+
+import tidewell.protocol.AreaLimits;
+import tidewell.protocol.StepFunction;
+import tidewell.protocol.log.AreaLimit;
+import tidewell.protocol.log.Steps;
+
+/**
+ * What one planner's units may deliver of an area's limit, one way. It is their part of the pool's by their ratings, so it
+ * goes with a unit to a shard or into a trial. Times are seconds of UTC.
+ */
+final class Allotment {
+    /** A limit is kept from so long before it begins: the longest hold of a unit that falls silent, and a slow unit's fall. */
+    private static final double EARLY_SECONDS = 13;
+
+    /** Before that the load leaves the area over this time, so that slow units elsewhere keep up. */
+    private static final double SHEDDING_SECONDS = 12;
+
+    /** No load is added beyond a limit that begins within this time. */
+    static final double AHEAD_SECONDS = EARLY_SECONDS + SHEDDING_SECONDS;
+
+    private final Steps limit;
+    private final double share;
+    private final double ratedWatts;
+
+    /** @param ratedWatts of this planner's active units in the area */
+    Allotment(AreaLimit.Side side, double ratedWatts) {
+        this.ratedWatts = ratedWatts;
+        limit = side.getLimit();
+        share = side.getPart() * Math.min(1, ratedWatts / (double) Math.max(1, side.getRatedW()));
+    }
+
+    /** The least from a time on, for so long. It is infinite if there is no limit. */
+    double leastWatts(double fromSecond, double forSeconds) {
+        double watts = Double.POSITIVE_INFINITY;
+        for (int step = firstStep(fromSecond); beginsBy(step, fromSecond + forSeconds); step++) {
+            watts = Math.min(watts, watts(step));
+        }
+        return watts;
+    }
+
+    /** The most load that may stay on. It comes down to a new limit as a ramp. */
+    double bearableWatts(double second) {
+        double watts = Double.POSITIVE_INFINITY;
+        for (int step = firstStep(second); beginsBy(step, second + AHEAD_SECONDS); step++) {
+            double leftShare = Math.max(0, (double) limit.getFromS(step) - EARLY_SECONDS - second) / SHEDDING_SECONDS;
+            watts = Math.min(watts, watts(step) + leftShare * Math.max(0, ratedWatts - watts(step)));
+        }
+        return watts;
+    }
+
+    private int firstStep(double second) {
+        return Math.max(0, StepFunction.stepAt(limit, (long) second));
+    }
+
+    private boolean beginsBy(int step, double second) {
+        return step < limit.getFromSCount() && (double) limit.getFromS(step) <= second;
+    }
+
+    private double watts(int step) {
+        return limit.getWatts(step) == AreaLimits.NONE
+                ? Double.POSITIVE_INFINITY
+                : share * (double) limit.getWatts(step);
+    }
+}

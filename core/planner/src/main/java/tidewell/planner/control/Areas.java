@@ -1,0 +1,169 @@
+package tidewell.planner.control;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
+import tidewell.planner.estimate.TrackedUnit;
+import tidewell.protocol.log.AreaLimit;
+import tidewell.protocol.log.PoolSettings;
+
+/** Keeps the units of each area of the grid within their {@link Allotment}. Where none binds, it changes nothing. */
+public final class Areas {
+    /** Whether a unit may be under a command that this planner never saw. */
+    @FunctionalInterface
+    public interface UnknownCommands {
+        boolean mayHold(TrackedUnit unit, double nowSeconds);
+    }
+
+    private final UnitTable table;
+    private final Quotas quotas;
+    private final List<Area> areas = new ArrayList<>();
+
+    private UnknownCommands unknown = (_, _) -> false;
+    private List<AreaLimit> limits = List.of();
+    private boolean outdated;
+
+    /** The second of UTC at which the planner's time was 0. */
+    private double originSecond;
+
+    Areas(UnitTable table, Absentees absentees) {
+        this.table = table;
+        quotas = new Quotas(table, absentees);
+    }
+
+    public void beware(UnknownCommands commands) {
+        unknown = commands;
+    }
+
+    /** The limits or the units have changed. */
+    public void enrolled(PoolSettings settings) {
+        limits = settings.getLimitsList();
+        outdated = true;
+    }
+
+    public void dated(double wallSecond, double nowSeconds) {
+        originSecond = wallSecond - nowSeconds;
+    }
+
+    /** Comes in each survey, while just the units within reach are steered, and leaves their rows within their quotas. */
+    void divide(double nowSeconds) {
+        double wallSecond = originSecond + nowSeconds;
+        Predicate<TrackedUnit> unknownNow = unit -> unknown.mayHold(unit, nowSeconds);
+        for (Area area : areas()) {
+            double allottedWatts = area.allotment.leastWatts(wallSecond, Allotment.AHEAD_SECONDS);
+            if (mayBind(area, allottedWatts)) {
+                quotas.divide(area, nowSeconds, wallSecond, unknownNow);
+            } else {
+                quotas.lift(area);
+            }
+        }
+        table.bringUpToDate(nowSeconds);
+    }
+
+    private boolean mayBind(Area area, double allottedWatts) {
+        return allottedWatts < Double.POSITIVE_INFINITY
+                && (area.withheldWatts >= area.slots.length || mayExceed(area, allottedWatts));
+    }
+
+    /** From rows alone, which is far cheaper than quotas. */
+    private boolean mayExceed(Area area, double allottedWatts) {
+        int usable = area.sign > 0 ? UnitTable.UP_WATTS : UnitTable.DOWN_WATTS;
+        int doubted = area.sign > 0 ? UnitTable.UP_DOUBTED_WATTS : UnitTable.DOWN_DOUBTED_WATTS;
+        double watts = 0;
+        for (int slot : area.slots) {
+            double gain = table.value(slot, UnitTable.GAIN);
+            double setpointWatts = Math.max(
+                    (table.value(slot, usable) + table.value(slot, doubted)) / gain,
+                    area.sign * table.value(slot, UnitTable.SETPOINT_WATTS));
+            watts += table.seconds(slot, UnitTable.REPORTED) > Double.NEGATIVE_INFINITY
+                    ? Math.max(
+                            Math.max(1, gain) * setpointWatts, area.sign * table.value(slot, UnitTable.METERED_WATTS))
+                    : table.unit(slot).ratingWatts(area.sign);
+        }
+        return watts > Quotas.FILLED_SHARE * allottedWatts - area.slots.length;
+    }
+
+    /**
+     * Keeps a revision's commands to steered units within their quotas, whatever made them: a row may be a report behind.
+     * Returns the change in the sum of their setpoints.
+     */
+    double bound(Commands commands) {
+        double changeWatts = 0;
+        for (Area area : areas) {
+            for (int i = 0; area.binds && i < area.slots.length; i++) {
+                int slot = area.slots[i];
+                double watts = commands.wattsOr(slot, 0);
+                if (area.sign * watts > 0
+                        && area.sign * watts > table.unit(slot).quotaWatts(area.sign)) {
+                    double allowedWatts = table.is(slot, UnitTable.LOCKED)
+                            ? 0
+                            : area.sign * table.unit(slot).quotaWatts(area.sign);
+                    commands.add(slot, (int) allowedWatts, commands.holdSeconds(slot));
+                    changeWatts += allowedWatts - watts;
+                }
+            }
+        }
+        return changeWatts;
+    }
+
+    /**
+     * By slot, the share of a unit's own usable power that its area's limits allow all through the time ahead, if its
+     * neighbours that answer give as much.
+     */
+    public IntToDoubleFunction allowedShares(int sign, double nowSeconds, double listenedSeconds, double forSeconds) {
+        if (areas().isEmpty()) {
+            return _ -> 1;
+        }
+        float[] shares = new float[table.rows()];
+        Arrays.fill(shares, 1);
+        for (Area area : areas) {
+            double allottedWatts =
+                    area.allotment.leastWatts(originSecond + nowSeconds, Allotment.AHEAD_SECONDS + forSeconds);
+            if (area.sign == sign && mayBind(area, allottedWatts)) {
+                double mostWatts = 1;
+                for (int slot : area.slots) {
+                    mostWatts += table.isAnswering(slot, listenedSeconds) ? Claim.mostWatts(table.unit(slot), sign) : 0;
+                }
+                for (int slot : area.slots) {
+                    shares[slot] = (float) Math.min(1, Quotas.FILLED_SHARE * allottedWatts / mostWatts);
+                }
+            }
+        }
+        return slot -> shares[slot];
+    }
+
+    /** A large enrolment comes in hundreds of steps, so they are listed only when needed. */
+    private List<Area> areas() {
+        if (outdated) {
+            outdated = false;
+            areas.forEach(quotas::lift);
+            areas.clear();
+            Map<String, List<TrackedUnit>> unitsByArea = new HashMap<>();
+            for (int slot = 0; !limits.isEmpty() && slot < table.rows(); slot++) {
+                TrackedUnit unit = table.unit(slot);
+                unitsByArea.computeIfAbsent(unit.area(), _ -> new ArrayList<>()).add(unit);
+            }
+            for (AreaLimit limit : limits) {
+                List<TrackedUnit> units = unitsByArea.getOrDefault(limit.getArea(), List.of());
+                add(limit.getArea(), 1, limit.getUp(), units);
+                add(limit.getArea(), -1, limit.getDown(), units);
+            }
+        }
+        return areas;
+    }
+
+    private void add(String name, int sign, AreaLimit.Side side, List<TrackedUnit> units) {
+        double ratedWatts = units.stream()
+                .filter(TrackedUnit::isActive)
+                .mapToDouble(unit -> unit.ratingWatts(sign))
+                .sum();
+        if (ratedWatts > 0 && side.getLimit().getFromSCount() > 0) {
+            int[] slots = units.stream().mapToInt(unit -> unit.slot).toArray();
+            areas.add(new Area(name, sign, slots, new Allotment(side, ratedWatts)));
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package tidewell.planner.control;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import tidewell.planner.estimate.TrackedUnit;
+
+/**
+ * Divides an area's allotment among its units. A unit's quota is the furthest setpoint that it may be sent, and bounds its
+ * usable power, so steering moves the rest of a target to other areas without knowing of any.
+ *
+ * <p>A quota grows only into room that no other unit may still be using, and falls below a setpoint only if the area has too
+ * much. Both follow from commands and reports alone, so a successor needs no more. See journal/decisions/grid-limits.md.
+ */
+final class Quotas {
+    /** An area is filled to this share, and relieved only above the whole, so that a wandering gain costs no commands. */
+    static final double FILLED_SHARE = 0.99;
+
+    /** Under a low limit some units get this share of their power and the rest none. Less may be under an inverter's minimum. */
+    private static final double LEAST_SHARE = 0.25;
+
+    /** Meters may show too much for so long, before load is taken off although the setpoints are within the allotment. */
+    private static final double PATIENCE_SECONDS = 1.5;
+
+    /** A change of less than this share of nameplate waits for the unit's next report to reach its row. */
+    private static final double SMALL_CHANGE_SHARE = 0.01;
+
+    private final UnitTable table;
+    private final Absentees absentees;
+    private final List<Claim> claims = new ArrayList<>();
+
+    Quotas(UnitTable table, Absentees absentees) {
+        this.table = table;
+        this.absentees = absentees;
+    }
+
+    /** @param unknown whether a unit may be under a command that this planner never saw */
+    void divide(Area area, double nowSeconds, double wallSecond, Predicate<TrackedUnit> unknown) {
+        read(area, nowSeconds);
+        double filledWatts = FILLED_SHARE * area.allotment.leastWatts(wallSecond, Allotment.AHEAD_SECONDS);
+        double absentWatts = 0;
+        double askedWatts = 0;
+        double flowingWatts = 0;
+        double freeWatts = filledWatts;
+        for (Claim claim : claims) {
+            absentWatts += claim.steered ? 0 : claim.possibleWatts;
+            askedWatts += claim.askedWatts;
+            flowingWatts += claim.steered ? claim.meteredWatts : claim.possibleWatts;
+            freeWatts -= Math.max(claim.possibleWatts, unknown.test(claim.unit) ? claim.unit.nameplateWatts : 0);
+        }
+        double bearableWatts = area.allotment.bearableWatts(wallSecond);
+        double excessWatts = Math.max(
+                askedWatts + absentWatts > bearableWatts ? askedWatts + absentWatts - FILLED_SHARE * bearableWatts : 0,
+                lastingExcessWatts(
+                        area, flowingWatts - area.allotment.leastWatts(wallSecond, 0), askedWatts, nowSeconds));
+        shareOut(Math.min(filledWatts - absentWatts, excessWatts > 0 ? askedWatts - excessWatts : filledWatts), true);
+        shareOut(filledWatts - mostWatts(true), false);
+        grow(freeWatts);
+        relieve(excessWatts);
+        write(area);
+    }
+
+    /** Takes the area's quotas away. */
+    void lift(Area area) {
+        for (int i = 0; area.binds && i < area.slots.length; i++) {
+            table.unit(area.slots[i]).quota(area.sign, Double.POSITIVE_INFINITY, false);
+            table.outdate(area.slots[i]);
+        }
+        area.binds = false;
+        area.withheldWatts = 0;
+        area.overSinceSeconds = Double.POSITIVE_INFINITY;
+    }
+
+    private void read(Area area, double nowSeconds) {
+        claims.clear();
+        for (int slot : area.slots) {
+            boolean mayHear = absentees.mayHear(slot);
+            boolean steered = table.is(slot, UnitTable.STEERED) || (absentees.isBlind() && mayHear);
+            claims.add(new Claim(table.unit(slot), area.sign, steered, mayHear, nowSeconds));
+        }
+    }
+
+    /** Not every survey leads to a revision, so the wait begins anew only once the setpoints have come down. */
+    private static double lastingExcessWatts(Area area, double excessWatts, double askedWatts, double nowSeconds) {
+        if (excessWatts <= 0 || askedWatts < area.askedWatts - excessWatts / 2) {
+            area.overSinceSeconds = Double.POSITIVE_INFINITY;
+        } else {
+            area.overSinceSeconds = Math.min(area.overSinceSeconds, nowSeconds);
+        }
+        area.askedWatts = askedWatts;
+        return nowSeconds < area.overSinceSeconds + PATIENCE_SECONDS ? 0 : excessWatts;
+    }
+
+    private double mostWatts(boolean steered) {
+        double watts = 0;
+        for (Claim claim : claims) {
+            watts += claim.steered == steered ? claim.mostWatts : 0;
+        }
+        return watts;
+    }
+
+    /** Gives the steered units, or the others, their fair shares of this much. */
+    private void shareOut(double watts, boolean steered) {
+        double leftWatts = Math.max(0, watts);
+        double share = Math.clamp(leftWatts / Math.max(1, mostWatts(steered)), LEAST_SHARE, 1);
+        for (Claim claim : claims) {
+            if (claim.steered == steered) {
+                claim.fairWatts = Math.min(leftWatts, share * claim.mostWatts);
+                leftWatts -= claim.fairWatts;
+            }
+        }
+    }
+
+    /** Each unit keeps what it has, and those under their fair shares divide the room that is free. */
+    private void grow(double freeWatts) {
+        double wantedWatts = 0;
+        for (Claim claim : claims) {
+            wantedWatts += claim.lackingWatts();
+        }
+        double share = Math.clamp(freeWatts / Math.max(1, wantedWatts), 0, 1);
+        for (Claim claim : claims) {
+            double keptWatts = Math.max(claim.askedWatts, Math.min(claim.fairWatts, claim.possibleWatts));
+            claim.quotaWatts = keptWatts + share * claim.lackingWatts();
+        }
+    }
+
+    /** Takes this much off as few units as will do. One whose maker allows no change now can only be stopped, and is last. */
+    private void relieve(double excessWatts) {
+        double leftWatts = excessWatts;
+        for (Claim claim : claims) {
+            leftWatts -= leftWatts > 0 && !claim.locked ? claim.cutTo(claim.fairWatts) : 0;
+        }
+        for (Claim claim : claims) {
+            leftWatts -= leftWatts > 0 && !claim.locked ? claim.cutTo(Math.max(0, claim.askedWatts - leftWatts)) : 0;
+        }
+        for (Claim claim : claims) {
+            leftWatts -= leftWatts > 0 ? claim.cutTo(0) : 0;
+        }
+    }
+
+    private void write(Area area) {
+        area.binds = true;
+        area.withheldWatts = 0;
+        for (Claim claim : claims) {
+            TrackedUnit unit = claim.unit;
+            unit.quota(area.sign, claim.quotaSetpointWatts(), claim.cut);
+            double usableWatts = unit.usableWatts(area.sign);
+            double writtenWatts = table.value(unit.slot, area.sign > 0 ? UnitTable.UP_WATTS : UnitTable.DOWN_WATTS);
+            if (claim.cut || Math.abs(usableWatts - writtenWatts) > SMALL_CHANGE_SHARE * unit.nameplateWatts) {
+                table.outdate(unit.slot);
+            }
+            area.withheldWatts += claim.steered ? claim.ownWatts - usableWatts : 0;
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package tidewell.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.lab.LimitedRun.Limits;
+import tidewell.planner.Figures;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.scenario.Recipe;
+
+/** No area's true power passes its limit by over 3% for longer than a deadline. */
+class GridLimitsTest {
+    private static final int DEADLINE_MILLIS = 4_000;
+    private static final Limits A_FIFTH = Limits.lasting(10, 2, 0.15);
+
+    private static PoolCase pool(int seconds, String more) {
+        return pool(seconds, 0.8, more);
+    }
+
+    private static PoolCase pool(int seconds, double level, String more) {
+        String keys = "{units: 300, pools: 1, duration_s: %d, activations: [{from_s: 0, to_s: %d, level: %s}], %s}"
+                .formatted(seconds, seconds, level, more);
+        return PoolCase.of(Recipe.parse(keys).generate(), 0).getFirst();
+    }
+
+    private static List<Double> usedShares(LimitedRun limited, int sign, int... seconds) {
+        List<Double> shares = new ArrayList<>();
+        for (int second : seconds) {
+            limited.trial.at(second * 1000L, () -> shares.add(limited.usedShare(sign)));
+        }
+        return shares;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, -1})
+    void theRestOfATargetGoesToOtherAreas(int sign) {
+        var limited = new LimitedRun(pool(30, sign * 0.8, ""), A_FIFTH);
+
+        Run run = limited.run();
+
+        assertThat(limited.longestExcessMillis()).isZero();
+        assertThat(run.tally().misses()).isZero();
+    }
+
+    @Test
+    void aLimitThatCannotBindChangesNothing() {
+        PoolCase pool = pool(30, "hardware: real, events: [{at_s: 10, do: silence, units: {maker: m1}, for_s: 10}]");
+
+        assertThat(powerWith(pool, settings -> settings))
+                .isEqualTo(powerWith(
+                        pool, settings -> settings.toBuilder().clearLimits().build()));
+    }
+
+    /** Each enrolment and each look at the truth shifts a run a little, so both runs have the same. */
+    private static List<Recording.Sample> powerWith(PoolCase pool, UnaryOperator<PoolSettings> change) {
+        var limited = new LimitedRun(pool, Limits.lasting(10, 10, 1.3));
+        limited.trial.at(-2_000, () -> limited.trial.cluster.settings(change));
+        return limited.run().recording().samples;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ideal", "real"})
+    void limitsHoldThroughAnOutageAFailoverAndASplit(String hardware) {
+        PoolCase pool = pool(130, "shards: 3, hardware: " + hardware + """
+                , events: [{at_s: 15.3, do: silence, units: {maker: m1}, for_s: 20},
+                           {at_s: 22.7, do: kill, node: {coordinator_of: p01}, for_s: 8}]""");
+        var limited = new LimitedRun(pool.with(Sharding.of(3, 3, 40)), A_FIFTH);
+
+        Run run = limited.run();
+
+        assertThat(limited.longestExcessMillis()).isLessThanOrEqualTo(DEADLINE_MILLIS);
+        assertThat(run.tally().silentMisses()).isZero();
+    }
+
+    @Test
+    void limitsHoldAfterEveryReplicaHasRestarted() {
+        var limited = new LimitedRun(
+                pool(40, "events: [{at_s: 15, do: kill, node: [0, 1, 2], for_s: 0.5}]"), Limits.lasting(10, 10, 0.2));
+        List<Double> used = usedShares(limited, 1, 38);
+
+        limited.run();
+
+        assertThat(limited.longestExcessMillis()).isZero();
+        assertThat(used.getFirst()).isGreaterThan(0.9);
+    }
+
+    /** The pool lacks power, so it also asks the silent units, and with {@code up} they hear. */
+    @ParameterizedTest
+    @ValueSource(strings = {"both", "up", "down"})
+    void neighboursTakeOverALostUnitsRoomOnlyAsItsPowerEnds(String direction) {
+        String events = "[{at_s: 15, do: silence, units: {share: 0.4}, for_s: 25, direction: " + direction + "}]";
+        var limited = new LimitedRun(pool(50, "slow_share: 0.6, events: " + events), Limits.lasting(10, 10, 0.2));
+        List<Double> used = usedShares(limited, 1, 38);
+
+        limited.run();
+
+        assertThat(limited.longestExcessMillis()).isZero();
+        assertThat(used.getFirst()).isGreaterThan(0.9);
+    }
+
+    @Test
+    void aLimitIsKeptFromItsStartThoughUnitsFallSilentJustBeforeAndIsGoneAfterItsEnd() {
+        var limited = new LimitedRun(
+                pool(70, "nameplate_ratio: 1.5, events: [{at_s: 29, do: silence, units: {maker: m1}, for_s: 15}]"),
+                new Limits(10, 2, 0.1, 0, 40, 50));
+        List<Double> used = usedShares(limited, 1, 12, 69);
+
+        limited.run();
+
+        assertThat(limited.longestExcessMillis()).isZero();
+        assertThat(used).allMatch(share -> share > 2);
+    }
+
+    @Test
+    void aLimitThatIsLoadedLateIsKeptWithinADeadlineByQuickUnits() {
+        var limited = new LimitedRun(pool(30, "slow_share: 0"), new Limits(10, 2, 0.1, 15, 15, 99));
+
+        limited.run();
+
+        assertThat(limited.longestExcessMillis()).isBetween(1L, (long) DEADLINE_MILLIS);
+    }
+
+    @Test
+    void unitsThatGiveMoreThanTheyAreAskedCountWithIt() {
+        var limited = new LimitedRun(pool(40, "columns: {sim_gain: 1.2}"), Limits.lasting(10, 10, 0.2));
+
+        limited.run();
+
+        assertThat(limited.longestExcessMillis()).isLessThanOrEqualTo(DEADLINE_MILLIS);
+    }
+
+    /** Idle units are examined after two minutes, and sleepers are woken. */
+    @Test
+    void anAreaWithALimitOfZeroGetsNoTestLoad() {
+        var limited = new LimitedRun(pool(170, "hardware: real"), Limits.lasting(10, 2, 0));
+
+        limited.run();
+
+        assertThat(limited.longestExcessMillis()).isZero();
+    }
+
+    @Test
+    void sellablePowerAllowsForALimitThatBeginsWithinItsTime() {
+        PoolCase pool = pool(20, "");
+        Figures.Direction free = upAtTheEnd(pool, Limits.lasting(2, 0, 0));
+        Figures.Direction now = upAtTheEnd(pool, Limits.lasting(2, 1, 0));
+        Figures.Direction inAnHour = upAtTheEnd(pool, new Limits(2, 1, 0, -2, 3_600, 4_500));
+
+        assertThat(now.firmWatts()).isBetween(free.firmWatts() / 3, free.firmWatts() * 2 / 3);
+        assertThat(now.sellableQuarterHourWatts()).isLessThan(free.sellableQuarterHourWatts() * 2 / 3);
+        assertThat(inAnHour.sellableQuarterHourWatts()).isEqualTo(free.sellableQuarterHourWatts());
+        assertThat(inAnHour.sellableFourHoursWatts()).isLessThan(free.sellableFourHoursWatts() * 2 / 3);
+    }
+
+    private static Figures.Direction upAtTheEnd(PoolCase pool, Limits limits) {
+        return new LimitedRun(pool, limits).run().figuresAtTheEnd().up();
+    }
+}
