@@ -80,6 +80,28 @@ class ChangesTest extends BackupFixture {
     }
 
     @Test
+    void aGridLimitIsInTheRecordOfEachPoolThatItReachesAndOutlivesARestore() throws Exception {
+        Instant from = Instant.now().truncatedTo(ChronoUnit.HOURS).plus(1, ChronoUnit.DAYS);
+        apply("pools", "pool,sold_kw\nb,100\n");
+        apply("units", UNITS + units("b", 0, 1));
+        target("a");
+        apply("units", "unit,area\nb-0,F7\n");
+        apply("limits", "area,from,max_up_kw,reference\nF7," + from + ",0,order 17\n");
+        apply("units", "unit,area\na-1,F7\n");
+        apply("limits", "area,from,max_up_kw,reference\nF7," + from + ",2.5,order 17\n");
+
+        backUpLoseEverythingAndRestore();
+
+        assertThat(changes())
+                .contains(
+                        "unit,a-1,area,(none),F7",
+                        "limit,F7 " + from + "/.. order 17,max_up_kw,(none),0",
+                        "limit,F7 " + from + "/.. order 17,max_up_kw,0,2.5");
+        assertThat(read("/v1/limits")).contains("\"max_up_kw\":2.5", "order 17");
+        assertThat(read("/v1/pools/a/units?area=F7")).contains("a-1").doesNotContain("a-2");
+    }
+
+    @Test
     void thoseOfALargeTableAreCountedWhereTheListEnds() throws Exception {
         apply("units", UNITS + units("a", 4, 704));
         // A pool that is still being founded confirms a change before its log has it.

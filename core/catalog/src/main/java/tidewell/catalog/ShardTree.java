@@ -109,10 +109,13 @@ public record ShardTree(PoolRow pool) {
                 .build();
     }
 
-    /** Brings what a shard's row takes from its pool's up to date. Its units are an estimate, for placement. */
+    /**
+     * Brings what a shard's row takes from its pool's up to date. Its units are an estimate, for placement. The limits are
+     * too large to store again, so its hosts take them from the pool's row.
+     */
     PoolRow.Builder describe(Shard shard, PoolRow.Builder row) {
         int part = childrenOf(shard.getNumber()).isEmpty() ? 1 : 0;
-        return row.setSettings(settingsOf(shard))
+        return row.setSettings(settingsOf(shard).toBuilder().clearLimits())
                 .setWantedReplicas(pool.getWantedReplicas())
                 .setSlots(Shards.slotsAmong(shard, pool.getSlots()))
                 .setUnits(part * pool.getUnits() / shard.getModulus())

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
  * @param meterLagMillis how late the meter shows a value, by the maker's data sheet
  * @param commandGapMillis the least time that the maker allows between two changes of setpoint
  * @param meterErrorPermille the most that the meter is off, by that data sheet, or 0 if that is not known
+ * @param area of the grid, or empty
  */
 public record FleetRow(
         String unit,
@@ -23,7 +24,8 @@ public record FleetRow(
         int capacityWattHours,
         int meterLagMillis,
         int commandGapMillis,
-        int meterErrorPermille) {
+        int meterErrorPermille,
+        String area) {
     public static final String METER_ERROR = "meter_error_pct";
 
     /** What every table that enrols a unit must have. */
@@ -59,7 +61,22 @@ public record FleetRow(
             int dischargeWatts,
             int chargeWatts,
             int capacityWattHours) {
-        this(unit, pool, maker, link, dischargeWatts, chargeWatts, capacityWattHours, 0, 0, 0);
+        this(unit, pool, maker, link, dischargeWatts, chargeWatts, capacityWattHours, 0, 0, 0, "");
+    }
+
+    public FleetRow in(String otherArea) {
+        return new FleetRow(
+                unit,
+                pool,
+                maker,
+                link,
+                dischargeWatts,
+                chargeWatts,
+                capacityWattHours,
+                meterLagMillis,
+                commandGapMillis,
+                meterErrorPermille,
+                otherArea);
     }
 
     public boolean direct() {
@@ -121,6 +138,8 @@ public record FleetRow(
 
         private final Map<String, FirstUse> makers = new HashMap<>();
 
+        private final Map<String, FirstUse> areas = new HashMap<>();
+
         private record FirstUse(String spelling, long line) {}
 
         public Parser(Predicate<String> poolExists) {
@@ -151,26 +170,29 @@ public record FleetRow(
             return new FleetRow(
                     unit,
                     pools.computeIfAbsent(pool, first -> first),
-                    maker(row),
+                    spelt(row, "maker", makers),
                     row.choice("link", Link.class),
                     thousandths(row, "discharge_kw", MAX_RATING_KW),
                     thousandths(row, "charge_kw", MAX_RATING_KW),
                     thousandths(row, "capacity_kwh", MAX_CAPACITY_KWH),
                     millis(row, "meter_lag_ms", MAX_METER_LAG_MILLIS),
                     millis(row, "command_gap_ms", MAX_COMMAND_GAP_MILLIS),
-                    meterErrorPermille(row));
+                    meterErrorPermille(row),
+                    row.has(Labels.AREA) && !row.text(Labels.AREA).equals(Labels.NONE)
+                            ? spelt(row, Labels.AREA, areas)
+                            : "");
         }
 
         public int count() {
             return lines.size();
         }
 
-        /** A second spelling would be a failure domain of its own, and the reserve too small for the real one. */
-        private String maker(Table row) {
-            String name = row.name("maker");
-            FirstUse first = makers.computeIfAbsent(Names.folded(name), _ -> new FirstUse(name, row.line()));
+        /** A second spelling would be a failure domain or an area of its own. */
+        private static String spelt(Table row, String column, Map<String, FirstUse> known) {
+            String name = row.name(column);
+            FirstUse first = known.computeIfAbsent(Names.folded(name), _ -> new FirstUse(name, row.line()));
             if (!first.spelling().equals(name)) {
-                throw row.error("maker", Names.respelt(name, first.spelling(), "line " + first.line()));
+                throw row.error(column, Names.respelt(name, first.spelling(), "line " + first.line()));
             }
             return first.spelling();
         }

@@ -8,7 +8,7 @@ import java.util.Map;
 
 /** What has been found wrong: breaches of the promises, and doubts about the history itself. */
 final class Findings {
-    private static final int MAX_EXAMPLES = 5;
+    static final int MAX_EXAMPLES = 5;
 
     /** Doubts that may be raised by millions of rows, and so are only counted. */
     enum RowDoubt {

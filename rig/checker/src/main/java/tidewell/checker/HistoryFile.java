@@ -49,6 +49,16 @@ final class HistoryFile {
         });
     }
 
+    HistoryFile readAreas() {
+        return read(List.of("area", "t_us", "delivered_kw"), row -> {
+            long micros = row.whole("t_us", 0, Long.MAX_VALUE);
+            double deliveredKw = row.number("delivered_kw");
+            if (!isIdle((double) micros, deliveredKw)) {
+                summary.area(row.text("area")).add(micros, PowerSums.Sample.ofKw(deliveredKw, 0, 0));
+            }
+        });
+    }
+
     /** Waiting for the units to link may take as long as the run, and says nothing. */
     private boolean isIdle(double micros, double deliveredKw) {
         return deliveredKw == 0 && micros < drill.clock(drill.scenario.firstTargetSeconds() - 1);

@@ -26,7 +26,7 @@ record Part(int version, long drill, Summary summary) {
     static final String FOLDER = "parts";
     static final String ENDING = ".json.gz";
 
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
     private static final JsonMapper JSON = JsonMapper.builder()
             .changeDefaultVisibility(
                     visible -> visible.withFieldVisibility(Visibility.ANY).withCreatorVisibility(Visibility.ANY))

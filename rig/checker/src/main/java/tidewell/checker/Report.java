@@ -42,7 +42,7 @@ record Report(Drill drill, Result result, List<Judged> pools, Map<String, List<S
                                 .map(figure ->
                                         "<div><dt>" + figure.getKey() + "</dt><dd>" + figure.getValue() + "</dd></div>")
                                 .collect(joining()),
-                "promises", Stream.of(Promise.values()).map(this::promise).collect(joining()) + doubts(),
+                "promises", Stream.of(Promise.values()).map(this::promise).collect(joining()) + gridLimits() + doubts(),
                 "faults",
                         table(
                                 Stream.of("From", "To", "Event", "Hits"),
@@ -82,16 +82,23 @@ record Report(Drill drill, Result result, List<Judged> pools, Map<String, List<S
         if (result.ok()) {
             return "<p class='verdict kept'>All five promises kept</p>";
         }
-        return "<p class='verdict broken'>"
-                + (broken > 0 ? broken + " of five promises broken" : "The history is in doubt") + "</p>";
+        String other = result.sanity().isEmpty() ? "A grid limit broken" : "The history is in doubt";
+        return "<p class='verdict broken'>" + (broken > 0 ? broken + " of five promises broken" : other) + "</p>";
     }
 
     private String promise(Promise promise) {
-        Result.Verdict verdict = result.verdict(promise);
+        return finding(result.verdict(promise), promise.number() + ". " + promise.wording());
+    }
+
+    private String gridLimits() {
+        return result.gridLimits() == null ? "" : finding(result.gridLimits().verdict(), Wording.GRID_LIMITS);
+    }
+
+    private static String finding(Result.Verdict verdict, String claim) {
         return finding(
                 verdict.ok(),
                 verdict.ok() ? "Kept" : "Broken (" + verdict.violations() + ")",
-                promise.number() + ". " + promise.wording(),
+                claim,
                 verdict.examples());
     }
 

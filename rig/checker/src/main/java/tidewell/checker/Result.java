@@ -12,6 +12,7 @@ public record Result(
         int version,
         String scenario,
         Map<String, Verdict> promises,
+        @Nullable Areas gridLimits,
         @Nullable Double deliveryRate,
         @Nullable Double deliveryRateWorstPool,
         Map<String, Double> deliveryRateByPool,
@@ -55,6 +56,10 @@ public record Result(
 
     public record Verdict(boolean ok, long violations, List<String> examples) {}
 
+    /** Of the areas that have a limit: the longest that one was over 3% past it, and the largest share of it that one gave. */
+    public record Areas(
+            int count, @JsonProperty("longest_over_s") double longestOverSeconds, double peakShare, Verdict verdict) {}
+
     /** What one fault of nodes cost the pools, in targets that were not delivered, whatever the cause. */
     public record FaultCost(
             String action,
@@ -93,9 +98,11 @@ public record Result(
             boolean impossible,
             double dispatchMs) {}
 
-    /** Every promise was kept, and nothing casts doubt on the history. */
+    /** Every promise and limit was kept, and nothing casts doubt on the history. */
     public boolean ok() {
-        return sanity.isEmpty() && promises.values().stream().allMatch(Verdict::ok);
+        return sanity.isEmpty()
+                && (gridLimits == null || gridLimits.verdict.ok)
+                && promises.values().stream().allMatch(Verdict::ok);
     }
 
     public Verdict verdict(Promise promise) {

@@ -37,6 +37,7 @@ final class Scores {
                 Result.VERSION,
                 drill.scenario.name(),
                 summary.findings.verdicts(),
+                AreaCheck.run(drill, summary),
                 deliveryRate(_ -> true),
                 byPool.values().stream().min(Double::compare).orElse(null),
                 byPool,

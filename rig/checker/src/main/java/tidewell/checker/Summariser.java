@@ -50,6 +50,12 @@ final class Summariser {
     private Summary run(long memoryBytes) {
         List<CompletableFuture<HistoryFile>> series = new ArrayList<>(start("power", HistoryFile::readPower));
         series.addAll(start(TRACES, HistoryFile::readTraces));
+        if (!drill.scenario.limits().isEmpty()) {
+            series.addAll(start("areas", HistoryFile::readAreas));
+            if (tables("areas").size() < tables("power").size()) {
+                total.findings.doubt("files", "areas/ has fewer files than power/");
+            }
+        }
         int passes = Math.clamp((long) Math.ceil(packedBytes() / (double) memoryBytes), 1, batchCount());
         for (int pass = 0; pass < passes; pass++) {
             int share = pass;

@@ -13,6 +13,7 @@ final class Summary {
 
     final Findings findings = new Findings();
     final Map<String, PoolSummary> pools = new TreeMap<>();
+    final Map<String, PowerSums> areas = new TreeMap<>();
     final Map<String, List<TracePoint>> traces = new TreeMap<>();
     final List<SimulatorRun> simulators = new ArrayList<>();
 
@@ -30,6 +31,10 @@ final class Summary {
         return pools.computeIfAbsent(name, _ -> new PoolSummary());
     }
 
+    PowerSums area(String name) {
+        return areas.computeIfAbsent(name, _ -> new PowerSums());
+    }
+
     void trace(String unit, TracePoint point) {
         if (traces.containsKey(unit) || traces.size() < MAX_TRACES) {
             traces.computeIfAbsent(unit, _ -> new ArrayList<>()).add(point);
@@ -39,6 +44,7 @@ final class Summary {
     void add(Summary other) {
         findings.add(other.findings);
         other.pools.forEach((name, summary) -> pool(name).add(summary));
+        other.areas.forEach((name, power) -> power.byTick.forEach(area(name)::add));
         other.traces.forEach((unit, points) -> points.forEach(point -> trace(unit, point)));
         simulators.addAll(other.simulators);
         commandedUnits += other.commandedUnits;

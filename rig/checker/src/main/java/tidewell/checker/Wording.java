@@ -11,6 +11,8 @@ import tidewell.scenario.SimulatorRun;
 
 /** A result in words, for the terminal and the report. */
 record Wording(Result result) {
+    static final String GRID_LIMITS = "No area passes its limit by over 3% for longer than a deadline";
+
     /** The scores in words, by label, most important first. */
     Map<String, String> figures() {
         Map<String, String> figures = new LinkedHashMap<>();
@@ -27,6 +29,11 @@ record Wording(Result result) {
                 .ifPresent(worst -> figures.put(
                         "Pools with none in one",
                         "at least " + worst.poolsWithNone() + " of " + worst.pools() + named(worst)));
+        Result.Areas areas = result.gridLimits();
+        if (areas != null) {
+            figures.put("Longest past a grid limit", figure("%.1f s", areas.longestOverSeconds()));
+            figures.put("Most of a grid limit", percent(areas.peakShare()));
+        }
         figures.put("Silent misses", Long.toString(result.silentMisses()));
         figures.put("False alarms", percent(result.falseAlarmShare()));
         figures.put("Unalarmed misses", result.unalarmedMisses() + " of " + result.plainMisses());
@@ -85,21 +92,26 @@ record Wording(Result result) {
         figures().forEach((label, value) -> text.append("%-32s %s\n".formatted(label, value)));
         text.append('\n');
         for (Promise promise : Promise.values()) {
-            Result.Verdict verdict = result.verdict(promise);
-            text.append("Promise %s  %-6s  %s\n"
-                    .formatted(promise.number(), verdict.ok() ? "kept" : "BROKEN", promise.wording()));
-            verdict.examples()
-                    .forEach(example -> text.append("    ").append(example).append('\n'));
-            if (verdict.violations() > verdict.examples().size()) {
-                text.append("    and ")
-                        .append(verdict.violations() - verdict.examples().size())
-                        .append(" more\n");
-            }
+            append(text, "Promise " + promise.number(), promise.wording(), result.verdict(promise));
+        }
+        if (result.gridLimits() != null) {
+            append(text, "Limits", GRID_LIMITS, result.gridLimits().verdict());
         }
         result.sanity()
                 .forEach(doubt -> text.append("Doubt      ").append(doubt).append('\n'));
         notes().forEach(note -> text.append("Note       ").append(note).append('\n'));
         return text.toString();
+    }
+
+    private static void append(StringBuilder text, String label, String wording, Result.Verdict verdict) {
+        text.append("%-9s  %-6s  %s\n".formatted(label, verdict.ok() ? "kept" : "BROKEN", wording));
+        verdict.examples()
+                .forEach(example -> text.append("    ").append(example).append('\n'));
+        if (verdict.violations() > verdict.examples().size()) {
+            text.append("    and ")
+                    .append(verdict.violations() - verdict.examples().size())
+                    .append(" more\n");
+        }
     }
 
     private static String named(Result.FaultCost fault) {

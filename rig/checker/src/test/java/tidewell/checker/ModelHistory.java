@@ -33,6 +33,7 @@ final class ModelHistory {
             Map.entry(
                     "epochs",
                     "pool,epoch,revision,seq,target_kw,allocated_kw,held_kw,short_kw,node,proposed_us,shard,carried_on"),
+            Map.entry("areas", "t_us,area,delivered_kw,simulator"),
             Map.entry("power", "t_us,pool,delivered_kw,up_kw,down_kw,simulator"),
             Map.entry(
                     "commands",
@@ -45,6 +46,9 @@ final class ModelHistory {
 
     /** More columns of the fleet, which are the same for every unit. */
     final Map<String, Object> hardware = new LinkedHashMap<>();
+
+    /** Rows of the table of grid limits. */
+    String limits = "";
 
     long lagMillis;
     long recordsWithoutReceipt;
@@ -231,7 +235,7 @@ final class ModelHistory {
         }
         for (String simulator : List.of("0", "1")) {
             Path machine = apart ? folder.resolve(simulator) : folder;
-            for (String table : List.of("power", "commands", "reports", "interrupted")) {
+            for (String table : List.of("power", "areas", "commands", "reports", "interrupted")) {
                 write(
                         table,
                         machine.resolve(table).resolve(simulator + ".csv"),
@@ -280,11 +284,12 @@ final class ModelHistory {
                     .append('\n');
         }
         Files.writeString(folder.resolve("pools.csv"), "pool,sold_kw\np1,1000\n");
+        Files.writeString(folder.resolve("limits.csv"), "area,from_s,until_s,max_up_kw,max_down_kw\n" + limits);
         Files.writeString(folder.resolve("fleet.csv"), fleet);
         Files.writeString(folder.resolve("targets.csv"), targets);
         return Scenario.load(Files.writeString(
                 folder.resolve("scenario.yaml"),
-                "{name: '<b>model</b>', nodes: 3, replicas: 3, pools: pools.csv, fleet: fleet.csv, targets: targets.csv, events: "
+                "{name: '<b>model</b>', nodes: 3, replicas: 3, pools: pools.csv, fleet: fleet.csv, targets: targets.csv, limits: limits.csv, events: "
                         + events + "}"));
     }
 

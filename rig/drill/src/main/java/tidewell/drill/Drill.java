@@ -155,6 +155,7 @@ final class Drill {
             if (extras.contains(Extra.LIVE_POOLS)) {
                 display.start(() -> PoolBoard.keepShowing(rig.remote(), times, progress));
             }
+            rig.remote().runDesk(times, tasks);
             tasks.start(() -> operator.send(scenario.targets(), times.zeroMicros()));
             if (extras.contains(Extra.SECOND_OPERATOR)) {
                 tasks.start(() -> second.meddle(scenario.targets(), times.zeroMicros()));

@@ -29,6 +29,7 @@ final class HistoryFolder implements AutoCloseable {
             "result.json",
             "report.html",
             "power",
+            "areas",
             "commands",
             "traces",
             "reports",

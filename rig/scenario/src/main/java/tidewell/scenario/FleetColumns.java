@@ -44,7 +44,8 @@ final class FleetColumns {
                         told.getOrDefault("capacity_kwh", row.capacityWattHours()),
                         told.getOrDefault(METER_LAG, row.meterLagMillis()),
                         told.getOrDefault("command_gap_ms", row.commandGapMillis()),
-                        told.getOrDefault(FleetRow.METER_ERROR, row.meterErrorPermille())),
+                        told.getOrDefault(FleetRow.METER_ERROR, row.meterErrorPermille()),
+                        row.area()),
                 physical);
     }
 

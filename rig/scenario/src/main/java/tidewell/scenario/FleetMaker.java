@@ -121,7 +121,7 @@ final class FleetMaker {
         int chargeWatts = chance(0.25) ? Math.max(HOME_KW[0] * 1000, watts / 5 * 4) : watts;
         int wattHours = (int) Math.round(watts * random.nextDouble(1, 2.5) / 100) * 100;
         FleetRow.Link link = chance(recipe.directShare()) ? FleetRow.Link.DIRECT : FleetRow.Link.CLOUD;
-        return new FleetRow(name, pool, maker, link, watts, chargeWatts, wattHours);
+        return new FleetRow(name, pool, maker, link, watts, chargeWatts, wattHours).in(GridMaker.areaOf(name, recipe));
     }
 
     /** A slow unit is like the home systems measured in laboratories: about a second dead, and several to settle. */

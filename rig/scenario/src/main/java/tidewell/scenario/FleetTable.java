@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import tidewell.input.FleetRow;
+import tidewell.input.Labels;
 import tidewell.input.TableWriter;
 
 /** Writes a fleet. Columns about hardware are left out where all units have the default, so older versions read it. */
@@ -21,6 +22,11 @@ public final class FleetTable {
                         !column.isHardware() || fleet.stream().anyMatch(unit -> column.of(unit) != column.fallback))
                 .toList();
         List<String> header = new ArrayList<>(hasDataSheets ? FleetRow.ALL_COLUMNS : FleetRow.COLUMNS);
+        boolean hasAreas =
+                fleet.stream().anyMatch(unit -> !unit.nameplate().area().isEmpty());
+        if (hasAreas) {
+            header.add(Labels.AREA);
+        }
         physical.forEach(column -> header.add(column.header()));
         try (TableWriter table = TableWriter.create(file, header)) {
             for (SimUnit unit : fleet) {
@@ -28,6 +34,9 @@ public final class FleetTable {
                     unit.nameplate().writeTo(table);
                 } else {
                     unit.nameplate().writeRequiredTo(table);
+                }
+                if (hasAreas) {
+                    table.text(unit.nameplate().area());
                 }
                 physical.forEach(column -> table.number(column.of(unit)));
                 table.endRow();

@@ -48,6 +48,8 @@ public final class GenerateCommand implements Subcommand, Runnable {
             new Key("drops_per_h", "X", "Random silences of an ordinary unit."),
             new Key("hardware", "ideal|real", "Perfect meters and links, or each maker's real limits."),
             new Key("columns", "{A: X,..}", "Values that every unit gets, by fleet column."),
+            new Key("areas", "N", "Areas of the grid that the units are dealt to."),
+            new Key("limits", "[{..},..]", "Limits on them, each with share, level, from_s and until_s."),
             new Key("shape", "smooth|sharp", "The kind of synthetic targets."),
             new Key("signal", "FILE", "Take targets from a t_s,signal table."),
             new Key("signal_from_s", "S", "Where in that table to start."),
@@ -94,7 +96,7 @@ public final class GenerateCommand implements Subcommand, Runnable {
             recipe = value == null ? recipe : recipe.with(key.name, value);
         }
         if (!force
-                && Stream.of("scenario.yaml", "pools.csv", "fleet.csv", "targets.csv")
+                && Stream.of("scenario.yaml", "pools.csv", "fleet.csv", "targets.csv", "limits.csv")
                         .map(out::resolve)
                         .anyMatch(Files::exists)) {
             throw new InputException(

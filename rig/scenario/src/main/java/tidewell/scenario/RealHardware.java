@@ -118,7 +118,8 @@ final class RealHardware {
                 row.capacityWattHours(),
                 meter.lagMillis,
                 limits.commandGapMillis,
-                row.meterErrorPermille());
+                row.meterErrorPermille(),
+                row.area());
         boolean idle = limits.wakeMillis > 0 && random.nextDouble() < IDLE_SHARE;
         return fitted(unit, told, motion, idle ? 0 : unit.houseKw(), hardware);
     }

@@ -31,6 +31,7 @@ public final class Recipe {
             "three-failures",
             "partition",
             "shortfall",
+            "grid-limits",
             "real-calm",
             "real-sharp",
             "real-three-failures");
@@ -111,10 +112,12 @@ public final class Recipe {
                         ? Map.of()
                         : poolNames.stream()
                                 .collect(Collectors.toMap(pool -> pool, _ -> (int) Math.round(deadlineSeconds * 1000))),
-                keys.shards());
+                keys.shards(),
+                GridMaker.limits(keys, fleet),
+                PoolSplit.read(keys.splits(), poolNames));
     }
 
-    /** Writes scenario.yaml and its three tables into the folder, and returns the path of the first. */
+    /** Writes scenario.yaml and its tables into the folder, and returns the path of the first. */
     public Path writeTo(Path folder) {
         Scenario scenario = generate();
         writePools(folder.resolve("pools.csv"), scenario);
@@ -125,6 +128,9 @@ public final class Recipe {
                             .text(target.pool())
                             .number(target.kw())
                             .endRow());
+        }
+        if (!scenario.limits().isEmpty()) {
+            GridLimit.write(folder.resolve("limits.csv"), scenario.limits());
         }
         Path file = folder.resolve("scenario.yaml");
         try {
@@ -175,7 +181,7 @@ public final class Recipe {
                 replicas: %s%s%s
                 pools: pools.csv
                 fleet: fleet.csv
-                targets: targets.csv
+                targets: targets.csv%s%s
                 events:%s
                 """.formatted(
                         Yaml.literal("name", scenario.name()).inline(),
@@ -185,6 +191,10 @@ public final class Recipe {
                         scenario.replicas(),
                         scenario.sites() == 1 ? "" : "\nsites: " + scenario.sites(),
                         scenario.shards() == 0 ? "" : "\nshards: " + scenario.shards(),
+                        scenario.limits().isEmpty() ? "" : "\nlimits: limits.csv",
+                        yaml.find("splits")
+                                .map(splits -> "\nsplits: " + splits.inline())
+                                .orElse(""),
                         events.isEmpty() ? " []" : events);
     }
 }

@@ -57,6 +57,9 @@ record RecipeKeys(
         @Default("2") @Range(min = 0.1) double periodSeconds,
         @Range(min = 1, max = 900) @Nullable Double deadlineSeconds,
         @Default("[]") List<Activation> activations,
+        @Default("0") @Range(max = 100_000) int areas,
+        @Default("[]") List<Limit> limits,
+        @Default("[]") List<Yaml> splits,
         @Default("[]") List<Yaml> events) {
 
     static final int MAX_TARGETS = 10_000_000;
@@ -87,7 +90,27 @@ record RecipeKeys(
         }
     }
 
+    /** For a time, this share of the areas may deliver only {@code level} times their nameplates. */
+    record Limit(
+            @Default("1") @Range(min = 0.00001, max = 1) double share,
+            @Range(max = 10) double level,
+
+            @Default("0") @Range(max = ScenarioReader.MAX_SECONDS)
+            double fromSeconds,
+
+            @Range(max = ScenarioReader.MAX_SECONDS) @Nullable
+            Double untilSeconds) {
+        Limit {
+            if (untilSeconds != null && untilSeconds <= fromSeconds) {
+                throw new InputException("until_s is not after from_s. Swap them.");
+            }
+        }
+    }
+
     RecipeKeys {
+        if (areas == 0 && !limits.isEmpty()) {
+            throw new InputException("there are limits, and no areas. Give their number as areas.");
+        }
         if (pools > units) {
             throw new InputException(units + " units cannot fill " + pools + " pools. Use more units or fewer pools.");
         }

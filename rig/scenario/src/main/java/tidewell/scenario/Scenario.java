@@ -25,7 +25,9 @@ public record Scenario(
         List<Event> events,
         int sites,
         Map<String, Integer> deadlinesMillis,
-        int shards) {
+        int shards,
+        List<GridLimit> limits,
+        List<PoolSplit> splits) {
     private static final int COLD_SECONDS = 30;
 
     public static final int USUAL_DEADLINE_MILLIS = 4_000;
@@ -45,7 +47,21 @@ public record Scenario(
             List<SimUnit> fleet,
             List<Target> targets,
             List<Event> events) {
-        this(name, seed, durationSeconds, nodes, replicas, pools, fleet, targets, events, 1, Map.of(), 0);
+        this(
+                name,
+                seed,
+                durationSeconds,
+                nodes,
+                replicas,
+                pools,
+                fleet,
+                targets,
+                events,
+                1,
+                Map.of(),
+                0,
+                List.of(),
+                List.of());
     }
 
     /** Reads and validates a scenario file and the tables that it names. */

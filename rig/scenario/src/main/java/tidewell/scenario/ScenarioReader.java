@@ -25,7 +25,7 @@ import tidewell.input.Table;
 import tidewell.input.TextFiles;
 import tidewell.input.Yaml;
 
-/** Reads a scenario file and its three tables. */
+/** Reads a scenario file and its tables. */
 final class ScenarioReader {
     static final List<String> TARGET_COLUMNS = List.of("at_s", "pool", "target_kw");
     static final String DEADLINE_COLUMN = "deadline_ms";
@@ -47,6 +47,8 @@ final class ScenarioReader {
             Yaml pools,
             Yaml fleet,
             Yaml targets,
+            @Nullable Yaml limits,
+            @Default("[]") List<Yaml> splits,
             @Default("[]") List<Yaml> events) {}
 
     private ScenarioReader() {}
@@ -65,8 +67,10 @@ final class ScenarioReader {
         List<Target> targets = readTargets(beside(file, keys.targets), pools);
         List<SimUnit> fleet = new ArrayList<>();
         Set<String> makers = new TreeSet<>();
+        Set<String> areas = new TreeSet<>();
         readFleet(beside(file, keys.fleet), pools, unit -> {
             makers.add(unit.nameplate().maker());
+            areas.add(unit.nameplate().area());
             if (keep.test(unit)) {
                 fleet.add(unit);
             }
@@ -86,7 +90,9 @@ final class ScenarioReader {
                 keys.events.stream().map(events::read).toList(),
                 keys.sites,
                 Map.copyOf(deadlinesMillis),
-                keys.shards);
+                keys.shards,
+                keys.limits == null ? List.of() : GridLimit.read(beside(file, keys.limits), areas),
+                PoolSplit.read(keys.splits, pools.keySet()));
     }
 
     static void requireRoom(Yaml file, int nodes, int replicas, int sites) {

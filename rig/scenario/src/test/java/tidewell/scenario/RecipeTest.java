@@ -14,6 +14,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -72,6 +73,25 @@ class RecipeTest {
                         .allMatch(target -> Math.abs(target.kw()) >= 0.9 * soldKw);
             }
         }
+    }
+
+    @Test
+    void areasChangeNoUnitAndLimitsFollowTheirNameplates() {
+        Recipe plain = Recipe.parse("{units: 600}");
+        Scenario limited = plain.with("areas", 10)
+                .with("limits", "[{share: 0.2, level: 0.5, until_s: 30}]")
+                .generate();
+
+        assertThat(limited.fleet())
+                .map(unit -> unit.with(unit.nameplate().in(""), Map.of()))
+                .isEqualTo(plain.generate().fleet());
+        assertThat(limited.limits()).map(GridLimit::area).containsExactly("a1", "a2");
+        assertThat(limited.limits().getFirst().upKw() * 2_000)
+                .isEqualTo(limited.fleet().stream()
+                        .map(SimUnit::nameplate)
+                        .filter(unit -> unit.area().equals("a1"))
+                        .mapToDouble(unit -> unit.dischargeWatts())
+                        .sum());
     }
 
     @Test

@@ -25,9 +25,10 @@ final class PoolSites {
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
     private long readAhead;
 
-    PoolSites(String name, long startMicros) {
+    PoolSites(String name, long startMicros, History history) {
         this.name = name;
-        this.samples = new PowerSamples(name, startMicros);
+        this.samples = new PowerSamples(
+                startMicros, (micros, delivered, up, down) -> history.power(micros, name, delivered, up, down));
     }
 
     void add(Site site) {

@@ -1,22 +1,26 @@
 package tidewell.simulator;
 
 /**
- * A pool's power at each multiple of 100 ms. A unit adds its share whenever it is next looked at. That spares a pass
+ * A pool's or an area's power at each multiple of 100 ms. A unit adds its share whenever it is next looked at. That spares a pass
  * over every battery for each sample, but a sum is complete only later.
  */
 final class PowerSamples {
     /** Over the longest that any unit is behind. */
     private static final int OPEN_SAMPLES = 128;
 
-    private final String pool;
+    interface Reader {
+        void sample(long atMicros, double deliveredWatts, double upWatts, double downWatts);
+    }
+
+    private final Reader reader;
     private final double[] deliveredWatts = new double[OPEN_SAMPLES];
     private final double[] upWatts = new double[OPEN_SAMPLES];
     private final double[] downWatts = new double[OPEN_SAMPLES];
     private long oldestOpenMicros;
     private long completeAfterMicros;
 
-    PowerSamples(String pool, long startMicros) {
-        this.pool = pool;
+    PowerSamples(long startMicros, Reader reader) {
+        this.reader = reader;
         oldestOpenMicros = firstAfter(startMicros);
     }
 
@@ -24,13 +28,13 @@ final class PowerSamples {
         return (Math.floorDiv(micros, Fleet.SAMPLE_MICROS) + 1) * Fleet.SAMPLE_MICROS;
     }
 
-    /** A unit of the pool can be this far behind. */
+    /** One of its units can be this far behind. */
     void allowFor(long behindMicros) {
         completeAfterMicros = Math.max(completeAfterMicros, behindMicros);
     }
 
-    void closeComplete(long nowMicros, History history) {
-        closeThrough(nowMicros - completeAfterMicros, history);
+    void closeComplete(long nowMicros) {
+        closeThrough(nowMicros - completeAfterMicros);
     }
 
     void add(long atMicros, Battery battery, boolean steerable) {
@@ -43,10 +47,10 @@ final class PowerSamples {
     }
 
     /** Every unit must have been brought up to this time. */
-    void closeThrough(long micros, History history) {
+    void closeThrough(long micros) {
         for (; oldestOpenMicros <= micros; oldestOpenMicros += Fleet.SAMPLE_MICROS) {
             int i = index(oldestOpenMicros);
-            history.power(oldestOpenMicros, pool, deliveredWatts[i], upWatts[i], downWatts[i]);
+            reader.sample(oldestOpenMicros, deliveredWatts[i], upWatts[i], downWatts[i]);
             deliveredWatts[i] = 0;
             upWatts[i] = 0;
             downWatts[i] = 0;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.StringWriter;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -12,11 +13,16 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tidewell.drill.support.Timetable;
 import tidewell.input.FleetRow;
 import tidewell.input.InputException;
+import tidewell.input.Labels;
 import tidewell.input.PoolRow;
 import tidewell.input.TableWriter;
+import tidewell.scenario.GridLimit;
+import tidewell.scenario.PoolSplit;
 import tidewell.scenario.Scenario;
 import tidewell.scenario.SimUnit;
 import tidewell.scenario.Target;
@@ -24,12 +30,14 @@ import tidewell.web.NodeClient;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Tells a cluster what an aggregator knows beforehand: pools, nameplates, and how often the operator sends. It tells
+ * Tells a cluster what an aggregator knows beforehand: pools, nameplates, limits, and how often the operator sends. It tells
  * nothing of the simulator's truth, the events or the targets' values.
  */
 public final class Enrolment {
     private static final List<String> POOL_COLUMNS =
             List.of("pool", "sold_kw", "period_ms", "keep_target_ms", "deadline_ms");
+    private static final List<String> LIMIT_COLUMNS =
+            List.of("max_up_kw", "max_down_kw", Labels.AREA, "from", "until", "reference");
     private static final int UNITS_PER_REQUEST = 100_000;
     private static final Pace USUAL = new Pace(2_000, 10_000);
     private static final long MAX_KEEP_MILLIS = 86_400_000;
@@ -51,10 +59,53 @@ public final class Enrolment {
 
     public void enrol() {
         postPools(scenario.pools(), this::paceOf);
+        boolean areas = !scenario.limits().isEmpty();
+        // It comes first, so that a small number is not taken for one that a decimal comma pushed there.
+        List<String> columns = Stream.concat(Stream.of(Labels.AREA).filter(_ -> areas), FleetRow.ALL_COLUMNS.stream())
+                .toList();
         scenario.fleet().stream()
                 .map(SimUnit::nameplate)
                 .gather(Gatherers.windowFixed(UNITS_PER_REQUEST))
-                .forEach(units -> post("/v1/units?odd_ratings=true", FleetRow.ALL_COLUMNS, units, FleetRow::writeTo));
+                .forEach(units -> post(
+                        "/v1/units?odd_ratings=true",
+                        columns,
+                        units,
+                        (unit, table) -> unit.writeTo(areas ? table.text(unit.area()) : table)));
+    }
+
+    /** The desk takes whole seconds, so a limit may begin a little early and end a little late. */
+    public void loadLimits(Timetable times) {
+        List<GridLimit> limits = scenario.limits();
+        if (limits.isEmpty()) {
+            return;
+        }
+        post(
+                "/v1/limits",
+                LIMIT_COLUMNS,
+                IntStream.range(0, limits.size()).boxed().toList(),
+                (number, table) -> {
+                    GridLimit limit = limits.get(number);
+                    limit.writePowersTo(table);
+                    table.text(limit.area())
+                            .text(wholeSecond(times, limit.fromSeconds()))
+                            .text(
+                                    Double.isFinite(limit.untilSeconds())
+                                            ? wholeSecond(times, limit.untilSeconds() + 1)
+                                            : "")
+                            .text("row " + (number + 1));
+                });
+    }
+
+    private static String wholeSecond(Timetable times, double seconds) {
+        return Instant.ofEpochSecond(times.at(seconds) / 1_000_000).toString();
+    }
+
+    void split(PoolSplit split) {
+        post(
+                "/v1/pools",
+                List.of("pool", "shards"),
+                List.of(split),
+                (_, table) -> table.text(split.pool()).whole(split.shards()));
     }
 
     /** Sets how long every pool follows a target when no new one comes. */

@@ -1,12 +1,20 @@
 package tidewell.drill.client;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tidewell.drill.support.DrillFailure;
+import tidewell.drill.support.Tasks;
+import tidewell.drill.support.Timetable;
+import tidewell.drill.support.WallClock;
+import tidewell.input.InputException;
 import tidewell.input.PoolRow;
+import tidewell.scenario.PoolSplit;
 import tidewell.scenario.Scenario;
 import tidewell.web.NodeClient;
 
@@ -31,6 +39,31 @@ public final class RemoteCluster implements AutoCloseable {
 
     public Enrolment enrolment() {
         return new Enrolment(scenario, nodes.getFirst(), unitsByPool);
+    }
+
+    /** What the desk does once time 0 is known: it loads the limits, and asks for each split at its time. */
+    public void runDesk(Timetable times, Tasks tasks) {
+        tasks.start(() -> atAnyNode(desk -> desk.loadLimits(times)));
+        for (PoolSplit split : scenario.splits()) {
+            tasks.start(() -> {
+                WallClock.sleepUntil(times.at(Math.min(split.atSeconds(), times.endSeconds())));
+                atAnyNode(desk -> desk.split(split));
+            });
+        }
+    }
+
+    /** The scenario may have stopped some. */
+    private void atAnyNode(Consumer<Enrolment> request) {
+        var refusals = new LinkedHashSet<String>();
+        for (NodeClient node : nodes) {
+            try {
+                request.accept(new Enrolment(scenario, node, unitsByPool));
+                return;
+            } catch (InputException refusal) {
+                refusals.add(String.valueOf(refusal.getMessage()));
+            }
+        }
+        throw new DrillFailure("no node took the desk's change: " + String.join(" ", refusals));
     }
 
     /** The pools, and the shards of theirs that have been seen. */

@@ -80,6 +80,7 @@ final class RunStep extends ScenarioStep {
         var costs = new NodeCosts(cluster, node -> cluster.watch().vitals(node).usage());
         try (var operator = new Operator(senders, cluster.watch(), () -> cutOffSides(times));
                 var tasks = Tasks.dedicated("operate")) {
+            cluster.runDesk(times, tasks);
             tasks.start(() -> operator.send(scenario.targets(), zeroMicros));
             tasks.start(() -> costs.measure(times));
             WallClock.sleepUntil(times.at(scenario.firstTargetSeconds()));

@@ -23,7 +23,7 @@ import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.simulator.History;
 
 /**
- * Writes one simulation's five history files on a thread of its own. A slow disk slows the caller, and loses no row.
+ * Writes one simulation's history files on a thread of its own. A slow disk slows the caller, and loses no row.
  */
 final class HistoryFiles implements History, AutoCloseable {
     private static final int ROWS_PER_BATCH = 4_096;
@@ -33,6 +33,7 @@ final class HistoryFiles implements History, AutoCloseable {
             Arrays.stream(Outcome.values()).collect(Collectors.toMap(outcome -> outcome, Words::of));
 
     private final TableWriter power;
+    private final TableWriter areas;
     private final TableWriter commands;
     private final TableWriter traces;
     private final TableWriter reports;
@@ -48,6 +49,7 @@ final class HistoryFiles implements History, AutoCloseable {
 
     private HistoryFiles(BiFunction<String, List<String>, TableWriter> open) {
         power = open.apply("power", columns("t_us,pool,delivered_kw,up_kw,down_kw"));
+        areas = open.apply("areas", columns("t_us,area,delivered_kw"));
         commands = open.apply(
                 "commands",
                 columns("unit,pool,token,epoch,revision,setpoint_w,arrived_us,handled_us,outcome,shard,shard_token"));
@@ -68,6 +70,14 @@ final class HistoryFiles implements History, AutoCloseable {
                 .number(Math.rint(deliveredWatts) / 1000)
                 .number(Math.rint(upWatts) / 1000)
                 .number(Math.rint(downWatts) / 1000)
+                .endRow());
+    }
+
+    @Override
+    public void areaPower(long atMicros, String area, double deliveredWatts) {
+        add(() -> areas.whole(atMicros)
+                .text(area)
+                .number(Math.rint(deliveredWatts) / 1000)
                 .endRow());
     }
 
@@ -120,8 +130,8 @@ final class HistoryFiles implements History, AutoCloseable {
     @Override
     public void close() {
         try (writer) {
-            batch.add(() ->
-                    Stream.of(power, commands, traces, reports, interrupted).forEach(TableWriter::close));
+            batch.add(() -> Stream.of(power, areas, commands, traces, reports, interrupted)
+                    .forEach(TableWriter::close));
             handOver(0);
         }
     }
