@@ -51,3 +51,16 @@ Enrolling those 500,000 from a CSV took 5.0 s, and its dry run 4.8 s.
 - A stale page was grey, but still read "No pool needs attention". Such claims are now struck through.
 - The first look at a real failover showed a woken coordinator announcing that the operator had fallen silent. Drills do not
   score that kind of notice, so nothing else had shown it.
+
+## With one alarm for each episode
+
+`tidewell local --units 2000`, with `sold_kw` cut to 40%, read in Chromium about twice a second. Two runs, on a busy machine.
+
+| steps | 0.5.0 | now |
+| --- | --- | --- |
+| All 12 pools get 30% of their sold power | 6 to 9 were amber throughout | 0 to 2 at a time. They were the three smallest, and once the largest for 6 s. The smallest was amber most of the time, often for its test loads |
+| One gets nine times its sold power | Its badge turned to "Unconfirmed", with more than the target | "Short" throughout, and never by more than the target. The size doubles for about 3 s while power is still rising |
+| A node is killed | All 12 amber | None |
+
+"Reserve in use" was the one amber badge with no reason beside it. It now has its size.
+An epoch's page still lacks its `met`: the record has only warnings.

@@ -84,6 +84,9 @@ function amountAndCause(watts, cause, scale) {
 export function reason(pool) {
   const view = liveView(pool);
   if (view?.alarm) return amountAndCause(view.alarm.watts, view.alarm.detail, view.sold_watts);
+  if (view && pool.condition === "spending_reserve") {
+    return amountAndCause(view.figures.uncovered_watts, "this much would be late after the worst single loss", view.sold_watts);
+  }
   if (!view || !["uncovered", "untested"].includes(pool.condition)) return "";
   const way = view.up.lack ? "up" : "down";
   const lack = LACKS[view[way].lack ?? ""];

@@ -29,6 +29,7 @@
  * @property {number} delivered_watts
  * @property {number} baseline_watts
  * @property {number} held_watts
+ * @property {number} uncovered_watts
  * @property {Direction} up
  * @property {Direction} down
  * @property {Maker[]} makers

@@ -32,7 +32,7 @@ final class FakeCluster implements Site {
 
     /** In epoch 7, with a target of 1.5 MW. */
     static Seen seen(String pool, int coordinator, long token, boolean covered, long ageMillis) {
-        return seen(pool, coordinator, token, covered, ageMillis, 1_500_000, 1_480_000, Optional.empty(), false);
+        return seen(pool, coordinator, token, covered, ageMillis, 1_500_000, 1_480_000, Optional.empty(), false, 0);
     }
 
     static Seen troubled(String pool, Optional<Notice.Kind> trouble, boolean silent) {
@@ -45,12 +45,17 @@ final class FakeCluster implements Site {
                 1_500_000,
                 1_480_000,
                 trouble.map(kind -> alarm(notice(pool, kind, 7, 0).notice())),
-                silent);
+                silent,
+                0);
     }
 
     /** It takes 0.2 MW of the 0.9 MW that it should. */
     static Seen downward(String pool) {
-        return seen(pool, 0, 1, true, 0, -900_000, -200_000, Optional.empty(), false);
+        return seen(pool, 0, 1, true, 0, -900_000, -200_000, Optional.empty(), false, 0);
+    }
+
+    static Seen spendingReserve(String pool) {
+        return seen(pool, 0, 1, true, 0, 1_500_000, 1_480_000, Optional.empty(), false, 640_000);
     }
 
     private static Seen seen(
@@ -62,7 +67,8 @@ final class FakeCluster implements Site {
             long targetWatts,
             long deliveredWatts,
             Optional<Alarm> alarm,
-            boolean silent) {
+            boolean silent,
+            long uncoveredWatts) {
         var side = new Figures.Direction(
                 4_000_000,
                 3_000_000,
@@ -82,7 +88,7 @@ final class FakeCluster implements Site {
                 side,
                 List.of(new Figures.Maker(MAKER, 90, 10, 2)),
                 List.of(new Figures.Suspect("u9", Figures.Trouble.METER_STUCK)),
-                0,
+                uncoveredWatts,
                 0);
         var status = new PoolStatus(
                 Pools.defaults(pool, 2_000_000),
@@ -126,7 +132,8 @@ final class FakeCluster implements Site {
                         .setSeverity(Alarm.Severity.CRITICAL)
                         .setDetail("3 were too large")
                         .build()),
-                false);
+                false,
+                0);
     }
 
     private static Alarm alarm(Notice notice) {

@@ -325,6 +325,12 @@ class PageTest {
     }
 
     @Test
+    void aReserveInUseIsShownWithItsSize() throws Exception {
+        cluster.replicas.add(FakeCluster.spendingReserve("b"));
+        assertThat(page("/", 3)).containsSubsequence("Reserve in use", "0.64 MW: this much would be late");
+    }
+
+    @Test
     void aWrongSearchIsAnsweredAtTheTop() throws Exception {
         assertThat(page("/#/epoch/a/7/mistyped", 3)).containsSubsequence("There is no unit mistyped", "Revisions");
         assertThat(page("/#/epoch/a/999999", 3)).contains("<h1>a has no such epoch", "The latest is 7.");
