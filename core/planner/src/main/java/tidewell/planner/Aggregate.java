@@ -112,7 +112,8 @@ public record Aggregate(
             long absentWatts,
             long doubtedWatts,
             long ratedWatts,
-            LongSupplier reachable) {
+            LongSupplier reachable,
+            Withheld withheld) {
         public static final Side NONE = new Side(0, 0, 0, 0, 0, 0, 0);
         /** Beyond any target, and still safe to add up. */
         public static final long UNKNOWN_RATED_WATTS = 1L << 48;
@@ -134,7 +135,8 @@ public record Aggregate(
                     absentWatts,
                     doubtedWatts,
                     ratedWatts,
-                    new Known(reachableWatts));
+                    new Known(reachableWatts),
+                    Withheld.NONE);
         }
 
         public long reachableWatts() {
@@ -142,7 +144,20 @@ public record Aggregate(
         }
 
         public Side withReachable(long watts) {
-            return new Side(usableWatts, lastingWatts, availableWatts, absentWatts, doubtedWatts, ratedWatts, watts);
+            return new Side(
+                    usableWatts,
+                    lastingWatts,
+                    availableWatts,
+                    absentWatts,
+                    doubtedWatts,
+                    ratedWatts,
+                    new Known(watts),
+                    withheld);
+        }
+
+        public Side with(Withheld other) {
+            return new Side(
+                    usableWatts, lastingWatts, availableWatts, absentWatts, doubtedWatts, ratedWatts, reachable, other);
         }
 
         /** The most that the units' own limits allow. */

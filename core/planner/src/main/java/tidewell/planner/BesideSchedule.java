@@ -40,7 +40,8 @@ public record BesideSchedule(PoolSettings pool, long scheduledWatts, long nowSec
                 way.energyWattHours(),
                 less(way.sellableQuarterHourWatts(), mostWatts(sign, SELLING_QUARTER_MINUTES)),
                 less(way.sellableFourHoursWatts(), mostWatts(sign, FOUR_HOURS_MINUTES)),
-                way.untestedWatts());
+                way.untestedWatts(),
+                way.withheld());
     }
 
     private long mostWatts(int sign, int minutes) {

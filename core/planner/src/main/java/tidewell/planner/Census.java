@@ -3,7 +3,6 @@ package tidewell.planner;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.function.IntToDoubleFunction;
 import tidewell.planner.control.Areas;
 import tidewell.planner.control.Headcount;
 import tidewell.planner.control.Leeway;
@@ -48,10 +47,10 @@ final class Census {
         private final Reserve quarterHour;
         private final Reserve coverTime;
         private final Reserve fourHours;
-        private final IntToDoubleFunction allowedNow;
-        private final IntToDoubleFunction allowedQuarterHour;
-        private final IntToDoubleFunction allowedCoverTime;
-        private final IntToDoubleFunction allowedFourHours;
+        private final Areas.Allowed allowedNow;
+        private final Areas.Allowed allowedQuarterHour;
+        private final Areas.Allowed allowedCoverTime;
+        private final Areas.Allowed allowedFourHours;
         private double usableWatts;
         private double inTimeWatts;
         private double untestedWatts;
@@ -60,8 +59,8 @@ final class Census {
 
         Side(int sign, int makers, Areas areas) {
             this.sign = sign;
-            IntFunction<IntToDoubleFunction> allowed =
-                    minutes -> areas.allowedShares(sign, nowSeconds, listenedSeconds, minutes * 60.0);
+            IntFunction<Areas.Allowed> allowed =
+                    minutes -> areas.allowed(sign, nowSeconds, listenedSeconds, minutes * 60.0);
             allowedNow = allowed.apply(0);
             allowedQuarterHour = allowed.apply(BesideSchedule.SELLING_QUARTER_MINUTES);
             allowedCoverTime = allowed.apply(Figures.COVER_MINUTES);
@@ -74,7 +73,7 @@ final class Census {
 
         void add(TrackedUnit unit, double dropoutChance) {
             double ownWatts = unit.dependableWatts(sign);
-            double watts = allowedNow.applyAsDouble(unit.slot) * ownWatts;
+            double watts = allowedNow.share(unit.slot) * ownWatts;
             double unitJoules = watts > 0 ? unit.charge.joules(sign) : 0;
             usableWatts += watts;
             double awakeWatts = reachedWatts(unit, watts);
@@ -87,10 +86,10 @@ final class Census {
             joules += unitJoules;
             now.add(unit.maker.number, watts, dropoutChance);
             double quarterHourWatts =
-                    Math.min(sellableWatts, SELLABLE_SHARE * allowedQuarterHour.applyAsDouble(unit.slot) * ownWatts);
-            double coverTimeWatts = allowedCoverTime.applyAsDouble(unit.slot) * ownWatts;
+                    Math.min(sellableWatts, SELLABLE_SHARE * allowedQuarterHour.share(unit.slot) * ownWatts);
+            double coverTimeWatts = allowedCoverTime.share(unit.slot) * ownWatts;
             double fourHoursWatts =
-                    Math.min(sellableWatts, SELLABLE_SHARE * allowedFourHours.applyAsDouble(unit.slot) * ownWatts);
+                    Math.min(sellableWatts, SELLABLE_SHARE * allowedFourHours.share(unit.slot) * ownWatts);
             quarterHour.add(
                     unit.maker.number,
                     Math.min(quarterHourWatts, unitJoules * (1 / QUARTER_HOUR_SECONDS)),
@@ -125,7 +124,8 @@ final class Census {
                     Math.round(joules / HOUR_SECONDS),
                     Math.min(quarterHour.firmWatts(), sureWatts),
                     Math.min(fourHours.firmWatts(), sureWatts),
-                    Math.round(untestedWatts));
+                    Math.round(untestedWatts),
+                    allowedCoverTime.withheld());
         }
     }
 

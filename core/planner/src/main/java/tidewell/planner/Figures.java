@@ -107,6 +107,7 @@ public record Figures(
      * @param lastingWatts the firm power that the energy sustains for {@link #COVER_MINUTES}
      * @param inTimeWatts how far the answering units get from rest within the deadline
      * @param untestedWatts how much further they get if idle ones that may be asleep are not
+     * @param withheld by the lowest limits of the next {@link #COVER_MINUTES}
      */
     public record Direction(
             long usableWatts,
@@ -117,8 +118,9 @@ public record Figures(
             long energyWattHours,
             long sellableQuarterHourWatts,
             long sellableFourHoursWatts,
-            long untestedWatts) {
-        /** With no untested units. */
+            long untestedWatts,
+            Withheld withheld) {
+        /** With no untested units, and no limit. */
         public Direction(
                 long usableWatts,
                 long firmWatts,
@@ -137,7 +139,8 @@ public record Figures(
                     energyWattHours,
                     sellableQuarterHourWatts,
                     sellableFourHoursWatts,
-                    0);
+                    0,
+                    Withheld.NONE);
         }
     }
 

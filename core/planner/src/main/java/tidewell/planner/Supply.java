@@ -43,6 +43,15 @@ record Supply(Targets.Target target, Aggregate sums, int absentUnits) {
 
     /** Why there is too little. */
     String cause() {
+        Withheld withheld = side().withheld();
+        if (withheld.watts() == 0) {
+            return causeInUnits();
+        }
+        boolean alone = withheld.watts() > missingWatts() && side().absentWatts() <= missingWatts() / 2;
+        return alone ? withheld.words() : causeInUnits() + ", while " + withheld.words();
+    }
+
+    private String causeInUnits() {
         if (side().absentWatts() > missingWatts() / 2) {
             return absence() + ", and the rest cannot make up for them";
         }

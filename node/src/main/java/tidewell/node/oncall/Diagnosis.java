@@ -146,6 +146,7 @@ final class Diagnosis {
                 found.add(lackOfCover(lack, view.pool()));
             }
         }
+        checkLimits(view);
         if (view.is(Condition.SPENDING_RESERVE)) {
             found.add(Finding.warning(
                     "the reserve is being spent: the loss of a maker could not be made up in time",
@@ -194,6 +195,22 @@ final class Diagnosis {
                         "A failover can do that. If it lasts, check the nodes' load and the network between them.");
         };
         return new Finding(alarm.severity(), words.getFirst(), words.getLast(), List.of(alarm.pool()));
+    }
+
+    private void checkLimits(PoolView view) {
+        List<String> areas = Stream.of(view.up(), view.down())
+                .filter(way -> !way.covered())
+                .flatMap(way -> way.limitedAreas().stream())
+                .distinct()
+                .sorted()
+                .toList();
+        if (!areas.isEmpty()) {
+            found.add(Finding.warning(
+                    "the grid's limits keep back power that the reserve needs, most of it in "
+                            + String.join(", ", areas),
+                    "Sell less while they last, or enrol units elsewhere.",
+                    view.pool()));
+        }
     }
 
     private static Finding lackOfCover(Lack lack, String pool) {

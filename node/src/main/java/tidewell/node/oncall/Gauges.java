@@ -112,6 +112,7 @@ final class Gauges {
             add("pool_in_time_watts", "What they reach from rest by the deadline", labels, way.inTimeKw() * 1_000);
             add("pool_firm_watts", "What is left after losing the worst failure domain", labels, way.firmKw() * 1_000);
             add("pool_reserve_watts", "Headroom beyond the target", labels, way.reserveKw() * 1_000);
+            add("pool_withheld_watts", "What the grid's limits keep back", labels, way.withheldKw() * 1_000);
             add("pool_covered", "1 if firm power lasts for what was sold", labels, one(way.covered()));
         });
         view.makers()

@@ -102,7 +102,9 @@ public record PoolView(
             @Nullable String lacks,
             double energyKwh,
             double sellableQuarterHourKw,
-            double sellableFourHoursKw) {
+            double sellableFourHoursKw,
+            double withheldKw,
+            List<String> limitedAreas) {
         static Direction of(Figures.Direction way, long soldWatts, Optional<PoolStatus> status, int sign) {
             return new Direction(
                     kilo(soldWatts),
@@ -115,7 +117,9 @@ public record PoolView(
                     status.flatMap(it -> it.lack(sign)).map(Words::of).orElse(null),
                     kilo(way.energyWattHours()),
                     kilo(way.sellableQuarterHourWatts()),
-                    kilo(way.sellableFourHoursWatts()));
+                    kilo(way.sellableFourHoursWatts()),
+                    kilo(way.withheld().watts()),
+                    way.withheld().names());
         }
     }
 

@@ -1530,6 +1530,8 @@ components:
         energy_kwh: {type: number}
         sellable_quarter_hour_kw: {type: number}
         sellable_four_hours_kw: {type: number}
+        withheld_kw: {type: number, description: "The usable power that the lowest grid limits of the next 45 minutes keep back."}
+        limited_areas: {type: array, items: {type: string}, description: "The five areas that keep most back."}
     Maker:
       type: object
       required: [name, answering, silent, set_aside]

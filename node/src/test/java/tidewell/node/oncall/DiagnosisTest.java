@@ -83,6 +83,14 @@ class DiagnosisTest {
     }
 
     @Test
+    void gridLimitsAreNamedOnlyWhileThePoolIsUncovered() {
+        view.put("up", Map.of("covered", true, "limited_areas", List.of("north")));
+        assertThat(screen(0, 1, 2)).startsWith("All is well.");
+        view.put("up", Map.of("covered", false, "lacks", "power", "limited_areas", List.of("north")));
+        assertThat(screen(0, 1, 2)).contains("the grid's limits keep back", "north");
+    }
+
+    @Test
     void aFindingOfSeveralNodesNamesItsPoolOnce() {
         Finding same = Finding.warning("it went on without node 0", "", "p1");
         assertThat(Finding.merge(Stream.of(same, same, same))).containsExactly(same);
@@ -162,7 +170,7 @@ class DiagnosisTest {
     }
 
     private static Map<String, Object> lacking(String what) {
-        return Map.of("covered", false, "lacks", what);
+        return Map.of("covered", false, "lacks", what, "limited_areas", List.of());
     }
 
     private List<String> series() {

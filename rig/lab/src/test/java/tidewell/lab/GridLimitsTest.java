@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.lab.LimitedRun.Limits;
 import tidewell.planner.Figures;
+import tidewell.protocol.Shards;
+import tidewell.protocol.log.Order;
 import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Schedule;
+import tidewell.protocol.log.Steps;
 import tidewell.scenario.Recipe;
 
 /** No area's true power passes its limit by over 3% for longer than a deadline. */
@@ -142,6 +147,74 @@ class GridLimitsTest {
         limited.run();
 
         assertThat(limited.longestExcessMillis()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void aShortfallNamesTheAreaThatCausesIt(int shards) {
+        var limited = new LimitedRun(pool(20, "nameplate_ratio: 1.2, shards: " + shards), Limits.lasting(2, 1, 0.05));
+        List<String> alarms = new ArrayList<>();
+        limited.trial.at(
+                18_000, () -> alarms.add(limited.trial.alarm().orElseThrow().getDetail()));
+
+        Run run = limited.run();
+
+        assertThat(alarms).containsExactly("the grid limits area a000");
+        assertThat(run.tally().silentMisses()).isZero();
+        assertThat(run.coordinator()
+                        .replica
+                        .status()
+                        .orElseThrow()
+                        .figures()
+                        .up()
+                        .withheld()
+                        .names())
+                .containsExactly("a000");
+    }
+
+    @Test
+    void aGroupUnderTestAndItsPoolKeepTheLimitTogether() {
+        var limited = new LimitedRun(pool(90, ""), Limits.lasting(4, 4, 0.2));
+        var test = tidewell.protocol.log.Trial.newBuilder()
+                .setGroup("g")
+                .addAllSlots(IntStream.range(0, 100).boxed().toList())
+                .setUnits(100)
+                .setFromS(limited.wallSecond(35))
+                .setUntilS(limited.wallSecond(55))
+                .setSteps(Steps.newBuilder().addFromS(0).addWatts(600_000));
+        test.addPartsBuilder().setShard(Shards.NONE).setUp(1).setDown(1);
+        limited.trial.cluster.settings(
+                settings -> settings.toBuilder().setTrial(test).build());
+        List<Double> used = usedShares(limited, 1, 33, 53, 88);
+
+        limited.run();
+
+        assertThat(limited.longestExcessMillis()).isZero();
+        assertThat(used.getFirst()).isLessThan(0.85);
+        assertThat(used.subList(1, 3)).allMatch(share -> share > 0.9);
+    }
+
+    @Test
+    void anEnergyScheduleAndAManualOrderCountToo() {
+        var limited = new LimitedRun(pool(50, 0, ""), Limits.lasting(4, 4, 0.1));
+        Schedule schedule = Schedule.newBuilder()
+                .setEnergy(
+                        Steps.newBuilder().addFromS(limited.wallSecond(-3_600)).addWatts(400_000))
+                .build();
+        limited.trial.at(0, () -> limited.trial.cluster.schedule(schedule));
+        Order order = Order.newBuilder()
+                .setKind(Order.Kind.MANUAL)
+                .setWatts(-1_000_000)
+                .setUntilUs(limited.wallSecond(99) * 1_000_000)
+                .build();
+        limited.trial.at(25_000, () -> limited.trial.coordinator().replica.order(order, _ -> {}));
+        List<Double> used = usedShares(limited, 1, 24, 48);
+
+        limited.run();
+
+        assertThat(limited.longestExcessMillis()).isZero();
+        assertThat(used.getFirst()).isGreaterThan(0.9);
+        assertThat(used.getLast()).isLessThan(-0.9);
     }
 
     @Test

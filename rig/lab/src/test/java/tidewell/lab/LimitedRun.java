@@ -54,7 +54,12 @@ final class LimitedRun {
         trial.at(limits.fromSecond * 1000L, this::sample);
     }
 
-    static String name(int area) {
+    /** That of UTC, for one of the scenario. */
+    long wallSecond(int second) {
+        return (trial.cluster.time.wallMicros() / 1000 - trial.nowMillis()) / 1000 + second;
+    }
+
+    private static String name(int area) {
         return "a%03d".formatted(area);
     }
 
@@ -120,11 +125,10 @@ final class LimitedRun {
         }
 
         private AreaLimit.Side.Builder side(int sign) {
-            long originSecond = (trial.cluster.time.wallMicros() / 1000 - trial.nowMillis()) / 1000;
             var steps = Steps.newBuilder()
-                    .addFromS(originSecond + limits.fromSecond)
+                    .addFromS(wallSecond(limits.fromSecond))
                     .addWatts((long) (limits.share * ratedWatts(sign)))
-                    .addFromS(originSecond + limits.untilSecond + 1)
+                    .addFromS(wallSecond(limits.untilSecond) + 1)
                     .addWatts(-1);
             return AreaLimit.Side.newBuilder().setLimit(steps).setPart(1).setRatedW((long) ratedWatts(sign));
         }

@@ -3,9 +3,11 @@ package tidewell.dispatch.shares;
 import java.util.List;
 import java.util.stream.IntStream;
 import tidewell.dispatch.wire.Sums;
+import tidewell.dispatch.wire.WithheldPower;
 import tidewell.planner.Aggregate;
 import tidewell.planner.Planner;
 import tidewell.planner.Proof;
+import tidewell.planner.Withheld;
 
 /** A planner's sums on their way to the pool, and back. */
 public final class Aggregates {
@@ -39,7 +41,14 @@ public final class Aggregates {
                 .setAbsentW(side.absentWatts())
                 .setDoubtedW(side.doubtedWatts())
                 .setRatedW(side.ratedWatts())
-                .setReachableW(side.reachableWatts());
+                .setReachableW(side.reachableWatts())
+                .setWithheld(of(side.withheld()));
+    }
+
+    static WithheldPower.Builder of(Withheld withheld) {
+        var power = WithheldPower.newBuilder().setWatts(withheld.watts());
+        withheld.largest().forEach(area -> power.addAreas(area.name()).addAreaW(area.watts()));
+        return power;
     }
 
     /** See {@code Sums.lingering_w}. */
@@ -65,13 +74,22 @@ public final class Aggregates {
 
     private static Aggregate.Side read(Sums.Side side) {
         return new Aggregate.Side(
-                side.getUsableW(),
-                side.getLastingW(),
-                side.getAvailableW(),
-                side.getAbsentW(),
-                side.getDoubtedW(),
-                ratedWatts(side),
-                side.hasReachableW() ? side.getReachableW() : side.getAvailableW());
+                        side.getUsableW(),
+                        side.getLastingW(),
+                        side.getAvailableW(),
+                        side.getAbsentW(),
+                        side.getDoubtedW(),
+                        ratedWatts(side),
+                        side.hasReachableW() ? side.getReachableW() : side.getAvailableW())
+                .with(read(side.getWithheld()));
+    }
+
+    static Withheld read(WithheldPower power) {
+        return new Withheld(
+                power.getWatts(),
+                IntStream.range(0, power.getAreasCount())
+                        .mapToObj(i -> new Withheld.Area(power.getAreas(i), power.getAreaW(i)))
+                        .toList());
     }
 
     /** A shard that is not yet heard does not say. */
@@ -103,13 +121,14 @@ public final class Aggregates {
 
     private static Aggregate.Side sum(Aggregate.Side one, Aggregate.Side other) {
         return new Aggregate.Side(
-                one.usableWatts() + other.usableWatts(),
-                one.lastingWatts() + other.lastingWatts(),
-                one.availableWatts() + other.availableWatts(),
-                one.absentWatts() + other.absentWatts(),
-                one.doubtedWatts() + other.doubtedWatts(),
-                one.ratedWatts() + other.ratedWatts(),
-                one.reachableWatts() + other.reachableWatts());
+                        one.usableWatts() + other.usableWatts(),
+                        one.lastingWatts() + other.lastingWatts(),
+                        one.availableWatts() + other.availableWatts(),
+                        one.absentWatts() + other.absentWatts(),
+                        one.doubtedWatts() + other.doubtedWatts(),
+                        one.ratedWatts() + other.ratedWatts(),
+                        one.reachableWatts() + other.reachableWatts())
+                .with(one.withheld().plus(other.withheld()));
     }
 
     private static List<Long> sum(List<Long> one, List<Long> other) {

@@ -8,6 +8,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import tidewell.dispatch.wire.ShardStatus;
 import tidewell.planner.Figures;
+import tidewell.planner.Withheld;
 import tidewell.protocol.Shards;
 
 /** A shard's figures on their way to its pool, and the pool's figures as their sum. */
@@ -43,6 +44,7 @@ public final class Statuses {
                 .setLastingW(way.lastingWatts())
                 .setInTimeW(way.inTimeWatts())
                 .setUntestedW(way.untestedWatts())
+                .setWithheld(Aggregates.of(way.withheld()))
                 .setEnergyWh(way.energyWattHours())
                 .setSellableQuarterHourW(way.sellableQuarterHourWatts())
                 .setSellableFourHoursW(way.sellableFourHoursWatts());
@@ -120,7 +122,8 @@ public final class Statuses {
                 total(parts, ShardStatus.Direction::getEnergyWh),
                 Math.round(kept * total(parts, ShardStatus.Direction::getSellableQuarterHourW)),
                 Math.round(kept * total(parts, ShardStatus.Direction::getSellableFourHoursW)),
-                Math.round(kept * total(parts, ShardStatus.Direction::getUntestedW)));
+                Math.round(kept * total(parts, ShardStatus.Direction::getUntestedW)),
+                parts.stream().map(part -> Aggregates.read(part.getWithheld())).reduce(Withheld.NONE, Withheld::plus));
     }
 
     /** Leaves out a trouble that only a later release knows. */

@@ -25,4 +25,9 @@ final class Area {
         this.slots = slots;
         this.allotment = allotment;
     }
+
+    /** Beyond the rounding of quotas. */
+    boolean withholds() {
+        return withheldWatts >= slots.length;
+    }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
+import tidewell.planner.Withheld;
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.protocol.log.AreaLimit;
 import tidewell.protocol.log.PoolSettings;
@@ -17,6 +18,13 @@ public final class Areas {
     @FunctionalInterface
     public interface UnknownCommands {
         boolean mayHold(TrackedUnit unit, double nowSeconds);
+    }
+
+    /** By slot, the share that is allowed of a unit's own usable power, if its neighbours give as much */
+    public record Allowed(IntToDoubleFunction shares, Withheld withheld) {
+        public double share(int slot) {
+            return shares.applyAsDouble(slot);
+        }
     }
 
     private final UnitTable table;
@@ -65,8 +73,7 @@ public final class Areas {
     }
 
     private boolean mayBind(Area area, double allottedWatts) {
-        return allottedWatts < Double.POSITIVE_INFINITY
-                && (area.withheldWatts >= area.slots.length || mayExceed(area, allottedWatts));
+        return allottedWatts < Double.POSITIVE_INFINITY && (area.withholds() || mayExceed(area, allottedWatts));
     }
 
     /** From rows alone, which is far cheaper than quotas. */
@@ -110,30 +117,47 @@ public final class Areas {
         return changeWatts;
     }
 
-    /**
-     * By slot, the share of a unit's own usable power that its area's limits allow all through the time ahead, if its
-     * neighbours that answer give as much.
-     */
-    public IntToDoubleFunction allowedShares(int sign, double nowSeconds, double listenedSeconds, double forSeconds) {
+    /** As of the last survey. */
+    Withheld withheld(int sign) {
+        return areas.isEmpty()
+                ? Withheld.NONE
+                : Withheld.of(areas.stream()
+                        .filter(area -> area.sign == sign && area.withholds())
+                        .map(area -> new Withheld.Area(area.name, Math.round(area.withheldWatts)))
+                        .toList());
+    }
+
+    /** What the limits allow the units that answer, all through the time ahead. */
+    public Allowed allowed(int sign, double nowSeconds, double listenedSeconds, double forSeconds) {
         if (areas().isEmpty()) {
-            return _ -> 1;
+            return new Allowed(_ -> 1, Withheld.NONE);
         }
         float[] shares = new float[table.rows()];
         Arrays.fill(shares, 1);
+        List<Withheld.Area> withheld = new ArrayList<>();
         for (Area area : areas) {
             double allottedWatts =
                     area.allotment.leastWatts(originSecond + nowSeconds, Allotment.AHEAD_SECONDS + forSeconds);
             if (area.sign == sign && mayBind(area, allottedWatts)) {
-                double mostWatts = 1;
-                for (int slot : area.slots) {
-                    mostWatts += table.isAnswering(slot, listenedSeconds) ? Claim.mostWatts(table.unit(slot), sign) : 0;
-                }
-                for (int slot : area.slots) {
-                    shares[slot] = (float) Math.min(1, Quotas.FILLED_SHARE * allottedWatts / mostWatts);
+                double mostWatts = mostWatts(area, listenedSeconds);
+                double overWatts = mostWatts - Quotas.FILLED_SHARE * allottedWatts;
+                if (overWatts >= 1) {
+                    withheld.add(new Withheld.Area(area.name, Math.round(overWatts)));
+                    for (int slot : area.slots) {
+                        shares[slot] = (float) (1 - overWatts / mostWatts);
+                    }
                 }
             }
         }
-        return slot -> shares[slot];
+        return new Allowed(slot -> shares[slot], Withheld.of(withheld));
+    }
+
+    private double mostWatts(Area area, double listenedSeconds) {
+        double watts = 0;
+        for (int slot : area.slots) {
+            watts += table.isAnswering(slot, listenedSeconds) ? Claim.mostWatts(table.unit(slot), area.sign) : 0;
+        }
+        return watts;
     }
 
     /** A large enrolment comes in hundreds of steps, so they are listed only when needed. */
