@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.dispatch.understudy.Checkpoint;
+import tidewell.dispatch.understudy.Practice;
 import tidewell.dispatch.understudy.Understudy;
 import tidewell.planner.Aggregate;
 import tidewell.planner.Figures;
@@ -67,6 +68,10 @@ final class TrialPlanner implements Planner {
         if (run != null) {
             run.planner.follow(nowMillis);
         }
+    }
+
+    Optional<Practice> practice() {
+        return pool.practice();
     }
 
     /** Says whether a trial is under way. */

@@ -2,6 +2,7 @@ package tidewell.dispatch.understudy;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import tidewell.planner.Planner;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
@@ -16,7 +17,20 @@ sealed interface Cue {
         }
     }
 
-    record Commanded(long stamp, Setpoints setpoints, long atMillis) implements Cue {}
+    record Commanded(long stamp, Setpoints setpoints, long atMillis) implements Cue {
+        /** With the commands at these places, as far as a planner reads them. */
+        Commanded only(IntPredicate wanted) {
+            var kept = Setpoints.newBuilder().setFenceMs(setpoints.getFenceMs());
+            for (int i = 0; i < setpoints.getSlotsCount(); i++) {
+                if (wanted.test(i)) {
+                    kept.addSlots(setpoints.getSlots(i))
+                            .addWatts(setpoints.getWatts(i))
+                            .addHoldMs(setpoints.getHoldMs(i));
+                }
+            }
+            return new Commanded(stamp, kept.build(), atMillis);
+        }
+    }
 
     /** Of commands that were not seen to leave. */
     record Missed(Consumer<Planner> call) implements Cue {}

@@ -80,17 +80,13 @@ final class NeededCommands {
         if (leftMillis >= -BEARS_MILLIS) {
             return revision;
         }
-        var kept = Setpoints.newBuilder().setFenceMs(all.getFenceMs());
-        for (int i = 0; i < all.getSlotsCount(); i++) {
+        return revision.only(i -> {
             int slot = all.getSlots(i);
             int endMillis = fromNow(revision.atMillis() + all.getHoldMs(i));
-            if (endMillis >= neededFromMillis[slot]
+            return endMillis >= neededFromMillis[slot]
                     || endMillis == lastLoadEndMillis[slot]
-                    || leftMillis >= indebtedFromMillis[slot]) {
-                kept.addSlots(slot).addWatts(all.getWatts(i)).addHoldMs(all.getHoldMs(i));
-            }
-        }
-        return new Cue.Commanded(revision.stamp(), kept.build(), revision.atMillis());
+                    || leftMillis >= indebtedFromMillis[slot];
+        });
     }
 
     private int fromNow(long millis) {

@@ -93,6 +93,18 @@ final class RecentReports {
         return Byte.toUnsignedInt((byte) (newestSerials[report.slot()] - report.serial())) < LAST_FEW;
     }
 
+    /** A copy for a {@link Practice}, with only the newer reports of the first slots. */
+    RecentReports ofFirst(int slots) {
+        var part = new RecentReports();
+        part.grow(slots);
+        for (Cursor report = newer.fromOldest(); report.hasReport(); report.advance()) {
+            if (report.slot() < slots) {
+                part.newer.add(report);
+            }
+        }
+        return part;
+    }
+
     void clear() {
         newer = new ReportRing();
         uncounted = newer.fromOldest();

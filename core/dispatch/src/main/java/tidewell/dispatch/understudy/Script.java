@@ -96,6 +96,34 @@ final class Script {
         }
     }
 
+    /** A copy for a {@link Practice}, with only the enrolment and the commands of the first slots, and their share of what is sold. */
+    Script ofFirst(int slots) {
+        var part = new Script();
+        units.stream().takeWhile(unit -> unit.getSlot() < slots).forEach(part.units::add);
+        part.settings = settings.toBuilder()
+                .setSoldW(settings.getSoldW() / Math.max(1, units.size()) * part.units.size())
+                .build();
+        part.forgottenStamp = forgottenStamp;
+        part.forgottenMillis = forgottenMillis;
+        part.firstHeardMillis = firstHeardMillis;
+        for (Line line : lines) {
+            if (line.cue() instanceof Cue.Commanded revision) {
+                Cue kept = revision.only(i -> revision.setpoints().getSlots(i) < slots);
+                part.lines.add(new Line(kept, line.atMillis(), line.beforeReport()));
+            }
+        }
+        return part;
+    }
+
+    /** Whether it has long had so many units, and has commands from before this time. */
+    boolean hasSteered(int leastUnits, long beforeMillis) {
+        return units.size() >= leastUnits
+                && lines.stream()
+                        .takeWhile(line -> line.atMillis() < beforeMillis)
+                        .anyMatch(line -> line.cue() instanceof Cue.Commanded revision
+                                && revision.setpoints().getSlotsCount() > 0);
+    }
+
     /** All that a new planner is to be told. It learns that commands were forgotten, and so proves nothing by their absence. */
     List<Line> whole() {
         var gist = new ArrayList<Cue>();

@@ -89,6 +89,11 @@ public final class Understudy implements Planner {
         reports.dropOld(nowMillis);
     }
 
+    /** Empty on a leader, which keeps no reports. */
+    public Optional<Practice> practice() {
+        return Practice.of(planners, checkpoint, script, reports, clock.nowMillis());
+    }
+
     // ---- What it is told ----
 
     @Override

@@ -1,6 +1,7 @@
 package tidewell.dispatch.understudy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,9 +34,15 @@ class UnderstudyTest {
     private final Understudy understudy = new Understudy(Planner::create, checkpoint, time);
     private final List<Planner> both = List.of(leader, understudy);
     private int revision;
+    private int enrolled;
 
     UnderstudyTest() {
-        List<Unit> units = IntStream.range(0, 2)
+        enrol(2);
+    }
+
+    private void enrol(int count) {
+        enrolled = count;
+        List<Unit> units = IntStream.range(0, count)
                 .mapToObj(slot -> Unit.newBuilder()
                         .setSlot(slot)
                         .setName("u" + slot)
@@ -120,6 +127,26 @@ class UnderstudyTest {
         assertThat(successor().troubles(time.nowMillis(), 0, 9).page()).isEmpty();
     }
 
+    @Test
+    void aPracticeTakesOverTheFirstUnitsAndLeavesTheRealTakeoverAsItWas() {
+        var untouched = new UnderstudyTest();
+        for (var pool : List.of(this, untouched)) {
+            pool.enrol(2 * Practice.UNITS);
+            assertThat(pool.understudy.practice()).isEmpty();
+            pool.load(
+                    10_000, IntStream.generate(() -> WATTS).limit(pool.enrolled).toArray());
+            pool.understudy.aim(1, new Aim(WATTS, 0), pool.time.nowMillis());
+        }
+
+        Practice practice = understudy.practice().orElseThrow();
+
+        assertThat(practice.play().allocatedWatts()).isCloseTo((long) Practice.UNITS * WATTS, withinPercentage(3));
+        assertThat(practice.play()).isEqualTo(practice.play());
+        assertThat(successor().plan(time.nowMillis()))
+                .isEqualTo(untouched.successor().plan(time.nowMillis()));
+        assertThat(understudy.practice()).isEmpty();
+    }
+
     private Planner successor() {
         assertThat(understudy.lead(Long.MAX_VALUE)).isTrue();
         return understudy;
@@ -131,10 +158,10 @@ class UnderstudyTest {
         }
     }
 
-    /** Both units are commanded, and those with a delivery report it. */
+    /** All units are commanded, and those with a delivery report it. */
     private void step(int setpointWatts, int... deliveredWatts) {
         var commands = Setpoints.newBuilder();
-        IntStream.range(0, 2)
+        IntStream.range(0, enrolled)
                 .forEach(slot -> commands.addSlots(slot).addWatts(setpointWatts).addHoldMs(3_000));
         revision++;
         both.forEach(planner -> planner.commanded(Stamp.of(1, revision), commands.build(), time.nowMillis()));
