@@ -6,8 +6,10 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Catalog;
 import tidewell.input.InputException;
 import tidewell.node.api.TargetRoute;
@@ -19,6 +21,7 @@ import tidewell.node.mqtt.MqttServer;
 import tidewell.node.mqtt.Uplink;
 import tidewell.node.peer.Calls;
 import tidewell.node.peer.SocketPeers;
+import tidewell.node.pool.HostedPools;
 import tidewell.node.runtime.Machine;
 import tidewell.node.runtime.ProcessClock;
 import tidewell.node.runtime.RealMachine;
@@ -52,6 +55,8 @@ public final class Node implements AutoCloseable {
     private final Router router = new Router();
     private final Parts parts = new Parts();
 
+    private @Nullable HostedPools pools;
+
     private Node(NodeConfig config, Machine machine) {
         this.config = config;
         this.machine = machine;
@@ -71,6 +76,10 @@ public final class Node implements AutoCloseable {
             node.close();
             throw refused;
         }
+    }
+
+    HostedPools pools() {
+        return Objects.requireNonNull(pools);
     }
 
     List<Router.Route> routes() {
@@ -98,6 +107,7 @@ public final class Node implements AutoCloseable {
 
         NodeCore core = parts.own(new NodeCore(
                 config, new NodeCore.Shell(machine, clock, peers, tally, failures, credentials, mqtt::links)));
+        pools = core.pools();
         Catalog catalog = core.catalog();
         Calls calls = core.calls();
         peers.paceBy(core.pools().pace());

@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tidewell.input.Subcommand;
 import tidewell.node.oncall.Release;
+import tidewell.node.pool.Practising;
 import tidewell.node.runtime.HeapGrowth;
 
 /** {@code tidewell node}. */
@@ -41,6 +42,7 @@ public final class NodeCommand implements Subcommand, Callable<Integer> {
                         config.self().mqtt(),
                         Release.VERSION);
         HeapGrowth.govern();
+        Practising.start(node.pools());
         stopped.await();
         return 0;
     }

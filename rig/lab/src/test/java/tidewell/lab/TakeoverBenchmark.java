@@ -24,9 +24,10 @@ final class TakeoverBenchmark {
 
     public static void main(String[] arguments) throws Exception {
         String keys =
-                "seed: 1, units: %s, hardware: real, duration_s: 36, activations: [{from_s: 0, to_s: 36, level: 0.95}]";
+                "seed: 1, units: %s, hardware: real, duration_s: 36, activations: [{from_s: 0, to_s: 36, level: 0.95}]"
+                        .formatted(arguments[0]);
         // The lab's classes are loaded anew too, so the calls are handed over as plain lists.
-        List<List<Object>> calls = Capture.ofReplicas(keys.formatted(arguments[0])).getFirst().calls.stream()
+        List<List<Object>> calls = Capture.ofReplicas(keys).getFirst().calls.stream()
                 .filter(call -> call.atMillis() < TAKEOVER_MILLIS)
                 .map(call -> switch (call) {
                     case Capture.Heard heard -> List.<Object>of(heard.padded(), heard.heardMillis());

@@ -12,7 +12,7 @@ import tidewell.protocol.Aim;
  */
 public final class Practice {
     /** Enough for every kind of unit to occur, and so few that their planner dies young. */
-    public static final int UNITS = 512;
+    public static final int UNITS = 1_024;
 
     /** By then units have answered commands, and most of the checkpoint has come. */
     static final int STEERED_MILLIS = 5_000;

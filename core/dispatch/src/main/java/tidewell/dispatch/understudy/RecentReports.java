@@ -97,6 +97,7 @@ final class RecentReports {
     RecentReports ofFirst(int slots) {
         var part = new RecentReports();
         part.grow(slots);
+        part.added = added;
         for (Cursor report = newer.fromOldest(); report.hasReport(); report.advance()) {
             if (report.slot() < slots) {
                 part.newer.add(report);
