@@ -199,7 +199,7 @@ class ArchitectureTest {
                         "tidewell.node.pool")
                 .or(nameMatching(
                         ".*\\.(NodeCore|CatalogRunner|Archive|DiskWatch|peer\\.Peers|Calls|Strangers)(\\$.*)?"))
-                .and(not(nameMatching(".*(Route|Whereabouts|PipelinedPlanner)(\\$.*)?")));
+                .and(not(nameMatching(".*(Route|Whereabouts)(\\$.*)?")));
         noClasses()
                 .that(core)
                 .should()
