@@ -108,6 +108,30 @@ class GridLimitsTest {
         assertThat(used.getFirst()).isGreaterThan(0.9);
     }
 
+    /** The units that answer give all they have, and leave some room. The silent ones hear, and are asked. */
+    @Test
+    void silentUnitsAreAskedOnlyForTheRoomThatIsLeft() {
+        String events = "[{at_s: 15, do: silence, units: {share: 0.45}, for_s: 25, direction: up}]";
+        var limited =
+                new LimitedRun(pool(45, 1, "nameplate_ratio: 1, events: " + events), Limits.lasting(10, 10, 0.75));
+
+        limited.run();
+
+        assertThat(limited.longestExcessMillis()).isZero();
+    }
+
+    @Test
+    void aChangeOfSettingsLiftsNoLimitForAMoment() {
+        var limited = new LimitedRun(pool(40, ""), Limits.lasting(10, 10, 0.2));
+        for (int second = 5; second < 35; second++) {
+            limited.trial.at(second * 1_050L, () -> limited.trial.cluster.settings(settings -> settings));
+        }
+
+        limited.run();
+
+        assertThat(limited.longestExcessMillis()).isZero();
+    }
+
     @Test
     void aLimitIsKeptFromItsStartThoughUnitsFallSilentJustBeforeAndIsGoneAfterItsEnd() {
         var limited = new LimitedRun(
@@ -133,6 +157,15 @@ class GridLimitsTest {
     @Test
     void unitsThatGiveMoreThanTheyAreAskedCountWithIt() {
         var limited = new LimitedRun(pool(40, "columns: {sim_gain: 1.2}"), Limits.lasting(10, 10, 0.2));
+
+        limited.run();
+
+        assertThat(limited.longestExcessMillis()).isLessThanOrEqualTo(DEADLINE_MILLIS);
+    }
+
+    @Test
+    void areasOfAFewRealUnitsAllowForTheirStepsAndMinimums() {
+        var limited = new LimitedRun(pool(40, -0.8, "hardware: real"), Limits.lasting(150, 150, 0.2));
 
         limited.run();
 

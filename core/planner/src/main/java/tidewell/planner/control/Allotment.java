@@ -19,15 +19,25 @@ final class Allotment {
     /** No load is added beyond a limit that begins within this time. */
     static final double AHEAD_SECONDS = EARLY_SECONDS + SHEDDING_SECONDS;
 
+    /** What the grid bears beyond a limit. The errors of more than a few dozen units are within it. */
+    private static final double TOLERATED_SHARE = 0.03;
+
     private final Steps limit;
     private final double share;
     private final double ratedWatts;
 
-    /** @param ratedWatts of this planner's active units in the area */
-    Allotment(AreaLimit.Side side, double ratedWatts) {
+    /**
+     * An inverter rounds its setpoint, and stops when its baseline wanders to where the total is under its minimum. Such errors
+     * add as squares over the whole area, and this is these units' part.
+     */
+    private final double errorWatts;
+
+    /** For so many active units, with these ratings. */
+    Allotment(AreaLimit.Side side, int units, double ratedWatts) {
         this.ratedWatts = ratedWatts;
         limit = side.getLimit();
         share = side.getPart() * Math.min(1, ratedWatts / (double) Math.max(1, side.getRatedW()));
+        errorWatts = Tuning.PRUDENT_MIN_WATTS * Math.sqrt(share * units);
     }
 
     /** The least from a time on, for so long. It is infinite if there is no limit. */
@@ -58,8 +68,10 @@ final class Allotment {
     }
 
     private double watts(int step) {
-        return limit.getWatts(step) == AreaLimits.NONE
-                ? Double.POSITIVE_INFINITY
-                : share * (double) limit.getWatts(step);
+        if (limit.getWatts(step) == AreaLimits.NONE) {
+            return Double.POSITIVE_INFINITY;
+        }
+        double watts = share * (double) limit.getWatts(step);
+        return Math.clamp((1 + TOLERATED_SHARE) * watts - errorWatts, 0, watts);
     }
 }

@@ -2,6 +2,7 @@ package tidewell.planner.control;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +62,7 @@ public final class Areas {
     void divide(double nowSeconds) {
         double wallSecond = originSecond + nowSeconds;
         Predicate<TrackedUnit> unknownNow = unit -> unknown.mayHold(unit, nowSeconds);
-        for (Area area : areas()) {
+        for (Area area : areas(nowSeconds)) {
             double allottedWatts = area.allotment.leastWatts(wallSecond, Allotment.AHEAD_SECONDS);
             if (mayBind(area, allottedWatts)) {
                 quotas.divide(area, nowSeconds, wallSecond, unknownNow);
@@ -76,15 +77,16 @@ public final class Areas {
         return allottedWatts < Double.POSITIVE_INFINITY && (area.withholds() || mayExceed(area, allottedWatts));
     }
 
-    /** From rows alone, which is far cheaper than quotas. */
+    /** Until it binds this reads only rows, which is far cheaper than quotas. */
     private boolean mayExceed(Area area, double allottedWatts) {
         int usable = area.sign > 0 ? UnitTable.UP_WATTS : UnitTable.DOWN_WATTS;
         int doubted = area.sign > 0 ? UnitTable.UP_DOUBTED_WATTS : UnitTable.DOWN_DOUBTED_WATTS;
         double watts = 0;
         for (int slot : area.slots) {
+            double usableWatts = area.binds ? table.unit(slot).ownUsableWatts(area.sign) : table.value(slot, usable);
             double gain = table.value(slot, UnitTable.GAIN);
             double setpointWatts = Math.max(
-                    (table.value(slot, usable) + table.value(slot, doubted)) / gain,
+                    (usableWatts + table.value(slot, doubted)) / gain,
                     area.sign * table.value(slot, UnitTable.SETPOINT_WATTS));
             watts += table.seconds(slot, UnitTable.REPORTED) > Double.NEGATIVE_INFINITY
                     ? Math.max(
@@ -129,7 +131,7 @@ public final class Areas {
 
     /** What the limits allow the units that answer, all through the time ahead. */
     public Allowed allowed(int sign, double nowSeconds, double listenedSeconds, double forSeconds) {
-        if (areas().isEmpty()) {
+        if (areas(nowSeconds).isEmpty()) {
             return new Allowed(_ -> 1, Withheld.NONE);
         }
         float[] shares = new float[table.rows()];
@@ -161,10 +163,11 @@ public final class Areas {
     }
 
     /** A large enrolment comes in hundreds of steps, so they are listed only when needed. */
-    private List<Area> areas() {
+    private List<Area> areas(double nowSeconds) {
         if (outdated) {
             outdated = false;
             areas.forEach(quotas::lift);
+            table.bringUpToDate(nowSeconds);
             areas.clear();
             Map<String, List<TrackedUnit>> unitsByArea = new HashMap<>();
             for (int slot = 0; !limits.isEmpty() && slot < table.rows(); slot++) {
@@ -181,13 +184,13 @@ public final class Areas {
     }
 
     private void add(String name, int sign, AreaLimit.Side side, List<TrackedUnit> units) {
-        double ratedWatts = units.stream()
+        DoubleSummaryStatistics ratings = units.stream()
                 .filter(TrackedUnit::isActive)
                 .mapToDouble(unit -> unit.ratingWatts(sign))
-                .sum();
-        if (ratedWatts > 0 && side.getLimit().getFromSCount() > 0) {
+                .summaryStatistics();
+        if (ratings.getCount() > 0 && side.getLimit().getFromSCount() > 0) {
             int[] slots = units.stream().mapToInt(unit -> unit.slot).toArray();
-            areas.add(new Area(name, sign, slots, new Allotment(side, ratedWatts)));
+            areas.add(new Area(name, sign, slots, new Allotment(side, (int) ratings.getCount(), ratings.getSum())));
         }
     }
 }

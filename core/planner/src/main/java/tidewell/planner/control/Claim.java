@@ -11,7 +11,18 @@ final class Claim {
     /** So many deviations of a meter's noise are no power. Counted for each unit, they would add up. */
     private static final double NOISE_DEVIATIONS = 2;
 
+    /** The order in which units get room. A limit then costs the pool the power that it misses least. */
+    enum Rank {
+        QUICK,
+        SLOW,
+        /** It sleeps, rests for long, takes few changes or is on probation. */
+        AWKWARD,
+        /** It is not steered, and is asked only when the rest of the pool is not enough. */
+        ABSENT
+    }
+
     final TrackedUnit unit;
+    final Rank rank;
     final boolean steered;
 
     /** Its maker allows no setpoint now but the one in force, and zero. */
@@ -37,9 +48,10 @@ final class Claim {
 
     private final double gain;
 
-    Claim(TrackedUnit unit, int sign, boolean steered, boolean mayHear, double nowSeconds) {
+    Claim(TrackedUnit unit, int sign, Rank rank, boolean mayHear, double nowSeconds) {
         this.unit = unit;
-        this.steered = steered;
+        this.rank = rank;
+        steered = rank != Rank.ABSENT;
         Response response = unit.response;
         gain = Math.max(1, response.gain());
         locked = nowSeconds < unit.commands.changeFromSeconds();

@@ -16,14 +16,20 @@ final class Quotas {
     /** An area is filled to this share, and relieved only above the whole, so that a wandering gain costs no commands. */
     static final double FILLED_SHARE = 0.99;
 
-    /** Under a low limit some units get this share of their power and the rest none. Less may be under an inverter's minimum. */
-    private static final double LEAST_SHARE = 0.25;
+    /**
+     * Under a low limit some units get this share of their power and the rest none. Less may only cancel a unit's baseline, and
+     * leave it under its inverter's minimum.
+     */
+    private static final double LEAST_SHARE = 0.4;
 
     /** Meters may show too much for so long, before load is taken off although the setpoints are within the allotment. */
     private static final double PATIENCE_SECONDS = 1.5;
 
     /** A change of less than this share of nameplate waits for the unit's next report to reach its row. */
     private static final double SMALL_CHANGE_SHARE = 0.01;
+
+    /** That of a lag of up to 1.25 s. */
+    private static final int SLOWEST_QUICK_CLASS = 2;
 
     private final UnitTable table;
     private final Absentees absentees;
@@ -53,8 +59,12 @@ final class Quotas {
                 askedWatts + absentWatts > bearableWatts ? askedWatts + absentWatts - FILLED_SHARE * bearableWatts : 0,
                 lastingExcessWatts(
                         area, flowingWatts - area.allotment.leastWatts(wallSecond, 0), askedWatts, nowSeconds));
-        shareOut(Math.min(filledWatts - absentWatts, excessWatts > 0 ? askedWatts - excessWatts : filledWatts), true);
-        shareOut(filledWatts - mostWatts(true), false);
+        double steeredWatts =
+                Math.min(filledWatts - absentWatts, excessWatts > 0 ? askedWatts - excessWatts : filledWatts);
+        double servedWatts = 0;
+        for (Claim.Rank rank : Claim.Rank.values()) {
+            servedWatts += shareOut((rank == Claim.Rank.ABSENT ? filledWatts : steeredWatts) - servedWatts, rank);
+        }
         grow(freeWatts);
         relieve(excessWatts);
         write(area);
@@ -76,8 +86,17 @@ final class Quotas {
         for (int slot : area.slots) {
             boolean mayHear = absentees.mayHear(slot);
             boolean steered = table.is(slot, UnitTable.STEERED) || (absentees.isBlind() && mayHear);
-            claims.add(new Claim(table.unit(slot), area.sign, steered, mayHear, nowSeconds));
+            claims.add(new Claim(
+                    table.unit(slot), area.sign, steered ? rank(slot) : Claim.Rank.ABSENT, mayHear, nowSeconds));
         }
+    }
+
+    private Claim.Rank rank(int slot) {
+        if (table.is(slot, UnitTable.WAITING | UnitTable.RATIONED | UnitTable.ON_PROBATION)
+                || Leeway.isLong(table.value(slot, UnitTable.REST_SECONDS))) {
+            return Claim.Rank.AWKWARD;
+        }
+        return table.lagClass(slot) > SLOWEST_QUICK_CLASS ? Claim.Rank.SLOW : Claim.Rank.QUICK;
     }
 
     /** Not every survey leads to a revision, so the wait begins anew only once the setpoints have come down. */
@@ -91,24 +110,21 @@ final class Quotas {
         return nowSeconds < area.overSinceSeconds + PATIENCE_SECONDS ? 0 : excessWatts;
     }
 
-    private double mostWatts(boolean steered) {
-        double watts = 0;
+    /** Gives the units of one rank their fair shares of this much, and returns all that they could give. */
+    private double shareOut(double watts, Claim.Rank rank) {
+        double mostWatts = 0;
         for (Claim claim : claims) {
-            watts += claim.steered == steered ? claim.mostWatts : 0;
+            mostWatts += claim.rank == rank ? claim.mostWatts : 0;
         }
-        return watts;
-    }
-
-    /** Gives the steered units, or the others, their fair shares of this much. */
-    private void shareOut(double watts, boolean steered) {
         double leftWatts = Math.max(0, watts);
-        double share = Math.clamp(leftWatts / Math.max(1, mostWatts(steered)), LEAST_SHARE, 1);
+        double share = Math.clamp(leftWatts / Math.max(1, mostWatts), LEAST_SHARE, 1);
         for (Claim claim : claims) {
-            if (claim.steered == steered) {
+            if (claim.rank == rank) {
                 claim.fairWatts = Math.min(leftWatts, share * claim.mostWatts);
                 leftWatts -= claim.fairWatts;
             }
         }
+        return mostWatts;
     }
 
     /** Each unit keeps what it has, and those under their fair shares divide the room that is free. */
