@@ -27,7 +27,21 @@ record PoolCase(
         List<Target> targets,
         List<Event> events,
         double shiftSeconds,
-        Sharding sharding) {
+        Sharding sharding,
+        PoolLimits limits) {
+
+    /** With no grid limit. */
+    PoolCase(
+            long seed,
+            PoolRow pool,
+            int deadlineMillis,
+            List<SimUnit> units,
+            List<Target> targets,
+            List<Event> events,
+            double shiftSeconds,
+            Sharding sharding) {
+        this(seed, pool, deadlineMillis, units, targets, events, shiftSeconds, sharding, PoolLimits.NONE);
+    }
 
     /**
      * The pools that have units and targets. Each one's events are moved by its own draw of up to
@@ -54,11 +68,16 @@ record PoolCase(
                         .toList(),
                 scenario.events(),
                 spreadSeconds * new SplittableRandom(seed).nextDouble(),
-                Sharding.of(scenario.shards(), scenario.nodes(), -1));
+                scenario.splits().stream()
+                        .filter(split -> split.pool().equals(pool.name()))
+                        .findFirst()
+                        .map(split -> Sharding.of(split.shards(), scenario.nodes(), split.atSeconds()))
+                        .orElse(Sharding.of(scenario.shards(), scenario.nodes(), -1)),
+                new PoolLimits(scenario.limits(), scenario.fleet()));
     }
 
     PoolCase with(Sharding other) {
-        return new PoolCase(seed, pool, deadlineMillis, units, targets, events, shiftSeconds, other);
+        return new PoolCase(seed, pool, deadlineMillis, units, targets, events, shiftSeconds, other, limits);
     }
 
     PoolCase with(Hardware.Counter counter) {
@@ -67,7 +86,7 @@ record PoolCase(
                 SimColumn.COUNTER_LAG_MS, counter.lagMillis(),
                 SimColumn.COUNTER_STEP_WH, counter.stepWattHours());
         List<SimUnit> fitted = units.stream().map(unit -> unit.with(columns)).toList();
-        return new PoolCase(seed, pool, deadlineMillis, fitted, targets, events, shiftSeconds, sharding);
+        return new PoolCase(seed, pool, deadlineMillis, fitted, targets, events, shiftSeconds, sharding, limits);
     }
 
     <E extends Event> List<E> events(Class<E> kind) {

@@ -17,6 +17,7 @@ import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
 import tidewell.scenario.Recipe;
+import tidewell.scenario.Scenario;
 
 /** No area's true power passes its limit by over 3% for longer than a deadline. */
 class GridLimitsTest {
@@ -50,6 +51,23 @@ class GridLimitsTest {
 
         assertThat(limited.longestExcessMillis()).isZero();
         assertThat(run.tally().misses()).isZero();
+    }
+
+    @Test
+    void thePoolsOfAScenarioKeepAnAreasLimitTogether() {
+        Scenario scenario = Recipe.parse("""
+                {units: 300, pools: 3, duration_s: 20, areas: 1, limits: [{share: 1, level: 0.1}],
+                 activations: [{from_s: 0, to_s: 20, level: 1}]}""").generate();
+
+        double peaksKw = PoolCase.of(scenario, 0).stream()
+                .map(pool -> Run.of(pool, pool.settings(), Contender.TIDEWELL).recording().samples)
+                .mapToDouble(samples -> samples.stream()
+                        .mapToDouble(Recording.Sample::deliveredKw)
+                        .max()
+                        .orElseThrow())
+                .sum();
+
+        assertThat(peaksKw / scenario.limits().getFirst().upKw()).isBetween(0.9, 1.0);
     }
 
     @Test
