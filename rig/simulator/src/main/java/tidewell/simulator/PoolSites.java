@@ -47,9 +47,16 @@ final class PoolSites {
 
     /** Fetches these commands' units from memory all at once. */
     void readAhead(List<Command> commands) {
-        for (Command command : commands) {
-            Site site = at(command.getSlot());
-            readAhead += site == null ? 0 : site.readAheadToReceive();
+        var sites = new @Nullable Site[commands.size()];
+        for (int i = 0; i < sites.length; i++) {
+            sites[i] = at(commands.get(i).getSlot());
+        }
+        for (int depth = 0; depth < 2; depth++) {
+            long sum = 0;
+            for (Site site : sites) {
+                sum += site == null ? 0 : site.readAheadToReceive(depth);
+            }
+            readAhead += sum;
         }
     }
 

@@ -31,11 +31,22 @@ final class ReportBatcher {
     }
 
     /** A unit's report, as it is taken to its client. */
-    sealed interface Parcel {}
+    sealed interface Parcel {
+        long slotVersion();
+
+        default long readAhead() {
+            return 0;
+        }
+    }
 
     private record Direct(Report report, long slotVersion) implements Parcel {}
 
-    private record Encoded(byte[] report, int slot, long slotVersion) implements Parcel {}
+    private record Encoded(byte[] report, int slot, long slotVersion) implements Parcel {
+        @Override
+        public long readAhead() {
+            return (long) report[0] + report[report.length - 1];
+        }
+    }
 
     /** A report is cheapest to encode while it is at hand, and not when its batch leaves. */
     Parcel pack(Report report, long slotVersion) {

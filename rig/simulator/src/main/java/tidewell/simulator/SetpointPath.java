@@ -1,6 +1,6 @@
 package tidewell.simulator;
 
-import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tidewell.scenario.SimUnit;
@@ -14,12 +14,13 @@ final class SetpointPath {
 
     private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
-    private record Waiting(long fromMicros, int setpointWatts) {}
-
     private final @Nullable PhasedPeriod cycle;
     private final long wakeMicros;
     private final long deadMicros;
-    private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(2);
+    /** When each arrives, and its watts, oldest first. Objects would make the collector look at this unit. */
+    private long[] waiting = new long[4];
+
+    private int used;
     private long nextMicros = Long.MAX_VALUE;
     private long busyMicros;
     private long wokenMicros = LONG_AGO;
@@ -38,8 +39,10 @@ final class SetpointPath {
         if (asleep && watts != 0 && pickedUpMicros > wokenMicros + deadMicros + RISE_MICROS) {
             wokenMicros = pickedUpMicros + wakeMicros;
         }
-        waiting.addLast(new Waiting(Math.max(pickedUpMicros, wokenMicros) + deadMicros, watts));
-        nextMicros = waiting.getFirst().fromMicros;
+        waiting = used < waiting.length ? waiting : Arrays.copyOf(waiting, 2 * used);
+        waiting[used++] = Math.max(pickedUpMicros, wokenMicros) + deadMicros;
+        waiting[used++] = watts;
+        nextMicros = waiting[0];
     }
 
     /** When the oldest setpoint reaches the power stage. */
@@ -48,12 +51,14 @@ final class SetpointPath {
     }
 
     long readAhead() {
-        return waiting.peekFirst() == null ? 0 : waiting.getFirst().fromMicros;
+        return waiting[0];
     }
 
     int take() {
-        int watts = waiting.removeFirst().setpointWatts;
-        nextMicros = waiting.isEmpty() ? Long.MAX_VALUE : waiting.getFirst().fromMicros;
+        int watts = (int) waiting[1];
+        used -= 2;
+        System.arraycopy(waiting, 2, waiting, 0, used);
+        nextMicros = used == 0 ? Long.MAX_VALUE : waiting[0];
         return watts;
     }
 
@@ -64,7 +69,7 @@ final class SetpointPath {
     }
 
     void cutPower() {
-        waiting.clear();
+        used = 0;
         nextMicros = Long.MAX_VALUE;
         wokenMicros = LONG_AGO;
     }

@@ -96,13 +96,29 @@ final class Timeline {
         runningAddedMillis = BETWEEN_TASKS;
     }
 
-    private void runDue(int slot) {
-        // Units come in no order, so each waits for memory. Reading all of them first makes those waits overlap.
+    /** Units come in no order, so each waits for memory. Reading all of them first makes those waits overlap. */
+    private void readAhead(int slot) {
+        var due = new Task[counts[slot]];
+        int count = 0;
+        long sum = 0;
+        for (int i = 0; i < due.length; i++) {
+            due[count] = slots[slot][i];
+            count += dueMillis[slot][i] == nowMillis ? 1 : 0;
+        }
+        // No call can be made before its task's class is known, so those come first and by themselves.
+        for (int i = 0; i < count; i++) {
+            sum += due[i].addedMillis;
+        }
         for (int depth = 0; depth < READ_AHEAD_DEPTH; depth++) {
-            for (int i = 0; i < counts[slot]; i++) {
-                readAhead += dueMillis[slot][i] == nowMillis ? slots[slot][i].readAhead(depth) : 0;
+            for (int i = 0; i < count; i++) {
+                sum += due[i].readAhead(depth);
             }
         }
+        readAhead += sum;
+    }
+
+    private void runDue(int slot) {
+        readAhead(slot);
         int waiting = 0;
         for (int i = 0; i < counts[slot]; i++) {
             Task task = slots[slot][i];

@@ -41,8 +41,18 @@ final class GuardedJournal {
     }
 
     void append(DeliveryRecord record) {
-        unsaved.add(record);
-        save();
+        if (!allSaved() || appendInDoubt) {
+            unsaved.add(record);
+            save();
+            return;
+        }
+        try {
+            journal.append(record);
+        } catch (RuntimeException e) {
+            appendInDoubt = true;
+            unsaved.add(record);
+            warnings.failed("write the journal", e);
+        }
     }
 
     /** None is written before an unsaved record, which it would overtake. One that fails is made good by the next. */
