@@ -32,6 +32,7 @@ final class Leases {
 
     private static final int COLUMNS = 7;
 
+    private final ReadAhead ahead = new ReadAhead();
     private long[] rows = {};
 
     void grow(int units) {
@@ -67,6 +68,11 @@ final class Leases {
                 planned.toBuilder().clearSlots().clearWatts().clearHoldMs().clearPaceMs();
         var keepAlives = Setpoints.newBuilder();
         boolean anyLeased = false;
+        ahead.clear();
+        for (int i = 0; i < planned.getSlotsCount(); i++) {
+            ahead.add(planned.getSlots(i));
+        }
+        fetch(ahead);
         for (int i = 0; i < planned.getSlotsCount(); i++) {
             int at = planned.getSlots(i) * COLUMNS;
             int holdMillis = planned.getHoldMs(i);

@@ -59,11 +59,27 @@ final class RunOut {
         lowWatts = Math.min(0, ownWatts) - SLACK_SHARE * soldWatts;
         highWatts = Math.max(0, ownWatts) + SLACK_SHARE * soldWatts;
         Arrays.fill(watts, 0);
-        List<Load> loads = survey.usedTiers().stream()
-                .flatMap(tier -> Stream.of(new Load(tier, 1), new Load(tier, -1)))
-                .toList();
+        List<Load> loads = survey.usedTiers().stream().flatMap(this::loadsOf).toList();
         // The end of a quick unit's power is known best.
         loads.stream().sorted(Comparator.comparingInt(load -> load.lagSteps)).forEach(Load::fit);
+    }
+
+    /** One pass over the tier's rows fills both. */
+    private Stream<Load> loadsOf(Tier tier) {
+        int units = tier.slots.cardinality();
+        var up = new Load(units);
+        var down = new Load(units);
+        for (int slot = tier.slots.nextSetBit(0); slot >= 0; slot = tier.slots.nextSetBit(slot + 1)) {
+            double goalWatts = goalWatts(slot);
+            double meteredWatts = table.value(slot, UnitTable.METERED_WATTS);
+            double sideWatts = goalWatts == 0 ? meteredWatts : goalWatts;
+            if (!leeway.isWaiting(slot) && Math.abs(sideWatts) > 0) {
+                (sideWatts > 0 ? up : down).count(slot, goalWatts, meteredWatts);
+            }
+        }
+        up.addToPool();
+        down.addToPool();
+        return Stream.of(up, down);
     }
 
     /** What lies one way before or after this revision. Slow units still give what they are no longer asked for. */
@@ -96,7 +112,17 @@ final class RunOut {
 
     /** The units of one tier whose power lies one way. They are taken to stop alike. */
     private final class Load {
+        /** Those that have a command for a load, whose holds can be fitted. */
         private final int[] slots;
+
+        private int commanded;
+        private final double[] endingWatts = new double[STEPS];
+        private double backlogWatts;
+        private double rampWattsPerSecond;
+        // Means are by the units' power.
+        private double weights;
+        private double weightedDelays;
+        private double weightedTaus;
 
         /** The share of a unit's load that is left so many steps after its hold has ended. */
         private final double[] leftShares = new double[STEPS];
@@ -104,32 +130,31 @@ final class RunOut {
         /** Until half of it is gone. */
         private int lagSteps;
 
-        /** Adds their power to the pool's. */
-        Load(Tier tier, int sign) {
-            int[] found = new int[tier.slots.cardinality()];
-            int count = 0;
-            for (int slot = tier.slots.nextSetBit(0); slot >= 0; slot = tier.slots.nextSetBit(slot + 1)) {
-                if (!leeway.isWaiting(slot)
-                        && sign * (goalWatts(slot) == 0 ? meteredWatts(slot) : goalWatts(slot)) > 0) {
-                    found[count++] = slot;
-                }
+        Load(int mostUnits) {
+            slots = new int[mostUnits];
+        }
+
+        void count(int slot, double goalWatts, double meteredWatts) {
+            if (goalWatts != 0) {
+                endingWatts[endStep(slot)] += goalWatts;
+                rampWattsPerSecond += table.value(slot, UnitTable.RAMP_WATTS_PER_SECOND);
+                slots[commanded] = slot;
+                commanded += commands.has(slot) ? 1 : 0;
             }
-            slots = Arrays.copyOf(found, count);
-            if (slots.length == 0) {
+            backlogWatts += meteredWatts - goalWatts;
+            double weight = Math.max(Math.abs(goalWatts), Math.abs(meteredWatts));
+            weights += weight;
+            weightedDelays += weight * table.value(slot, UnitTable.DELAY_SECONDS);
+            weightedTaus += weight * table.value(slot, UnitTable.TAU_SECONDS);
+        }
+
+        void addToPool() {
+            if (weights == 0) {
                 return;
             }
-            double[] endingWatts = new double[STEPS];
-            double backlogWatts = 0;
-            double rampWattsPerSecond = 0;
-            for (int slot : slots) {
-                double goalWatts = goalWatts(slot);
-                endingWatts[endStep(slot)] += goalWatts;
-                backlogWatts += meteredWatts(slot) - goalWatts;
-                rampWattsPerSecond += goalWatts == 0 ? 0 : table.value(slot, UnitTable.RAMP_WATTS_PER_SECOND);
-            }
             double loadWatts = Arrays.stream(endingWatts).sum();
-            double delaySeconds = mean(UnitTable.DELAY_SECONDS);
-            double tauSeconds = mean(UnitTable.TAU_SECONDS);
+            double delaySeconds = weightedDelays / weights;
+            double tauSeconds = weightedTaus / weights;
             for (int step = 0; step < STEPS; step++) {
                 double seconds = Math.max(0, step * STEP_SECONDS - delaySeconds);
                 leftShares[step] = loadWatts == 0
@@ -141,22 +166,6 @@ final class RunOut {
             for (int end = 0; end < STEPS; end++) {
                 add(endingWatts[end], end);
             }
-        }
-
-        private double meteredWatts(int slot) {
-            return table.value(slot, UnitTable.METERED_WATTS);
-        }
-
-        /** By the units' power. */
-        private double mean(int column) {
-            double weighted = 0;
-            double weights = 0;
-            for (int slot : slots) {
-                double weight = Math.max(Math.abs(goalWatts(slot)), Math.abs(meteredWatts(slot)));
-                weighted += weight * table.value(slot, column);
-                weights += weight;
-            }
-            return weighted / weights;
         }
 
         private void add(double loadWatts, int endStep) {
@@ -172,10 +181,8 @@ final class RunOut {
         }
 
         void fit() {
-            for (int slot : slots) {
-                if (commands.has(slot) && goalWatts(slot) != 0) {
-                    fit(slot, goalWatts(slot), endStep(slot));
-                }
+            for (int i = 0; i < commanded; i++) {
+                fit(slots[i], goalWatts(slots[i]), endStep(slots[i]));
             }
         }
 
