@@ -1,0 +1,56 @@
+# Full size
+
+## The first runs
+
+`large-fleet` and `three-million` ran once each at a46c8286, with `--profile`, on one machine of 32 cores and 126 GiB on which others were compiling.
+
+| | `large-fleet` | `three-million` |
+| --- | --- | --- |
+| units, and in the largest pool | 1,500,000 and 500,000 | 3,000,000 and 2,000,000 |
+| delivered; in the worst pool | 99.20%; 95.71% | **35.8%; 0%** |
+| overshoot | 0 | 39% |
+| promises; silent misses | all kept; 0 | all kept, with doubts on energy and on the operator's timing; 0 |
+| p99 away from faults | 155 ms | never sent |
+| nodes and simulators, ns a unit-second | 9,780 and 6,310, or 24 cores | starved |
+| a node's peak memory | 6.6 to 8.9 GB | 13 to 21 GB. The kernel killed five |
+| export and scoring | 11 and 39 s | 89 and 48 s |
+
+**`three-million` cannot fit this machine.** At the first run's cost it needs 48 cores, and its largest pool took no target from the start, a minute before memory ran out.
+
+## Heaps
+
+A drill allowed each node 12 KB for twice its share of units, whatever the machine: 35 GB. That lost it short references and the ahead-of-time cache, and G1 takes what it may rather than collect.
+`Heaps` now slides every process between what it needs and what is ample, until the sum fits, and refuses a fleet whose needs do not. It makes nothing quicker, and `three-million` has not run with it on one machine.
+
+The needs are from histograms at 120,000 units. A node that led a third of them had 3.3 KB live for each, of which 1.5 were bytes (reports, the log, the checkpoint and names), and 0.4 columns of longs. A simulator had 3.1 KB.
+
+## A takeover is cold twice
+
+All 27 misses of `large-fleet` came with its last fault. A node that had restarted 28 s before, and led nothing yet, took over 16 of 22 logs. It needed 2.5 s even for small pools, and 3.6 s for shards. The warm node took its six in 1.2 to 1.6 s.
+
+Our first guess, slow cold code, is only half of it. Code that is not yet optimised counts its calls, and threads that run it together fight over those counters.
+
+| option | verdict |
+| --- | --- |
+| Rehearse before the restart | [It leaves a pool of three replicas without a spare](rehearsal.md). |
+| Give a restarted node a log to lead at once | A handover costs a fence wait, and its first takeover would be a real one. |
+| Let cold nodes lose elections | One node then takes all, and it changes the log's timing. |
+| Run a planner on a follower's own thread | That thread also sends commands, and votes. |
+| **Practise on copies, in one thread of its own** | Chosen. `Practice` copies what a follower has of 1,024 units, and makes a planner of that. Many small rounds, since a method is optimised only after 60 calls. |
+
+`TakeoverBenchmark 20000 8 0 80 0 80 0 80`: eight logs of 20,000 real units at once, up to their first plans, on five cores of a busy machine, alternately.
+
+| | ms | ms of CPU |
+| --- | --- | --- |
+| cold | 4,036, 2,099, 2,262 | 14,600, 8,820, 8,950 |
+| after 80 rounds | 1,205, 1,511, 1,694 | 5,010, 5,990, 5,970 |
+
+The benchmark has one sample and no checkpoint. Its profile still showed methods sent back to the interpreter by cases that the sample lacked, so a node takes 20 samples.
+That is by estimate 2 CPU-seconds and the compiling, once in a process's life, and only with 30,000 units at work.
+
+**A warm takeover is still dear:** 17 µs a unit, of which 10 are reports and 3.5 commands. When the site was lost, warm nodes needed 3 s for their largest logs, on a machine with about seven cores to spare. No target was missed only because none was due for 1.8 s.
+
+## The roll call
+
+The slowest targets away from faults, 491 and 631 ms, both came just after a whole minute. Every leader then encodes its roll call, with a builder that runs too seldom to be compiled: 1 µs a unit in a small drill, and 2 to 5 µs at full size.
+It now writes the same bytes through protobuf's stream, which is hot. Another thread would have spared the log all of it, but a split waits for that note.
