@@ -17,16 +17,28 @@ import tidewell.verification.node.GoingLive;
 class GoingLiveTest {
     @Test
     void itsCommandsWorkAsWritten(@TempDir Path folder) throws ReflectiveOperationException {
-        Object transcript = new Rewiring(List.of(VirtualJdk.class, CommandChecker.class), Optional.empty())
-                .loadClass(GoingLive.class.getName())
-                .getMethod("run", Path.class)
-                .invoke(null, folder);
-
-        assertThat(transcript)
+        assertThat(follow(folder, "going-live.md"))
                 .asInstanceOf(list(String.class))
                 .allMatch(line -> line.startsWith("done: "))
                 .anyMatch(line -> line.contains("Testing 4 units of pool north") && line.contains("PASSED"))
                 .last()
                 .matches(line -> line.startsWith("done: verify"));
+    }
+
+    @Test
+    void soDoThoseOfGridLimitsOnItsFleet(@TempDir Path folder) throws ReflectiveOperationException {
+        assertThat(follow(folder, "going-live.md", "grid-limits.md"))
+                .asInstanceOf(list(String.class))
+                .allMatch(line -> line.startsWith("done: "))
+                .anyMatch(line -> line.matches("done: limits list.*12.5 +8.0 +connection agreement.*order-17"))
+                .last()
+                .matches(line -> line.contains("order-17: max_up_kw 0 -> (none)"));
+    }
+
+    private static Object follow(Path folder, String... pages) throws ReflectiveOperationException {
+        return new Rewiring(List.of(VirtualJdk.class, CommandChecker.class), Optional.empty())
+                .loadClass(GoingLive.class.getName())
+                .getMethod("run", Path.class, List.class)
+                .invoke(null, folder, List.of(pages));
     }
 }

@@ -83,10 +83,13 @@ final class FleetDesk {
     /** Today's fleet, with every unit in service in the pool that its agent serves. */
     String unitsTable() {
         return town.homes.stream()
-                .map(home ->
-                        home.name + "," + home.pool() + "," + home.maker() + "," + linkOf(home) + ",10,10,20,active\n")
+                .map(home -> home.name + "," + home.pool() + "," + home.maker() + "," + linkOf(home)
+                        + ",10,10,20,active" + (timeline.limited ? "," + home.area() : "") + "\n")
                 .collect(Collectors.joining(
-                        "", "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,standing\n", ""));
+                        "",
+                        "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,standing"
+                                + (timeline.limited ? ",area\n" : "\n"),
+                        ""));
     }
 
     private static String linkOf(Home home) {
@@ -182,7 +185,7 @@ final class FleetDesk {
                 kind,
                 home.name,
                 "units enrol " + home.name + " pool=" + home.pool() + " maker=" + home.maker() + " link=" + linkOf(home)
-                        + " " + NAMEPLATE,
+                        + " " + NAMEPLATE + (home.area().isEmpty() ? "" : " area=" + home.area()),
                 "pool=" + home.pool());
         confirmed(home.name).keySet().retainAll(List.of("pool"));
     }

@@ -10,9 +10,9 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Follows the page "Going live in a market" on whole nodes in virtual time: saves its files, and gives its commands. */
+/** Follows pages of the manual on whole nodes in virtual time: saves their files, and gives their commands. */
 public final class GoingLive {
-    private static final Path PAGE = Path.of("../../docs/operating/going-live.md");
+    private static final Path PAGES = Path.of("../../docs/operating");
     private static final Pattern FILE = Pattern.compile("(?s)`([\\w.]+)`:\\n\\n```(?:csv|yaml)\\n(.*?)```");
     private static final Pattern COMMAND = Pattern.compile("(?m)^tidewell (.*)");
     private static final Pattern PATH = Pattern.compile("(?<= )(\\S+\\.(csv|yaml)|results/\\S+)");
@@ -21,8 +21,11 @@ public final class GoingLive {
     private GoingLive() {}
 
     /** Only on classes that were rewired. Gives each command with what it printed, and stops at one that fails. */
-    public static List<String> run(Path folder) throws IOException {
-        String page = Files.readString(PAGE);
+    public static List<String> run(Path folder, List<String> pages) throws IOException {
+        var page = new StringBuilder();
+        for (String name : pages) {
+            page.append(Files.readString(PAGES.resolve(name)));
+        }
         Town town = LongStream.iterate(0, seed -> seed + 1)
                 .mapToObj(seed -> new Town(seed, folder.resolve("town" + seed)))
                 .filter(drawn -> drawn.makersWithClouds == Home.MAKERS)

@@ -65,6 +65,15 @@ final class Home {
         return "m" + number % MAKERS;
     }
 
+    /** Empty if it is in none. */
+    String area() {
+        return timeline.limited && number % 5 < 4 ? GridDesk.AREAS.get(number % 2) : "";
+    }
+
+    long watts() {
+        return watts;
+    }
+
     boolean isDirect() {
         return number % MAKERS >= town.makersWithClouds;
     }

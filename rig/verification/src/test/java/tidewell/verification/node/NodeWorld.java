@@ -34,6 +34,7 @@ public final class NodeWorld {
     private final Faults faults;
     private final HomeFaults homeFaults;
     private final FleetDesk fleet;
+    private final GridDesk grid;
     private final ClusterDesk cluster;
     private final Archivist archivist;
     private final Person boss;
@@ -53,6 +54,7 @@ public final class NodeWorld {
         homeFaults = new HomeFaults(town);
         var ears = new Ears(town);
         fleet = new FleetDesk(town, homeFaults, books -> operators.put(books.name, new Operator(town, books, ears)));
+        grid = new GridDesk(town);
         cluster = new ClusterDesk(town, faults);
         archivist = new Archivist(town);
         boss = new Person(town, "the boss");
@@ -96,6 +98,7 @@ public final class NodeWorld {
     private void play() {
         town.nodes.ids().forEach(town.nodes::start);
         fleet.found(boss);
+        grid.open(boss);
         var onCall = new Person(town, "the one on call");
         var _ = onCall.keepDoing(10_000, () -> true, () -> new OnCall(town, faults).doAChore(onCall));
         boss.sleep(5_000);
@@ -158,6 +161,9 @@ public final class NodeWorld {
     private void work(long millis) {
         busy = true;
         hire("the fleet desk", 0.9, fleet::doAChore);
+        if (timeline.limited) {
+            hire("the grid desk", 0.7, grid::doAChore);
+        }
         hire("the cluster desk", 0.6, cluster::doAChore);
         hire("the archivist", 0.7, archivist::backUp);
         hire(
@@ -185,6 +191,7 @@ public final class NodeWorld {
         town.did("restores", "the cluster is lost");
         staff.forEach(person -> person.program.die());
         fleet.forgetSince(archivist.wholeSinceMicros().orElseThrow());
+        grid.forgetSince(archivist.wholeSinceMicros().orElseThrow());
         faults.keepImagesAsRelics();
         town.nodes.loseAll();
         String tables = " --pools " + boss.save("pools.csv", fleet.poolsTable()) + " --units "
@@ -266,6 +273,7 @@ public final class NodeWorld {
         }
         stage = "the last change of settings";
         fleet.tidyUp(boss);
+        grid.close(boss);
         operators.forEach(
                 (pool, operator) -> operator.follow(() -> timeline.random().nextLong(-8_000, 8_000)));
         long calmMicros = timeline.nowMicros();

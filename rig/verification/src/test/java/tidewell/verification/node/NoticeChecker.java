@@ -53,7 +53,7 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
                 && (told.seq() == null || told.isOf(target));
     }
 
-    /** Power that only passes through the band, or leaves it again, has not made a short false. Nor has a unit that the desk added since. One beyond an award is true by itself. */
+    /** Power that only passes through the band, or leaves it again, has not made a short false. Nor has a unit that the desk added since, or a grid limit that it raised since. One beyond an award is true by itself. */
     private void checkShort(Told told, Asked target, long scheduledWatts) {
         town.count("targets said to be short");
         long deadlineMicros = books.deadlineMicros(target);
@@ -65,6 +65,9 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
                 !held
                         || !books.hasItsFirstUnits(deadlineMicros)
                         || told.atMicros() > books.limitedMicros
+                        || (told.cause().contains("the grid limits")
+                                && town.raisedLimits(watts).stream()
+                                        .anyMatch(raise -> raise.meets(told.raisedMicros(), deadlineMicros)))
                         || told.cause().contains("is not followed"),
                 Check.TRUE_NOTICES,
                 "%s: %s was held at its deadline, and said to be short: %s",

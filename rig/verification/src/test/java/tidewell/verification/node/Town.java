@@ -25,6 +25,9 @@ final class Town {
     /** When nodes had faults, or may have had. */
     final List<Spell> troubles = new ArrayList<>();
 
+    /** From when the desk asked for a grid limit to be raised until that was confirmed, by its direction. */
+    private final Map<Integer, List<Spell>> raisedLimits = Map.of(1, new ArrayList<>(), -1, new ArrayList<>());
+
     final Map<String, Cloud> clouds = new TreeMap<>();
     final int makersWithClouds;
     final int makersWithLateMeters;
@@ -62,6 +65,10 @@ final class Town {
 
     Cloud cloud(String maker, Books books) {
         return clouds.computeIfAbsent(maker + " for " + books.name, _ -> new Cloud(this, maker, books));
+    }
+
+    List<Spell> raisedLimits(long towardWatts) {
+        return Objects.requireNonNull(raisedLimits.get(towardWatts > 0 ? 1 : -1));
     }
 
     String anyPool() {

@@ -22,6 +22,8 @@ public enum Check {
     MINORITY_REFUSES,
     /** A confirmed change of the fleet lasts, shows on every node, and is in force. */
     FLEET,
+    /** No area's true power passes a confirmed limit by over 3% for longer than a deadline. */
+    WITHIN_LIMITS,
     /** A backup verifies, and a restore brings it back. */
     BACKED_UP,
     /** A starved node sheds work, and plans nothing on a stale picture. */

@@ -40,9 +40,15 @@ public final class Timeline {
 
     public final boolean overloaded;
 
+    /** Seeds from this one on draw grid limits instead. */
+    public static final long FIRST_LIMITED_SEED = 2 * FIRST_OVERLOADED_SEED;
+
+    public final boolean limited;
+
     public Timeline(long seed) {
         crowded = seed < 0;
-        overloaded = seed >= FIRST_OVERLOADED_SEED;
+        limited = seed >= FIRST_LIMITED_SEED;
+        overloaded = seed >= FIRST_OVERLOADED_SEED && !limited;
         random = new SplittableRandom(seed);
     }
 
