@@ -73,8 +73,12 @@ final class Areas {
         if (areas.copies.isEmpty()) {
             return;
         }
-        draft.withChangedAreas()
-                .forEach(pool -> areas.count(areas.directory.poolRow(pool).orElseThrow()));
+        // A restore can bring limits that are new to pools which it does not touch.
+        boolean sameAreas = copiesIn(draft.base().directory()).keySet().containsAll(areas.copies.keySet());
+        pools(areas.directory).stream()
+                .filter(pool -> !sameAreas
+                        || draft.withChangedAreas().contains(pool.getSettings().getName()))
+                .forEach(areas::count);
         for (String area : areas.limited()) {
             AreaLimit limit = areas.limitOf(area);
             Set<String> knew = Set.copyOf(areas.copiesOf(area).keySet());

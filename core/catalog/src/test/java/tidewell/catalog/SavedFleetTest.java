@@ -256,6 +256,23 @@ class SavedFleetTest {
                         up.getPart() == 0.5 && up.getLimit().getWattsList().equals(List.of(2_000L)));
     }
 
+    @Test
+    void aRestoredLimitReachesAPoolThatTheClusterHadAlready() throws InterruptedException {
+        cluster.insist(0, Edits.units(Stream.of(Edits.unit("saved", "p1").putLabels("area", "F7"))));
+        cluster.insist(0, Edits.limit("F7", 8_000, "A"));
+        var fleet = save(() -> {}).toBuilder().removePools(0);
+        cluster = new Cluster(root.resolve("by-hand"), 3, 1);
+        cluster.insist(0, Edits.pools(100));
+        cluster.insist(0, Edits.units(Stream.of(Edits.unit("new", "p0").putLabels("area", "F7"))));
+
+        cluster.insist(0, CatalogRequest.newBuilder().setRestore(fleet));
+        cluster.run(2 * Transfers.QUIET_AFTER_MILLIS);
+
+        assertThat(cluster.pool("p0").getSettings().getLimitsList())
+                .map(limit -> limit.getUp().getPart())
+                .containsExactly(0.5);
+    }
+
     private void restore(SavedFleet fleet) {
         cluster = new Cluster(root.resolve("new"), 3, 2);
         assertThat(cluster.insist(0, CatalogRequest.newBuilder().setRestore(fleet))
