@@ -54,3 +54,22 @@ That is by estimate 2 CPU-seconds and the compiling, once in a process's life, a
 
 The slowest targets away from faults, 491 and 631 ms, both came just after a whole minute. Every leader then encodes its roll call, with a builder that runs too seldom to be compiled: 1 µs a unit in a small drill, and 2 to 5 µs at full size.
 It now writes the same bytes through protobuf's stream, which is hot. Another thread would have spared the log all of it, but a split waits for that note.
+The gain was not timed.
+
+## Cost
+
+The profile at 1,500,000 units is flat. In ns a unit-second: estimator 1,750, survey and split 1,700, dispatch 1,260, sealing 820, compiling 750, reports 590, collecting 580, socket calls 490.
+No method has 4%. **The aim of 4,000 is missed**, and no local change can reach it. Followers that kept relayed batches unparsed would save about 200.
+
+| change | its share of that profile | timed alone |
+| --- | --- | --- |
+| The simulator fetches a task's class, a unit's last message and a report's bytes ahead, and keeps waiting setpoints as numbers | about 700 | 60,000 units without sockets, side by side on busy cores: 3,722 and 4,014 ns before, 3,301 and 3,389 after. The checksum is the same |
+| `RunOut` reads a tier once, and not five times | 150 | No. Ten runs of `real-sharp` give the same rows |
+| `Leases` fetches its rows ahead | 50 | No. The same |
+
+Left in the simulator: sockets and waking 1,070, packing the history 310, encoding reports 260, and the agent's notes, which make the collector visit every unit.
+
+## The daily work
+
+`rig/chores` at a46c8286, on 80 s of 120,000 real units, once, on five cores: restart 7.3 s, status 1.0, list of units 2.9, export of 80,000 units 12.1, statements 31.5, backup 5.0, its check 2.9, restore 15.2, enrolment 4.5.
+It has not run at full size, so growth is unknown. Statements are made pool after pool, and each table reads the record again.
