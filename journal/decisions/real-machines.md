@@ -77,3 +77,7 @@ With room to lose one of three sites:
 
 Only the nodes and their cores were tried as given. The machines had 32 GB, and no cap on disk or network: those columns are about twice what was used, or more.
 A lost site adds no replicas to the others, only leaders. The record's disk grows with time, and these runs were too short to measure that.
+
+## The first question, as it was planned
+
+The first run did not follow its scenario, so it is made once more on the same 38 vCPU, with the same recipe and seed, and the timetable mended. Both runs are reported.
