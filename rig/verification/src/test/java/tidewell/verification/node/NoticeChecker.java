@@ -65,15 +65,19 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
                 !held
                         || !books.hasItsFirstUnits(deadlineMicros)
                         || told.atMicros() > books.limitedMicros
-                        || (told.cause().contains("the grid limits")
-                                && town.raisedLimits(watts).stream()
-                                        .anyMatch(raise -> raise.meets(told.raisedMicros(), deadlineMicros)))
+                        || isOfALimitRaisedSince(told, target, watts)
                         || told.cause().contains("is not followed"),
                 Check.TRUE_NOTICES,
                 "%s: %s was held at its deadline, and said to be short: %s",
                 books.name,
                 target,
                 told);
+    }
+
+    private boolean isOfALimitRaisedSince(Told told, Asked target, long towardWatts) {
+        return told.cause().contains("the grid limits")
+                && town.raisedLimits(towardWatts).stream()
+                        .anyMatch(raise -> raise.meets(told.raisedMicros(), books.deadlineMicros(target)));
     }
 
     /** How far power stayed from the target, signed like what is missing. */
@@ -83,7 +87,7 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
         return (double) (watts - Math.clamp(watts, power.getMin(), power.getMax()));
     }
 
-    /** Of a target's verdict. A unit that the desk has added or taken away since is in no bounds. */
+    /** Of a target's verdict. A unit that the desk has added or taken away since is in no bounds. A limit that it raised since can only lessen the gap. */
     private void checkBounds(Told told, Asked target, double gapWatts) {
         double bandWatts = books.widestBandWatts(target.watts);
         if (told.repeat() <= 1
@@ -91,8 +95,12 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
                 && books.hasItsFirstUnits(Math.max(told.atMicros(), books.deadlineMicros(target)))) {
             town.count("verdicts with bounds");
             Books.Bounds bounds = told.bounds().get();
+            double beyondWatts =
+                    gapWatts - Math.clamp(gapWatts, bounds.leastWatts() - bandWatts, bounds.mostWatts() + bandWatts);
+            int sign = bounds.leastWatts() + bounds.mostWatts() > 0 ? 1 : -1;
+            boolean lackedLess = beyondWatts * sign < 0 && gapWatts * sign >= -bandWatts;
             town.timeline.require(
-                    gapWatts >= bounds.leastWatts() - bandWatts && gapWatts <= bounds.mostWatts() + bandWatts,
+                    beyondWatts == 0 || (lackedLess && isOfALimitRaisedSince(told, target, sign)),
                     Check.TRUE_NOTICES,
                     "%s: %s lacked %.0f W, which is outside the bounds of %s",
                     books.name,
