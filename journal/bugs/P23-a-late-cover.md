@@ -1,4 +1,4 @@
-# P23: A tripped maker is covered a little late (open)
+# P23: A tripped maker is covered a little late (now a figure)
 
 Found by: `LossTest`, after a change of timing.
 
@@ -19,3 +19,5 @@ Only the last meets the aim. It was tried further together with two other change
 and small real pools lost 1.6 points on a sharp signal. It also takes two fifths more renewals of quick units. Not tried: doing so only for a quick maker that carries several bands.
 
 **Test.** `LossTest.aQuickMakerThatTripsIsMadeUpAsItsHoldsEnd` is marked. `orLittleLaterOnAverage` holds the mean.
+
+**Since then** what is left is [a figure with a ceiling](../decisions/ceilings.md), and no test of it is expected to fail.

@@ -1,4 +1,4 @@
-# P3e: Power strayed when a second coordinator was lost in a wind-down (partly open)
+# P3e: Power strayed when a second coordinator was lost in a wind-down (now a figure)
 
 Found by: a tester of the fix of P3c.
 
@@ -19,3 +19,5 @@ The mean stray fell from 5.2 to 0.9% of what was sold, and the worst of 24 runs 
 **Test.** `EnergyScheduleTest.andLittleWhenTwoCoordinatorsAreLostMeanwhile`.
 
 **Still open.** 6 of those 24 runs stray by over 1% (`norWhenTwoCoordinatorsAreLostMeanwhile`, expected to fail). A restarted successor takes the quick units' command budget for spent, and knows only the newest of the commands that it missed.
+
+**Since then** what is left is [a figure with a ceiling](../decisions/ceilings.md), and no test of it is expected to fail.

@@ -1,4 +1,4 @@
-# P4: Overshoot with no fault, and beyond the award (partly open)
+# P4: Overshoot with no fault, and beyond the award (now a figure)
 
 Found by: the outside review of 0.4.0.
 
@@ -55,3 +55,5 @@ Energy counters do not mend the forecast either: in five runs that were traced, 
 
 **Cost.** A cut target is delivered 1.5% short of the award, and by more for some seconds after a reversal of the real fleet. One that is less than a band beyond the award may so be missed; it is told, as before.
 On those 40 runs delivery went from 94.9 to 95.0%, and with sleepers it stayed at 74%.
+
+**Since then** what is left is [a figure with a ceiling](../decisions/ceilings.md), and no test of it is expected to fail.

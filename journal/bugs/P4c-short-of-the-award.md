@@ -1,4 +1,4 @@
-# P4c: A pool stayed well short of its award after a reversal (partly open)
+# P4c: A pool stayed well short of its award after a reversal (now a figure)
 
 Found by: the audit.
 
@@ -38,3 +38,5 @@ Tests: `soDoesThatOfASmallPoolThatHasJustBegun` and `powerStaysWithinTheAward`.
 
 **Still open.** Such a pool can stay 10% short for those seconds, which is outside its band (`andAllButABandOfIt`, expected to fail).
 Some small pools still pass their award (`andOfEveryOther`, expected to fail). The two pull against each other: each rule that was tried for one cost the other.
+
+**Since then** what is left is [a figure with a ceiling](../decisions/ceilings.md), and no test of it is expected to fail.

@@ -1,4 +1,4 @@
-# P4e: A small real pool misses targets at which the signal turns (open)
+# P4e: A small real pool misses targets at which the signal turns (now a figure)
 
 Found by: the audit.
 
@@ -19,3 +19,5 @@ Aiming further removes most misses of small steps, which fits that.
 The last also overshot a small step by 3.5%. Not tried: doing so after small steps alone.
 
 **Tests.** `TurningTargetTest`: `everyTargetIsReached`, expected to fail, and `oneThatIsNotIsWarnedOf`.
+
+**Since then** what is left is [a figure with a ceiling](../decisions/ceilings.md), and no test of it is expected to fail.

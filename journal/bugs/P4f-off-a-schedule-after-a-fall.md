@@ -1,4 +1,4 @@
-# P4f: A small pool is off its schedule after the last target is ramped down (open)
+# P4f: A small pool is off its schedule after the last target is ramped down (now a figure)
 
 Found by: the audit, seed 8310.
 
@@ -13,3 +13,5 @@ Letting steering's later moves count on quick units that have no command now lef
 With them, shedding the homes' load faster, or sharing small moves among fewer units, gained nothing clear.
 
 **Test.** `EnergyScheduleTest.aSmallPoolWithLateMetersKeepsToAScheduleThatIsLeftAlone`, expected to fail.
+
+**Since then** what is left is [a figure with a ceiling](../decisions/ceilings.md), and no test of it is expected to fail.

@@ -1,4 +1,4 @@
-# P4g: Units with no lag overshoot a pool's first large move (open)
+# P4g: Units with no lag overshoot a pool's first large move (now a figure)
 
 Found by: the seeded market runs, seed 9200023 ([X9](X9-overshoot-taken-for-a-return.md)).
 
@@ -12,3 +12,5 @@ It was not kept, since the worst run stays. That one is probably overdriven by i
 **Cost.** None, since nothing was changed.
 
 **Test.** `FirstMoveTest`, expected to fail.
+
+**Since then** what is left is [a figure with a ceiling](../decisions/ceilings.md), and no test of it is expected to fail.

@@ -1,4 +1,4 @@
-# P6e: Other pools of sleepers still overshoot a small target (open)
+# P6e: Other pools of sleepers still overshoot a small target (now a figure)
 
 Found by: the author of a fix of P4.
 
@@ -12,3 +12,5 @@ It kept that load, which was in no forecast, and woke 5 s later. Such a load is 
 **Cost.** None, since nothing was changed.
 
 **Test.** `InTimePowerTest.norDoThoseOfAnyOtherSuchPool`, expected to fail.
+
+**Since then** what is left is [a figure with a ceiling](../decisions/ceilings.md), and no test of it is expected to fail.

@@ -1,4 +1,4 @@
-# P7f: Test loads cost notices (partly fixed)
+# P7f: Test loads cost notices (now a figure)
 
 Found by: a developer who tried to break fixes that others had made.
 
@@ -16,3 +16,5 @@ The two real pools with full reversals missed 10 targets with the loads and 10 w
 Loads that wait for room in the proof have not been tried.
 
 **Cost.** A unit that never follows is not listed while its pool is at rest.
+
+**Since then** what is left is [a figure with a ceiling](../decisions/ceilings.md), and no test of it is expected to fail.

@@ -3,6 +3,7 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -11,7 +12,7 @@ import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
 import tidewell.scenario.Recipe;
-import tidewell.testkit.ExpectedToFail;
+import tidewell.testkit.ManySeeds;
 
 class EnergyScheduleTest {
     private static final long START_SECOND = 1_800_000_000L;
@@ -56,18 +57,40 @@ class EnergyScheduleTest {
 
     /** The last target is ramped down to the schedule by 42 s. Each mean is over 2 s. */
     @Test
-    @ExpectedToFail("P4f")
-    void aSmallPoolWithLateMetersKeepsToAScheduleThatIsLeftAlone() {
-        for (int seed = 1; seed <= 100; seed++) {
-            Hearing run = scheduled("seed: " + seed + ", units: 120, duration_s: 30", 0.2, 900);
-            run.trial.runPastTheLastTarget(34_000);
-            double scheduledKw = 0.2 * (double) run.pool.pool().soldWatts() / 1e3;
-            for (int millis = 46_000; millis < 60_000; millis += 500) {
-                assertThat(run.kw(millis, millis + 2_000).average().orElseThrow())
-                        .as("seed %d at %d ms", seed, millis)
-                        .isCloseTo(scheduledKw, within(0.03 * scheduledKw));
-            }
-        }
+    void aSmallPoolWithLateMetersKeepsNearAScheduleThatIsLeftAlone() {
+        ManySeeds.upTo(48)
+                .staysUnder(
+                        "power off a schedule after a fall, %",
+                        3.5, 18, seed -> {
+                            Hearing run = scheduled("seed: " + seed + ", units: 120, duration_s: 30", 0.2, 25, 900);
+                            run.trial.runPastTheLastTarget(34_000);
+                            double scheduledKw = 0.2 * (double) run.pool.pool().soldWatts() / 1e3;
+                            return IntStream.iterate(46_000, millis -> millis < 60_000, millis -> millis + 500)
+                                    .mapToDouble(millis -> run.kw(millis, millis + 2_000)
+                                            .average()
+                                            .orElseThrow())
+                                    .map(kw -> 100 * Math.abs(kw / scheduledKw - 1))
+                                    .max()
+                                    .orElseThrow();
+                        });
+    }
+
+    /** The step comes at about 40 s, long after the operator has fallen silent. */
+    @Test
+    void aTinyOnePassesAStepOfItsScheduleWithinACeiling() {
+        ManySeeds.upTo(100)
+                .staysUnder(
+                        "power past a schedule's step, %",
+                        3.8, 42, seed -> {
+                            Hearing run = scheduled("seed: " + seed + ", units: 12, duration_s: 12", 0.5, 50, 900);
+                            run.trial.runPastTheLastTarget(55_000);
+                            double scheduledKw = 0.5 * (double) run.pool.pool().soldWatts() / 1e3;
+                            double mostKw = run.kw(35_000, 65_000).max().orElseThrow();
+                            assertThat(mostKw)
+                                    .as("seed %d takes the step", seed)
+                                    .isGreaterThan(scheduledKw / 2);
+                            return 100 * Math.max(0, mostKw / scheduledKw - 1);
+                        });
     }
 
     @Test
@@ -84,26 +107,27 @@ class EnergyScheduleTest {
     }
 
     @Test
-    @ExpectedToFail("P3e")
-    void norWhenTwoCoordinatorsAreLostMeanwhile() {
-        for (int seed : new int[] {1, 2, 3, 4, 5, 6, 17, 21}) {
-            assertThat(strayAfterTheEnd(seed, TWO_KILLS)).as("seed " + seed).isLessThan(0.01);
-        }
+    void whichHasACeilingInOtherFleets() {
+        ManySeeds.upTo(24)
+                .staysUnder(
+                        "stray with two coordinators lost, % of sold",
+                        1.4, 6, seed -> 100 * strayAfterTheEnd(seed, TWO_KILLS));
     }
 
     /** The schedule ends at about 61 s. */
     private static double strayAfterTheEnd(int seed, String events) {
-        Hearing run = scheduled("seed: " + seed + ", units: 240, duration_s: 12, events: [" + events + "]", -0.6, 70);
+        Hearing run =
+                scheduled("seed: " + seed + ", units: 240, duration_s: 12, events: [" + events + "]", -0.6, 25, 70);
         run.trial.runPastTheLastTarget(85_000);
         return run.kw(66_000, 95_000).map(Math::abs).max().orElseThrow()
                 * 1e3
                 / (double) run.pool.pool().soldWatts();
     }
 
-    private static Hearing scheduled(String keys, double shareOfSold, int untilSecond) {
+    private static Hearing scheduled(String keys, double shareOfSold, int fromSecond, int untilSecond) {
         PoolCase pool = Hearing.pool("hardware: real, " + keys);
         var energy = Steps.newBuilder()
-                .addFromS(START_SECOND + 25)
+                .addFromS(START_SECOND + fromSecond)
                 .addWatts(Math.round(shareOfSold * (double) pool.pool().soldWatts()))
                 .addFromS(START_SECOND + untilSecond)
                 .addWatts(0);

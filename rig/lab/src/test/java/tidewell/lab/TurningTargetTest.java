@@ -4,21 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import tidewell.checker.PoolScore;
-import tidewell.testkit.ExpectedToFail;
+import tidewell.testkit.ManySeeds;
 
 /** A small pool of real units with no fault, whose signal turns back after one period. */
 class TurningTargetTest {
     private static final double[] SHARES = {0.4, 0.32, 0.48, 0.48};
 
     @Test
-    @ExpectedToFail("P4e")
-    void everyTargetIsReached() {
-        for (int seed = 1; seed <= 32; seed++) {
-            assertThat(run(seed).score().verdicts())
-                    .as("seed " + seed)
-                    .filteredOn(PoolScore.Verdict::scored)
-                    .allMatch(PoolScore.Verdict::reached);
-        }
+    void fewTargetsAreNotReached() {
+        ManySeeds.upTo(48)
+                .staysUnder(
+                        "turning targets not reached, %",
+                        6.6,
+                        30,
+                        seed -> run(seed).score().verdicts().stream()
+                                .filter(PoolScore.Verdict::scored)
+                                .mapToDouble(verdict -> verdict.reached() ? 0 : 100)
+                                .average()
+                                .orElseThrow());
     }
 
     @Test

@@ -1,8 +1,11 @@
 package tidewell.testkit;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.IntConsumer;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,6 +42,33 @@ public final class ManySeeds {
                     "%d of %d seeds failed, where %d may:\n%s".formatted(failures.size(), count, allowed, each),
                     failures.getFirst());
         }
+    }
+
+    /**
+     * Holds a figure of which less is better under its ceilings, and prints it. See journal/decisions/ceilings.md for how
+     * a ceiling is set.
+     */
+    public void staysUnder(String what, double meanCeiling, double worstCeiling, IntToDoubleFunction figure) {
+        double[] values = IntStream.rangeClosed(1, count)
+                .parallel()
+                .mapToDouble(figure)
+                .sorted()
+                .toArray();
+        double median = (values[(count - 1) / 2] + values[count / 2]) / 2;
+        double mean = Arrays.stream(values).average().orElseThrow();
+        double worst = values[count - 1];
+        String found = String.format(
+                Locale.ROOT,
+                "%s, on %d seeds: median %.2f, mean %.2f (ceiling %s), worst %.2f (ceiling %s)",
+                what,
+                count,
+                median,
+                mean,
+                meanCeiling,
+                worst,
+                worstCeiling);
+        System.out.println(found);
+        Assertions.assertTrue(mean <= meanCeiling && worst <= worstCeiling, found);
     }
 
     private Stream<AssertionError> failures(IntConsumer check) {

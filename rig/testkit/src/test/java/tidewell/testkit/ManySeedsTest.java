@@ -27,6 +27,16 @@ class ManySeedsTest {
     }
 
     @Test
+    void aFigureMayPassNeitherOfItsCeilings() {
+        ManySeeds.upTo(5).staysUnder("seed", 3, 5, seed -> seed);
+
+        assertThatThrownBy(() -> ManySeeds.upTo(5).staysUnder("seed", 2.9, 5, seed -> seed))
+                .hasMessageContaining("mean 3.00 (ceiling 2.9)");
+        assertThatThrownBy(() -> ManySeeds.upTo(5).staysUnder("seed", 3, 4.9, seed -> seed))
+                .hasMessageContaining("worst 5.00 (ceiling 4.9)");
+    }
+
+    @Test
     void aCrashIsNeverAnAllowedFailure() {
         assertThatThrownBy(() -> ManySeeds.upTo(3).atMostFail(3, _ -> {
                     throw new IllegalStateException();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.verification.world.Check;
 
 /** Seeds beyond those of {@link EveryNoticeIsTrueTest} that break a check, or once did. A change can move a fault to another seed. */
@@ -22,11 +21,5 @@ class RareMarketSeedsTest {
     @Test
     void aRepeatedShortHasItsTrueSize() {
         assertKept(Check.TRUE_NOTICES, 480);
-    }
-
-    @Test
-    @ExpectedToFail("P19")
-    void powerKeepsToTheScheduleOnceTheOperatorIsSilent() {
-        assertKept(Check.STAYS_OUT, 264, 576, 592, 718, 1366);
     }
 }

@@ -1,0 +1,17 @@
+# The quality of control is a figure with a ceiling
+
+**Problem.** P4 and its kin, P3e, P6e, P7f, P19 and P23 were tests that were expected to fail. Each asked for a perfection that late meters do not allow. Such a test is as content with an overshoot of 100% as with one of 4%, and P4d's worst run doubled unseen.
+
+| option | verdict |
+| --- | --- |
+| Families of the gate | `real-sharp`, `tiny-pools` and `loss-of-quick-makers` hold cases near P4 and P23. The gate has ten seeds, and cannot set a schedule, an award or single targets. |
+| A count of the runs over a limit | It does not see how far they are over. |
+| The worst run alone | The tails are long: the median of P4 is 0, and its worst 46%. A ceiling near that flips with luck, and one far above it sees little. |
+| **The mean and the worst run** | Chosen: `ManySeeds.staysUnder`, which also prints the figures. |
+
+**How a ceiling is set.** Each case ran at a46c8286 on twice its test's seeds, but for the sleepers and the lack after a reversal, which ran on their own. The mean's ceiling is that mean and four standard errors of the test's, as in the gate.
+The worst run's is half as much again as the worst seen. Three are tighter: P23 and P4g have no tail, and P6e already had a limit. Where a test has two variants, the worse one sets both ceilings.
+
+**P19** showed in about one market world in 300, and moved with each change of timing. Its figure is from the lab: twelve real units under a step of their schedule. The world's check is as it was.
+
+**Cost.** About three CPU-minutes of tests. A loss of under four standard errors passes, which for the longest tails is twice the mean.
