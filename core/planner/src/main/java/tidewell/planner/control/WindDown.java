@@ -23,7 +23,7 @@ final class WindDown {
     private static final double LEAST_ANSWER = 0.5;
 
     /** Loads that cancel each other come off by this share of the sold power in a round. */
-    private static final double PACE_SHARE = 0.005;
+    private static final double PACE_SHARE = 0.01;
 
     /** In a tiny pool that is less than a unit's least load, which would then never come off, or only on one side. */
     private static final double LEAST_PACE_WATTS = 1.1 * Tuning.PRUDENT_MIN_WATTS;
