@@ -193,6 +193,7 @@ public final class Estimator {
         double anchorSeconds = delivery.seconds();
         double anchorWatts = delivery.watts();
         if (unbroken) {
+            delivery.amidLoss = suddenLoss.mayHideMore(unit.register.readingSeconds());
             delivery.read(report, news, trajectory, prediction, proves ? evidence : Evidence.NONE);
         } else {
             delivery.readAfresh(report, news, unit.register.readingSeconds());

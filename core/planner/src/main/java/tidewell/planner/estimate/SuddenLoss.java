@@ -22,6 +22,9 @@ public final class SuddenLoss {
 
     private static final double JUDGE_EVERY_SECONDS = 0.4;
 
+    /** A unit that was struck too has shown it by then, even if a reversal hid it at first. */
+    private static final double HIDDEN_SECONDS = 6;
+
     // By when the reports were made.
     private final int[] reports = new int[BINS];
     private final int[] losses = new int[BINS];
@@ -61,6 +64,11 @@ public final class SuddenLoss {
         if (incident != null && !incident.stated() && !incident.isOver(nowSeconds)) {
             incident.judge(units, makers, nowSeconds, capped);
         }
+    }
+
+    /** Whether any unit may have stopped following at this time, though its readings have yet to show that. */
+    boolean mayHideMore(double atSeconds) {
+        return incident != null && !incident.stated() && atSeconds < incident.onsetSeconds() + HIDDEN_SECONDS;
     }
 
     /** A replica that makes no plans must judge by the clock, since ceilings are presumed soon after a loss or never. */
