@@ -29,8 +29,11 @@ Each unit is steered as a prompt one until a command of its own has been timed. 
 If the target jumps in the first seconds of late commands, power can pass it by 13% of what was sold ([P1d](P1d-standing-orders-in-a-fall.md)). Prompt units are turned against load that the late ones then drop sooner than foreseen.
 Test: `aFallToZeroAsCommandsTurnLateDoesNotPassIt`, expected to fail.
 
-When the reports of 40% of a tight pool are lost and its commands arrive, 5 of 12 runs overshoot, by up to 6.5%, as the silent units are asked blind. Asking them only for what the rest cannot give at all left 4 runs and 6.3%.
-Test: `silentUnitsThatHearDoNotCarryATightPoolPastItsTarget`, expected to fail.
+The forecast renews those units' holds, though their commands are void. Steering clear of what their lapse would leave took that fall's median from 10 to 8% of what was sold, with all 16 runs still failing, and was not kept.
+
+**Silent units that hear (mended).** When the reports of 40% of a tight pool were lost and its commands arrived, 4 of 16 runs overshot by over 3%. The silent units were asked for all that the setpoints lacked, while slow ones still delivered part of it.
+They are now asked for what the forecast lacks when they would answer. Taking that as 1.1 s left 1 of 16 runs, and 0.9 or 0.7 s none of 24, so it is 0.8 s. A run misses 0.6 targets, where it missed 2.1.
+Test: `silentUnitsThatHearDoNotCarryATightPoolPastItsTarget`.
 
 **Tried, and not kept.** With no probation for late units, 1.6 s gave 13.8%. Waiting out the whole window for every unit with late reports gave 10%.
 Leaving such units their load gave 3.3% with every unit late, but 6.7% with 60% of them 1.35 s late, and cost up to five points more.

@@ -23,3 +23,6 @@ The measure also counts the time from the last target's deadline until its ramp.
 (`alsoWhileTheLastTargetIsStillKept`, expected to fail). No planner knows by then that the target is the last.
 
 **Cost.** No target is affected. After a jump, setpoints that cancel each other last up to 30 s beyond the ramp, where all were zero after 7 s.
+
+**The pace is now 2% a second.** At 1%, 16 of 40 pools whose shards had been paused were not at rest 9 s after the ramp. At 1.5% it was 12, and at 2% it is 9.
+Stray power is the same: 12 of 200 pools with no quick units pass 1%, and 14 of 200 small real ones, at either pace. The worst of the former, 2.8%, is still inside the band of its last target.

@@ -1,4 +1,4 @@
-# P4d: Units that follow again during a reversal overshoot (partly open)
+# P4d: Units that follow again during a reversal overshoot (now a figure)
 
 Found by: a developer who tried to break fixes that others had made.
 
@@ -17,5 +17,16 @@ Units with late meters go on learning, since their ceilings are often false. The
 
 **Cost.** A unit with a lasting ceiling one way keeps the response that it had, until that ceiling is lifted.
 
-**Still open.** Those three runs begin to ignore at most 0.3 s before the reversal, probably too late to be seen to fall short (`norIfTheyStoppedJustBeforeIt`, expected to fail).
-Where they begin 0.9 s before it, 25 of 1,200 seeds overshoot by over 3% at 78ab19c2, and 30 did at 5d42f7e7. But the worst two now do so by 13 and 20% (seeds 372 and 841), where the worst was 9%. That is not traced.
+**A second cause.** A unit that stops just before the reversal is never seen to fall short, and passed for slow. One that then stood at zero passed for resting before a change of sign. Its load stayed on it, in no forecast, and was given to others too (seed 841: 20%).
+
+**Second fix.** For 6 s after a sudden loss that only meters show, no reading teaches a unit's response, or a stall where none is known.
+
+| runs over 3%, and the worst | ignoring from 0.9 s before | from 0.13 s before |
+| --- | --- | --- |
+| before | 25 of 1,200, 20% | 12 of 16, 11.5% |
+| no stall is learned from a unit that has fallen short | 1 of 80; seed 372, 12% | 12 of 16, 7.6% |
+| standing orders disregard such a unit's pause | 1 of 80, 8% | not run |
+| **as fixed** | 2 of 400, 9.3% (seed 372) | 2 of 80, 3.3% |
+| all three | 2 of 400, 14% | not run |
+
+Such a run misses up to 0.3 more targets. What is left has a [ceiling](../decisions/ceilings.md), set from these runs: `andHardlyIfTheyStoppedJustBeforeIt`.
