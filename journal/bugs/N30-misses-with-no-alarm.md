@@ -21,6 +21,7 @@ The audit put nothing in its place, and the seeded worlds took any alarm within 
 **What is left.** Units stall in a way that their kind has not shown yet, or a loss of two bands lies on units that report every 3 s. Or reports that come seconds late refute an estimate that had already reached the target. Among thousands of rules that were replayed on recorded estimates,
 none had no such miss within the aim for false alarms.
 [Three more parts of the doubt](../decisions/on-track.md#small-pools) nearly ended it in pools of under 30 units, but showed no gain on fresh seeds with 40. The audit's runs were not repeated.
+On 300 further seeds of `real-sharp` with 40 units, from 3001 on, 8 of 1,082 plain misses had no alarm, with 3.3% false alarms (a46c8286).
 
 In seed 645 of the market's world, the counters of twelve units with no lag showed a finished jump as 7 kW more to come. That correction carried the estimate through a target that power missed by two bands.
 

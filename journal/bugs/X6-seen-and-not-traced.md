@@ -79,6 +79,21 @@ None of these has a fix or a test.
 | C27 | `starts`, 12017 | One revision of 959 stated 343 kW, where units had been told at least 384. | Its coordinator had woken 0.5 s before, from a pause of 33 s, and had just given load to units that it took for silent. The revisions before and after it were right. |
 | C11, F1 | `answers`, 12006 | All units failed without admitting it. The first `short` came after 10.2 s, and the check allows 10. | An unmarked `unconfirmed` came after 2.5 s. No unit of that pool has a current meter. On 5d42f7e7 the same seed took 9.4 s. |
 
+## Fresh seeds that fail
+
+On a46c8286, 6 of 3,039 seeds of the node world failed, from 100001 on. So did 3 of 1,500 of the market's world, from 2000 on. Each replays on that commit, and none has a fix or a test.
+
+| check | seed | what showed | what is known |
+| --- | --- | --- | --- |
+| `RECORDED` | 100276 | A record of 2,179 ms got its receipt, and its row has 1,529 ms. | The unit's own record was whole, and it had not rebooted for 100 s. A node crashed as it closed. It looks like an open record that stood in for it (`OpenRecords`). |
+| `FENCED` | 101923 | Units applied commands whose shard token was lower than one handled before. | Every replica of that shard had been lost, and `restore` left the pool as it was. The shard seems to have begun anew, without being known as lost. |
+| `BACKED_UP` | 100719 | The restore of a lost pool with shards failed for five minutes, on every node. | A node could not tell whether a log's record was complete. A drain had been taken back 7 s before the loss. |
+| `DURABLE` | 101612 | An accepted target was not in a restored record. | It was due after the last backup, 0.3 s before the whole cluster was lost. Its answer names that cluster's epoch, and reached the operator 13 ms after the time that the check excuses. |
+| `FLEET` | 102725 | A confirmed award of 27 kW down was listed as 0. | Nothing more. |
+| `PAID` | 103001 | A statement failed the check of its bounds. | True upward energy was 0.01 Wh over its high bound, of 96 Wh. |
+| `RECOVERS` | market 244, 2634, 3065 | A marked notice seemed to be the last word on a sound pool. | The check's fault. Meters were late, and each target ended as `unproved` after 30 s, which the check does not read. |
+| `TRUE_NOTICES` | market 3096 | A repeated `short` stated 149 kW, where at least 189 lacked. | Seven units had tripped, and one of two shards was out of reach. |
+
 ## Checks that were wrong
 
 | check | run | what it asked | what it asks now |
