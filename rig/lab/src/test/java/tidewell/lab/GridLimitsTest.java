@@ -190,6 +190,15 @@ class GridLimitsTest {
         assertThat(limited.longestExcessMillis()).isLessThanOrEqualTo(DEADLINE_MILLIS);
     }
 
+    @Test
+    void aLimitOfZeroIsKeptFromItsStartByUnitsThatRestBeforeTheyTurn() {
+        var limited = new LimitedRun(pool(105, "hardware: real"), new Limits(10, 4, 0, 0, 85, 200));
+
+        limited.run();
+
+        assertThat(limited.longestExcessMillis()).isLessThanOrEqualTo(DEADLINE_MILLIS);
+    }
+
     /** Idle units are examined after two minutes, and sleepers are woken. */
     @Test
     void anAreaWithALimitOfZeroGetsNoTestLoad() {
@@ -259,13 +268,14 @@ class GridLimitsTest {
                 .setUntilUs(limited.wallSecond(99) * 1_000_000)
                 .build();
         limited.trial.at(25_000, () -> limited.trial.coordinator().replica.order(order, _ -> {}));
-        List<Double> used = usedShares(limited, 1, 24, 48);
+        List<Double> used = usedShares(limited, 1, 24);
+        List<Double> usedDown = usedShares(limited, -1, 48);
 
         limited.run();
 
         assertThat(limited.longestExcessMillis()).isZero();
         assertThat(used.getFirst()).isGreaterThan(0.9);
-        assertThat(used.getLast()).isLessThan(-0.9);
+        assertThat(usedDown.getFirst()).isGreaterThan(0.9);
     }
 
     @Test

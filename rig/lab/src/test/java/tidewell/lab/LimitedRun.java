@@ -4,17 +4,15 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import tidewell.checker.AreaJudge;
 import tidewell.protocol.log.AreaLimit;
 import tidewell.protocol.log.Steps;
 import tidewell.protocol.log.Unit;
+import tidewell.scenario.GridLimit;
 
 /** A trial of one pool whose units lie in areas at random. It follows the true power of those that have a limit. */
 final class LimitedRun {
-    private static final double TOLERANCE = 0.03;
     private static final int SAMPLE_MILLIS = 100;
-
-    /** No battery's power ever quite dies away, so a limit of zero has the tolerance of this share of the ratings. */
-    private static final double LEAST_SHARE = 0.01;
 
     /**
      * The first so many areas have a limit each way.
@@ -70,7 +68,10 @@ final class LimitedRun {
 
     /** The longest time for which any area passed its limit by more than the tolerance. */
     long longestExcessMillis() {
-        return watches.stream().mapToLong(watch -> watch.longestMillis).max().orElse(0);
+        return watches.stream()
+                .mapToLong(watch -> Math.round(1e3 * watch.judge.longestOverSeconds()))
+                .max()
+                .orElse(0);
     }
 
     /** The share of their limits that the areas use now. */
@@ -97,12 +98,18 @@ final class LimitedRun {
     private final class Watch {
         private final String name;
         private final List<Unit> units;
-        private long overMillis;
-        private long longestMillis;
+        private final AreaJudge judge;
 
         Watch(String name, List<Unit> units) {
             this.name = name;
             this.units = units;
+            double kwPerWatt = limits.share / 1e3;
+            judge = new AreaJudge(List.of(new GridLimit(
+                    name,
+                    limits.fromSecond,
+                    limits.untilSecond,
+                    kwPerWatt * ratedWatts(1),
+                    kwPerWatt * ratedWatts(-1))));
         }
 
         double ratedWatts(int sign) {
@@ -134,11 +141,7 @@ final class LimitedRun {
         }
 
         void sample() {
-            double watts = watts();
-            double allowedShare = limits.share + TOLERANCE * Math.max(limits.share, LEAST_SHARE);
-            boolean over = Math.abs(watts) > allowedShare * ratedWatts(watts > 0 ? 1 : -1);
-            overMillis = over ? overMillis + SAMPLE_MILLIS : 0;
-            longestMillis = Math.max(longestMillis, overMillis);
+            judge.sample((double) trial.nowMillis() / 1e3, watts() / 1e3);
         }
     }
 }

@@ -17,7 +17,10 @@ final class Allotment {
     private static final double SHEDDING_SECONDS = 12;
 
     /** No load is added beyond a limit that begins within this time. */
-    static final double AHEAD_SECONDS = EARLY_SECONDS + SHEDDING_SECONDS;
+    private static final double AHEAD_SECONDS = EARLY_SECONDS + SHEDDING_SECONDS;
+
+    /** A released unit may rest so long before it is back at its baseline. A limit with no room for that is kept earlier. */
+    private static final double RESTING_SECONDS = 40;
 
     /** What the grid bears beyond a limit. The errors of more than a few dozen units are within it. */
     private static final double TOLERATED_SHARE = 0.03;
@@ -40,11 +43,18 @@ final class Allotment {
         errorWatts = Tuning.PRUDENT_MIN_WATTS * Math.sqrt(share * units);
     }
 
-    /** The least from a time on, for so long. It is infinite if there is no limit. */
+    /** It is infinite if there is no limit. */
+    double wattsAt(double second) {
+        int step = firstStep(second);
+        return beginsBy(step, second) ? watts(step) : Double.POSITIVE_INFINITY;
+    }
+
+    /** The least that load may be raised to, from a time on and for so long. */
     double leastWatts(double fromSecond, double forSeconds) {
         double watts = Double.POSITIVE_INFINITY;
-        for (int step = firstStep(fromSecond); beginsBy(step, fromSecond + forSeconds); step++) {
-            watts = Math.min(watts, watts(step));
+        double toSecond = fromSecond + forSeconds + AHEAD_SECONDS;
+        for (int step = firstStep(fromSecond); beginsBy(step, toSecond + RESTING_SECONDS); step++) {
+            watts = dueSecond(step) <= toSecond ? Math.min(watts, watts(step)) : watts;
         }
         return watts;
     }
@@ -52,11 +62,15 @@ final class Allotment {
     /** The most load that may stay on. It comes down to a new limit as a ramp. */
     double bearableWatts(double second) {
         double watts = Double.POSITIVE_INFINITY;
-        for (int step = firstStep(second); beginsBy(step, second + AHEAD_SECONDS); step++) {
-            double leftShare = Math.max(0, (double) limit.getFromS(step) - EARLY_SECONDS - second) / SHEDDING_SECONDS;
+        for (int step = firstStep(second); beginsBy(step, second + AHEAD_SECONDS + RESTING_SECONDS); step++) {
+            double leftShare = Math.max(0, dueSecond(step) - EARLY_SECONDS - second) / SHEDDING_SECONDS;
             watts = Math.min(watts, watts(step) + leftShare * Math.max(0, ratedWatts - watts(step)));
         }
         return watts;
+    }
+
+    private double dueSecond(int step) {
+        return (double) limit.getFromS(step) - (watts(step) <= errorWatts ? RESTING_SECONDS : 0);
     }
 
     private int firstStep(double second) {

@@ -63,7 +63,7 @@ public final class Areas {
         double wallSecond = originSecond + nowSeconds;
         Predicate<TrackedUnit> unknownNow = unit -> unknown.mayHold(unit, nowSeconds);
         for (Area area : areas(nowSeconds)) {
-            double allottedWatts = area.allotment.leastWatts(wallSecond, Allotment.AHEAD_SECONDS);
+            double allottedWatts = area.allotment.leastWatts(wallSecond, 0);
             if (mayBind(area, allottedWatts)) {
                 quotas.divide(area, nowSeconds, wallSecond, unknownNow);
             } else {
@@ -138,8 +138,7 @@ public final class Areas {
         Arrays.fill(shares, 1);
         List<Withheld.Area> withheld = new ArrayList<>();
         for (Area area : areas) {
-            double allottedWatts =
-                    area.allotment.leastWatts(originSecond + nowSeconds, Allotment.AHEAD_SECONDS + forSeconds);
+            double allottedWatts = area.allotment.leastWatts(originSecond + nowSeconds, forSeconds);
             if (area.sign == sign && mayBind(area, allottedWatts)) {
                 double mostWatts = mostWatts(area, listenedSeconds);
                 double overWatts = mostWatts - Quotas.FILLED_SHARE * allottedWatts;

@@ -43,7 +43,7 @@ final class Quotas {
     /** @param unknown whether a unit may be under a command that this planner never saw */
     void divide(Area area, double nowSeconds, double wallSecond, Predicate<TrackedUnit> unknown) {
         read(area, nowSeconds);
-        double filledWatts = FILLED_SHARE * area.allotment.leastWatts(wallSecond, Allotment.AHEAD_SECONDS);
+        double filledWatts = FILLED_SHARE * area.allotment.leastWatts(wallSecond, 0);
         double absentWatts = 0;
         double askedWatts = 0;
         double flowingWatts = 0;
@@ -57,8 +57,7 @@ final class Quotas {
         double bearableWatts = area.allotment.bearableWatts(wallSecond);
         double excessWatts = Math.max(
                 askedWatts + absentWatts > bearableWatts ? askedWatts + absentWatts - FILLED_SHARE * bearableWatts : 0,
-                lastingExcessWatts(
-                        area, flowingWatts - area.allotment.leastWatts(wallSecond, 0), askedWatts, nowSeconds));
+                lastingExcessWatts(area, flowingWatts - area.allotment.wattsAt(wallSecond), askedWatts, nowSeconds));
         double steeredWatts =
                 Math.min(filledWatts - absentWatts, excessWatts > 0 ? askedWatts - excessWatts : filledWatts);
         double servedWatts = 0;
