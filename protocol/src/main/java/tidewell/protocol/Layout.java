@@ -39,6 +39,11 @@ public record Layout(long version, List<Holder> replicas, List<Holder> poolRepli
                         .toList());
     }
 
+    /** For a small pool among many. */
+    public static Layout ofOneBucket(long version, List<Holder> replicas) {
+        return new Layout(version, replicas, replicas, List.of(Bucket.heldBy(Shards.NONE, replicas, 0)));
+    }
+
     public List<Holder> holdersOf(int bucket) {
         return buckets.get(bucket).holders();
     }

@@ -73,7 +73,7 @@ public record ShardTree(PoolRow pool) {
     public Layout layoutOf(int number, long version, IntFunction<List<Layout.Holder>> replicas) {
         List<Layout.Holder> poolReplicas = replicas.apply(Shards.NONE);
         if (shards().isEmpty()) {
-            return new Layout(version, poolReplicas);
+            return pool.getOneBucket() ? Layout.ofOneBucket(version, poolReplicas) : new Layout(version, poolReplicas);
         }
         var buckets = IntStream.range(0, buckets())
                 .mapToObj(bucket -> ownerOf(bucket)

@@ -22,10 +22,12 @@ final class Splits {
     private final Map<String, Handover> handoverByPool = new HashMap<>();
 
     void step(Draft draft, Census census) {
-        for (var pool : draft.base().directory().poolRows()) {
+        var logs = draft.base().directory().poolRows();
+        for (var pool : logs) {
             if (pool.getSettings().hasShard()) {
                 continue;
             }
+            Buckets.step(draft, census, pool, logs.size());
             var tree = new ShardTree(pool);
             if (Handover.isUnderWay(tree)) {
                 handOver(draft, census, tree);

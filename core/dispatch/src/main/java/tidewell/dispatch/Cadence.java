@@ -18,6 +18,9 @@ final class Cadence {
 
     private static final int TURN_MILLIS = 40;
 
+    /** The longest ticks thus leave the first half second after a target to it. */
+    private static final int MOST_TURNS = 10;
+
     /** The ticks of one round lie within this. */
     static final int SPREAD_MILLIS = FOLLOWER_LEAD_MILLIS - COORDINATOR_LEAD_MILLIS + 2 * GRAIN_MILLIS;
 
@@ -27,7 +30,7 @@ final class Cadence {
     static long gapMillis(
             long nowMillis, OptionalLong dueMillis, boolean coordinating, int stretchMillis, String pool) {
         long beatMillis = Math.floorDiv(dueMillis.orElse(0), GRAIN_MILLIS) * GRAIN_MILLIS;
-        int turns = Math.max(1, (stretchMillis - Metronome.USUAL_MILLIS) / TURN_MILLIS);
+        int turns = Math.clamp((stretchMillis - Metronome.USUAL_MILLIS) / TURN_MILLIS, 1, MOST_TURNS);
         long turn = Math.floorMod(pool.hashCode(), turns);
         // With turns, followers tick with the coordinators of the turn before, and their relays have time to wait for a
         // round.

@@ -69,7 +69,8 @@ final class Judge {
     Optional<Assurance> tick(long nowMillis, long allowanceMillis) {
         Peers peers = parts.peers();
         if (!peers.majorityInReach()
-                || peers.majorityInTouchMillis() < nowMillis - IN_TOUCH_MILLIS - peers.roundTripMillis()) {
+                || peers.majorityInTouchMillis()
+                        < nowMillis - IN_TOUCH_MILLIS - peers.sparseMillis() - peers.roundTripMillis()) {
             return Optional.empty();
         }
         long breakMillis = breaks.lastMillis(nowMillis);

@@ -9,6 +9,9 @@ public final class Metronome {
     static final int USUAL_MILLIS = 100;
     /** Half of the silence after which a replica is out of reach. */
     static final int LONGEST_MILLIS = 400;
+    /** For a small pool on a crowded node that sheds all it can. Its ticks are most of what it has to shed. */
+    static final int STARVED_MILLIS = 1_000;
+
     /** From here on, a pool's reports cost more than its ticks. */
     static final int LARGE_POOL_UNITS = 2_000;
 
@@ -46,6 +49,13 @@ public final class Metronome {
             return LONGEST_MILLIS;
         }
         return units < LARGE_POOL_UNITS ? smallPoolsMillis() : USUAL_MILLIS;
+    }
+
+    /** Whether such a pool should tick at {@link #STARVED_MILLIS}, if it can. */
+    synchronized boolean starves(int units, long nowMillis) {
+        return units < LARGE_POOL_UNITS
+                && smallPoolsMillis() > USUAL_MILLIS
+                && strain.sheds(Strain.Work.REVISIONS, nowMillis);
     }
 
     public Strain strain() {

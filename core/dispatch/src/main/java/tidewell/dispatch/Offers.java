@@ -73,10 +73,10 @@ final class Offers {
     }
 
     /** Adds the batches that the peer has asked for, and new offers. */
-    void offer(Summary.Builder summary, long nowMillis) {
+    void offer(Summary.Builder summary, int sparseMillis, long nowMillis) {
         wanted.forEach(each -> summary.addRelayed(each.batches().relayed(each.batch(), nowMillis)));
         wanted.clear();
-        while (!kept.isEmpty() && kept.getFirst().atMillis() < nowMillis - KEPT_MILLIS) {
+        while (!kept.isEmpty() && kept.getFirst().atMillis() < nowMillis - KEPT_MILLIS - sparseMillis) {
             nextOffer = Math.max(nextOffer, kept.removeFirst().endOffer());
         }
         summary.setFirstOffer(nextOffer);

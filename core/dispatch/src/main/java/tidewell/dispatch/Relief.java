@@ -20,20 +20,18 @@ final class Relief {
     // The processor is kept for a target from this long before it is due, until this long after.
     private static final int KEPT_BEFORE_MILLIS = 500;
     private static final int KEPT_AFTER_MILLIS = 1_200;
-    /** The usual keep. A target that is kept for longer is then followed again, as after any refusal. */
-    private static final int REPLACED_FOR_MILLIS = 10_000;
     /** A target's work comes round once in this time, and holds reports up the longest. */
     private static final int WAIT_REMEMBERED_MILLIS = 2_500;
     /** Further behind than this, the planner has not seen what became of its last target. */
     private static final int STALE_PICTURE_MILLIS = 3_000;
 
     private final Supplier<Strain> strain;
+    private final Replacement replacement = new Replacement(nowMillis -> sheds(Work.REVISIONS, nowMillis));
     private long restEndsMillis = Long.MIN_VALUE;
     private long revisedMillis = Long.MIN_VALUE;
     private long longestWaitMillis;
-    private long offeredSeq = -1;
-    private long offeredMillis = Long.MIN_VALUE;
     private long peerStarvedMillis = Long.MIN_VALUE;
+    private long tickedMillis = Long.MIN_VALUE;
     private boolean tickWasStale;
     private long waitForgottenMillis = Long.MIN_VALUE;
     private long readUntilMillis = Long.MIN_VALUE;
@@ -59,20 +57,11 @@ final class Relief {
 
     /** Whether or not it is accepted. */
     void offered(long seq, long nowMillis) {
-        if (seq > offeredSeq || nowMillis >= offeredMillis + REPLACED_FOR_MILLIS) {
-            offeredSeq = seq;
-            offeredMillis = nowMillis;
-        }
+        replacement.offered(seq, nowMillis);
     }
 
-    /** So that no mistaken seq counts against the targets after it. */
-    void accepted() {
-        offeredSeq = -1;
-    }
-
-    /** The operator has a newer target than this, which the pool is too slow to take. */
-    boolean isReplaced(long seq, long nowMillis) {
-        return offeredSeq > seq && nowMillis < offeredMillis + REPLACED_FOR_MILLIS && sheds(Work.REVISIONS, nowMillis);
+    Replacement replacement() {
+        return replacement;
     }
 
     /**
@@ -81,7 +70,8 @@ final class Relief {
      * @param oldestMillis when the oldest that was read since the last tick had reached its holder
      */
     long readUntilMillis(long oldestMillis, long nowMillis) {
-        tickWasStale = readUntilMillis < nowMillis - STALE_PICTURE_MILLIS;
+        tickWasStale = tickedMillis < nowMillis - STALE_PICTURE_MILLIS;
+        tickedMillis = nowMillis;
         long waitMillis = Math.min(nowMillis - Math.min(oldestMillis, nowMillis), Backlog.STALE_IF_MERGED_MILLIS);
         if (waitMillis >= longestWaitMillis || nowMillis >= waitForgottenMillis) {
             longestWaitMillis = Math.max(waitMillis, longestWaitMillis / 2);
@@ -93,7 +83,7 @@ final class Relief {
 
     /** Ticks have stood still for so long that nothing may be planned. */
     boolean isPictureStale(long nowMillis) {
-        return sheds(Work.REVISIONS, nowMillis) && (tickWasStale || readUntilMillis < nowMillis - STALE_PICTURE_MILLIS);
+        return sheds(Work.REVISIONS, nowMillis) && (tickWasStale || tickedMillis < nowMillis - STALE_PICTURE_MILLIS);
     }
 
     /** The least time between two reports of a unit that the planner is to hear, or 0. */
@@ -119,10 +109,11 @@ final class Relief {
     }
 
     /** A revision that is close to the next target would hold that up, and be replaced before it had any effect. */
-    boolean putsOffRevision(long nextTargetMillis, long nowMillis) {
+    boolean putsOffRevision(long nextTargetMillis, boolean sparseTicks, long nowMillis) {
         boolean nearTarget =
                 nowMillis > nextTargetMillis - KEPT_BEFORE_MILLIS && nowMillis < nextTargetMillis + KEPT_AFTER_MILLIS;
-        return sheds(Work.REVISIONS, nowMillis) && (nearTarget || nowMillis < revisedMillis + REVISION_GAP_MILLIS);
+        return sheds(Work.REVISIONS, nowMillis)
+                && (nearTarget || (!sparseTicks && nowMillis < revisedMillis + REVISION_GAP_MILLIS));
     }
 
     /** Takes note of a revision, and gives its setpoints with the paces that the node can afford. */

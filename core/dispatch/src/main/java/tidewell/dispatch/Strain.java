@@ -37,6 +37,11 @@ public final class Strain {
     /** One stall, however long, is not a full machine. */
     private static final int MOST_LATE_MILLIS = 200;
 
+    /** A node that ticks for this long and does not catch up sheds all at once. Its mean would take seconds to show it. */
+    private static final int SWAMPED_MILLIS = 600;
+
+    private static final int LONGEST_STEP_MILLIS = 100;
+
     private static final double NEWEST_ROUND_WEIGHT = 0.1;
 
     private static final class Shed {
@@ -62,12 +67,20 @@ public final class Strain {
 
     private final List<Shed> order = Arrays.stream(Work.values()).map(Shed::new).toList();
     private double lateMillis;
+    private long behindMillis;
+    private long tickedMillis;
 
     /** @param replicas how many tick in one round */
     synchronized void ticked(long plannedMillis, long nowMillis, int replicas) {
         lateMillis += (Math.clamp(nowMillis - plannedMillis, 0, MOST_LATE_MILLIS) - lateMillis)
                 * NEWEST_ROUND_WEIGHT
                 / replicas;
+        boolean behind = nowMillis - plannedMillis >= MOST_LATE_MILLIS;
+        behindMillis = behind ? behindMillis + Math.clamp(nowMillis - tickedMillis, 0, LONGEST_STEP_MILLIS) : 0;
+        tickedMillis = nowMillis;
+        if (behindMillis >= SWAMPED_MILLIS) {
+            lateMillis = Math.max(lateMillis, Work.REVISIONS.lateMillis);
+        }
         for (Shed shed : order) {
             boolean needed = lateMillis >= shed.work.lateMillis;
             if (shed.work == Work.REVISIONS) {

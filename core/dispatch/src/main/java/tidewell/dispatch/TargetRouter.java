@@ -39,7 +39,9 @@ final class TargetRouter {
     private boolean isHeardBy(int node) {
         long heardMillis = Math.max(startedMillis, parts.peers().inTouchMillis(node));
         return parts.world().nowMillis() - heardMillis
-                < UNHEARD_MILLIS + parts.peers().roundTripMillis(node);
+                < UNHEARD_MILLIS
+                        + parts.peers().echoAllowanceMillis()
+                        + parts.peers().roundTripMillis(node);
     }
 
     private void planCheck() {

@@ -15,12 +15,15 @@ final class Ticks {
     /** A little later, the other replicas would take on its work, and so fill their machines too. */
     private static final long LATE_MILLIS = 50;
 
+    private static final int SPARSE_TICKS_PER_DEADLINE = 4;
+
     private final Surroundings world;
     private final LongConsumer tick;
     private final Runnable signOfLife;
     private Metronome metronome = new Metronome();
     private long activeMillis;
     private boolean resting;
+    private boolean sparse;
     private long timersSet;
 
     /**
@@ -50,10 +53,14 @@ final class Ticks {
     }
 
     /** Takes note of a tick, and says how much longer than usual the next is. */
-    int stretchMillis(long plannedMillis, PoolState pool) {
+    int stretchMillis(long plannedMillis, PoolState pool, boolean leaderHoldsAll) {
         boolean split = pool.settings().hasShard() || pool.settings().getShardsCount() > 0;
         int units = split ? Integer.MAX_VALUE : pool.roster().size();
-        return metronome.ticked(plannedMillis, world.nowMillis(), units) - Metronome.USUAL_MILLIS;
+        int millis = metronome.ticked(plannedMillis, world.nowMillis(), units);
+        sparse = leaderHoldsAll
+                && pool.settings().getDeadlineMs() >= SPARSE_TICKS_PER_DEADLINE * Metronome.STARVED_MILLIS
+                && metronome.starves(units, world.nowMillis());
+        return (sparse ? Metronome.STARVED_MILLIS : millis) - Metronome.USUAL_MILLIS;
     }
 
     void active() {
@@ -83,7 +90,7 @@ final class Ticks {
                             }
                         },
                         gapMillis);
-        if (strain().sheds(Strain.Work.REPORTS, nowMillis)) {
+        if (!sparse && strain().sheds(Strain.Work.REPORTS, nowMillis)) {
             standIn(timer, gapMillis + LATE_MILLIS);
         }
     }

@@ -8,6 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Notice;
 import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
 
@@ -76,6 +77,42 @@ class SheddingTest {
         accept(5);
         bench.run(1_500);
         assertThat(bench.allocations()).hasSize(before.size() + 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "200, false"})
+    void onlyANodeWithRoomKeepsATargetOnceTheNextIsDue(int lateMillis, boolean kept) {
+        strain(0, lateMillis);
+        accept(1);
+        bench.run(2_000);
+        accept(2);
+        bench.run(2_000);
+        int before = bench.allocations().size();
+        bench.run(10_000);
+
+        assertThat(bench.allocations().stream()
+                        .skip(before)
+                        .anyMatch(revision -> revision.getSetpoints().getSlotsCount() > 0))
+                .isEqualTo(kept);
+        assertThat(leader.notices).anyMatch(notice -> notice.getKind() == Notice.Kind.OPERATOR_SILENT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aStarvedHolderSendsNoCommandOfATargetThatIsReplaced(boolean replaced) {
+        strain(0, STARVED_MILLIS);
+        var link = new TestLink(bench, 0, TestLink.ANY_MAKER);
+        link.send(Report.newBuilder());
+        bench.run(100);
+        var answers = leader.offer(1, 5_000, 1_900);
+        if (replaced) {
+            leader.replica.turnedAway(2);
+        }
+        bench.run(100);
+
+        assertThat(answers).singleElement().isInstanceOf(Answer.Accepted.class);
+        assertThat(link.sent.stream().anyMatch(message -> message.hasCommands()))
+                .isEqualTo(!replaced);
     }
 
     @Test

@@ -28,6 +28,14 @@ class StrainTest {
     }
 
     @Test
+    void aNodeThatDoesNotCatchUpShedsAllWithinASecond() {
+        for (; nowMillis < 1_000; nowMillis += 10) {
+            strain.ticked(nowMillis - 300, nowMillis, 500);
+        }
+        assertThat(strain.shed(nowMillis)).containsExactly(Work.values());
+    }
+
+    @Test
     void workGivesWayInAFixedOrder() {
         var seen = new ArrayList<List<Work>>();
         for (int lateMillis = 0; lateMillis < 80; lateMillis++) {

@@ -87,6 +87,10 @@ final class Cluster {
         redefine(tree);
     }
 
+    void gatherBuckets() {
+        redefine(new ShardTree(tree.pool().toBuilder().setOneBucket(true).build()));
+    }
+
     void split() {
         redefine(tree.split(sharding.shards()));
         handOver();

@@ -29,6 +29,9 @@ final class Node implements Clock, Loop {
     /** The last that its replica made, or a blank one. */
     Planner planner = Planner.create();
 
+    /** Routine work waits this long, as on a machine that is short of processor. */
+    long backlogMillis;
+
     private State state = State.RUNNING;
 
     Node(int id, int shard, long processId, Supplier<Planner> planners, Cluster cluster) {
@@ -88,5 +91,15 @@ final class Node implements Clock, Loop {
     @Override
     public void schedule(Runnable task, long delayMillis) {
         cluster.time.schedule(() -> run(task), delayMillis);
+    }
+
+    @Override
+    public void scheduleRoutine(Runnable task, long delayMillis) {
+        schedule(task, delayMillis + backlogMillis);
+    }
+
+    @Override
+    public void executeRoutine(Runnable task) {
+        scheduleRoutine(task, 0);
     }
 }

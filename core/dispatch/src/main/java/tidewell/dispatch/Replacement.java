@@ -1,0 +1,114 @@
+package tidewell.dispatch;
+
+import java.util.function.LongPredicate;
+import tidewell.protocol.Aim;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.AllocationOrBuilder;
+import tidewell.protocol.log.PoolSettings;
+
+/**
+ * When a starved replica takes its target for replaced. It may have refused the next one, or not have read it yet, so
+ * it cannot take silence for the operator's. See journal/decisions/no-old-target.md.
+ */
+final class Replacement {
+    /** The usual keep. A target that is kept for longer is then followed again, as after any refusal. */
+    private static final int REPLACED_FOR_MILLIS = 10_000;
+
+    /** A step of over this share of the sold power needs corrections between targets, for this many periods. */
+    private static final double JUMP_SHARE = 0.1;
+
+    private static final int SETTLING_PERIODS = 3;
+
+    /** The holds of a starved pool bridge this long from one revision to the next, and a late target. */
+    private static final int BRIDGED_MILLIS = 2_000;
+
+    /** A hold begins about this long after a starved node has planned it. */
+    private static final int COMMIT_MILLIS = 300;
+
+    private static final double SETTLED_BANDS = 2;
+
+    private final LongPredicate starved;
+
+    private long offeredSeq = -1;
+    private long offeredMillis = Long.MIN_VALUE;
+
+    private long seq = -1;
+    private long watts;
+    private long dueMillis;
+    /** Never, unless this target came about a period after the one before. */
+    private long nextDueMillis = Long.MAX_VALUE;
+
+    private long settledMillis;
+
+    /** @param starved is given the time */
+    Replacement(LongPredicate starved) {
+        this.starved = starved;
+    }
+
+    /** Whether or not it is accepted. */
+    void offered(long newSeq, long nowMillis) {
+        if (newSeq > offeredSeq || nowMillis >= offeredMillis + REPLACED_FOR_MILLIS) {
+            offeredSeq = newSeq;
+            offeredMillis = nowMillis;
+        }
+    }
+
+    /** Takes note of each revision that is proposed here, or committed. */
+    void follow(AllocationOrBuilder revision, long itsDueMillis, PoolSettings pool) {
+        // A schedule is owed whatever the operator sends.
+        if (revision.hasOrder() || revision.getScheduledW() != 0) {
+            nextDueMillis = Long.MAX_VALUE;
+        } else if (revision.getSeq() != seq && !pool.hasShard()) {
+            int periodMillis = pool.getPeriodMs();
+            long beats = Math.round((double) (itsDueMillis - dueMillis) / periodMillis);
+            boolean onBeat = seq >= 0 && (beats == 1 || beats == revision.getSeq() - seq);
+            if (beats != 1 || Math.abs(revision.getTargetW() - watts) > JUMP_SHARE * (double) pool.getSoldW()) {
+                settledMillis = itsDueMillis + (long) SETTLING_PERIODS * periodMillis;
+            }
+            seq = revision.getSeq();
+            watts = revision.getTargetW();
+            dueMillis = itsDueMillis;
+            nextDueMillis = onBeat ? itsDueMillis + periodMillis : Long.MAX_VALUE;
+            // So that no mistaken seq counts against the targets after it.
+            offeredSeq = offeredMillis < itsDueMillis + periodMillis / 2 ? -1 : offeredSeq;
+        }
+    }
+
+    /** The operator has a newer target than this, which the pool is too slow to take. */
+    boolean isKnown(AllocationOrBuilder revision, long nowMillis) {
+        return !revision.hasOrder()
+                && offeredSeq > revision.getSeq()
+                && nowMillis < offeredMillis + REPLACED_FOR_MILLIS
+                && starved.test(nowMillis);
+    }
+
+    /** The next target is due, and may lie unread. */
+    boolean isPresumed(long nowMillis) {
+        return nowMillis >= nextDueMillis && starved.test(nowMillis);
+    }
+
+    /** Whether the next target's plan may be the next revision. Setpoints that are off the target count on an earlier one. */
+    boolean isWorthAwaiting(Allocation last, PoolSettings pool, long nowMillis) {
+        Aim aim = Aim.of(last);
+        return isExpected(nowMillis)
+                && nowMillis >= settledMillis
+                && nowMillis < nextDueMillis
+                && pool.getPeriodMs() <= BRIDGED_MILLIS
+                && (double) Math.abs(last.getAllocatedW() + last.getHeldW() - aim.watts())
+                        <= SETTLED_BANDS * aim.bandWatts(pool);
+    }
+
+    /**
+     * What to take off each hold, so that it counts from the target's due time however late its revision is. Holds are
+     * not cut to one length, since opposed loads must run out in step.
+     */
+    int holdCutMillis(long nowMillis) {
+        return isExpected(nowMillis)
+                ? Math.clamp(nowMillis - nextDueMillis + BRIDGED_MILLIS + COMMIT_MILLIS, 0, BRIDGED_MILLIS)
+                : 0;
+    }
+
+    private boolean isExpected(long nowMillis) {
+        return nextDueMillis != Long.MAX_VALUE && starved.test(nowMillis);
+    }
+}
