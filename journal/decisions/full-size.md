@@ -73,3 +73,7 @@ Left in the simulator: sockets and waking 1,070, packing the history 310, encodi
 
 `rig/chores` at a46c8286, on 80 s of 120,000 real units, once, on five cores: restart 7.3 s, status 1.0, list of units 2.9, export of 80,000 units 12.1, statements 31.5, backup 5.0, its check 2.9, restore 15.2, enrolment 4.5.
 It has not run at full size, so growth is unknown. Statements are made pool after pool, and each table reads the record again.
+
+## What failed
+
+Promoting a node's survivors at once (`MaxTenuringThreshold=1`), since copying was a quarter of its collecting. At 120,000 units, one run each on a busy machine, three nodes paused for 1.6 s against 1.3, so it was taken back. It was not tried at full size.
