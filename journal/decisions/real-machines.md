@@ -23,31 +23,42 @@ Nodes cost about 12,000 ns a unit-second over all replicas, and simulators 8,000
 The second is sized again from what the first measures.
 That gave 12 nodes and 8 simulators of 8 vCPU, and the operator: 164 vCPU.
 
-Each ran once, with TLS, and was scored by `tidewell check --merge`. The hosts were shared AMD EPYC machines, whose speed varies by up to twice.
+Each run had TLS, and was scored by `tidewell check --merge`. The hosts were shared AMD EPYC machines, whose speed varies by up to twice.
 Nodes warmed up at their first start, and not at a restart.
 
-## 1. Losing power: no accepted target, no record, and no delivery for a site
+## 1. Losing power: nothing is lost, but the aim for deliveries was met in only one run of two
 
-At 70a54668, with units and operator 20 ms from every site. The recipe had `seed: 9811`, `units: 500000`, `pools: 1`, `hardware: real`, `direct_share: 0.005` and
-`duration_s: 260`. It was held at 0.95 from 40 to 140 s, and at -0.8 from 155 to 250 s. A loss of power dropped every write that had not been synced.
+Units and operator were 20 ms from every site. The recipe had `seed: 9811`, `units: 500000`, `pools: 1`, `hardware: real`, `direct_share: 0.005` and
+`duration_s: 260`. It was held at 0.95 from 40 to 140 s, and at -0.8 from 155 to 250 s. A loss of power dropped the writes that had not been synced.
 
-| at | fault | targets not delivered |
+In the first run our timetable was wrong: the fault of 170.3 s came at 193 s, and lasted about 2 s. So it was run again, with the same recipe and machines of the same size.
+
+| | first, at 70a54668 | second, at eea63efc |
 | --- | --- | --- |
-| 70.3 s | The coordinator's site falls silent and loses power, for 30 s | **None.** Another node proposed 1.4 s later, and no dispatch took over 212 ms. |
-| 193 s | All nodes lose power, for about 2 s | 9. The first was accepted 12 s after the restart. |
-| 210.3 s | All again, for 8 s, just as they had recovered | 14. The first was accepted after 6 s, two more were not, and all were delivered from 22 s on. |
-| 38 to 46 s | None | **5**, on the way up to full activation. |
+| Accepted targets and receipted records lost | **0** | **0** |
+| Promises kept; silent misses | all five; 0 | all five; 0 |
+| The checker's doubts | that one event | none |
+| Missed when the coordinator's site falls silent and loses power, at 70.3 s for 30 s. The aim is 1 | **0** | **2** |
+| Until another node proposes | 1.4 s | 1.4 s |
+| Missed when all nodes lose power, at 170.3 and 210.3 s for 8 s | 9, 14 | 18, 20 |
+| From their restart until all targets are delivered | over 14 s, 22 s | 27 s, 31 s |
+| Missed with no fault | 5, from 38 to 46 s | 0 |
+| Delivered, of 125 | 97 | 85 |
+| Overshoot | 0 | 4.9% |
+| A simulator's worst lag | 7 s | 15 s |
 
-All five promises held, with no silent miss, no overshoot and no record left without a receipt. No node reported damage or needed a vouch. In all, 97 of 125 targets were delivered.
+No node reported damage or needed a vouch. These disks tear no block, and any sync saves all new names, so a missing sync of a folder would not have shown.
 
-- **The checker doubts the history, so the drill as a whole did not pass.** The second fault was planned for 170.3 s and 8 s, and our timetable was wrong. The doubt is of that event alone.
-- The five early misses are probably the rig's. One of the two simulators fell up to 7 s behind, and its host kept back 3 of its 6 cores from 10 to 38 s. Dispatch took 210 to 420 ms then. This was not traced further.
-- Why a cold cluster needs up to 22 s to deliver again was not traced either.
-- These disks tear no block, and any sync saves all new names. So a missing sync of a folder would not have shown.
+**In both runs the host starved one of the two simulators.** In the first it kept back 3 of its 6 cores from 10 to 38 s, and 1 to 2 during the five misses.
+In the second it kept back 3 from 67 s on, before the site was lost. By 77 s that half of the fleet sent a third of the other half's traffic, and the targets of 78 and 80 s were missed.
+The three just after the fault were delivered. So the rig is the likely cause, but that is not proved: the new coordinator was busy too, with up to 6.7 of its 8 cores, and dispatch took up to 680 ms.
+
+Nothing was changed for these misses, and there was no third run. It would need four simulators, so that each can lose half its cores.
+The overshoot and the slow return of a cold cluster were not traced.
 
 ## 2. Three million: every target delivered
 
-At 5598f63b, `three-million` on 12 nodes in place of its 6, with no delay between them. A maker was disconnected for 20 s, and the coordinator of the pool of 2,000,000 was killed, both at full activation.
+One run at 5598f63b, of `three-million` on 12 nodes in place of its 6, with no delay between them. A maker was disconnected for 20 s, and the coordinator of the pool of 2,000,000 was killed, both at full activation.
 
 All 600 scored targets were delivered, and all five promises held, with no doubt. Dispatch took 37 ms at the median, and p99 was 184 ms away from faults and 144 in them.
 The largest pool's worst was 326 ms. A warm core served 100,700 units. No node's machine averaged over 4.8 of its 8 cores at full activation, so nine would probably have done.
@@ -56,13 +67,13 @@ The largest pool's worst was 326 ms. A warm core served 100,700 units. No node's
 
 | units held | when | cores: process, machine | resident, GB | writes, MB/s | Mbit/s: in, out |
 | --- | --- | --- | --- | --- | --- |
-| 500,000 | calm, 10 to 38 s | 1.4, 2.0 | 3.3 | 5 | 230, 150 |
+| 500,000 | calm, 10 to 38 s | 1.5, 2.0 | 3.3 | 5 | 250, 150 |
 | 500,000 | full activation, 46 to 69 s | 3.1, 3.8 | 4.7 | 23 | 460, 330 |
-| 500,000 | the same with a site lost, 72 to 99 s | 2.5, 3.0 | 5.3 | 6 | 370, 240 |
-| 500,000 | cold, after all restarted, 235 to 258 s | 3.9, 4.5 | 5.2 | 17 | 340, 270 |
+| 500,000 | the same with a site lost, 72 to 99 s | 5.1, 5.6 | 5.3 | 9 | 400, 250 |
+| 500,000 | cold, after all restarted, 235 to 258 s | 3.9, 4.5 | 5.2 | 17 | 450, 320 |
 | 750,000 on average | full activation, 40 to 78 s | 3.7, 4.8 | 7.4 | 20 | 530, 350 |
 
-Each is the highest node's mean, or for memory its peak. Writes come in waves, so short spans differ.
+Each is the highest node's mean in any run, or for memory its peak. With a site lost, the first run's cores were only 2.5 and 3.0. Writes come in waves, so short spans differ.
 
 ## The machines that a fleet needs
 
@@ -71,13 +82,9 @@ With room to lose one of three sites:
 | units | nodes | each | basis |
 | --- | --- | --- | --- |
 | 60,000 | 3 | 2 vCPU, 4 GB, 10 MB/s of writes, 100 Mbit/s | Worked out: an eighth of the load at 500,000, and room for the compiler. |
-| 500,000 | 3 | 8 vCPU, 16 GB, 50 MB/s, 1 Gbit/s | **Measured**, through the loss of a site. |
-| 1,500,000 | 6 | the same | Worked out: each holds as many units as in the next row. |
-| 3,000,000 | 12 | the same | **Measured**, through the loss of one node. That of a site is worked out. |
+| 500,000 | 3 | 8 vCPU, 16 GB, 50 MB/s, 1 Gbit/s | **Measured**, through the loss of a site, which cost 0 and 2 deliveries. |
+| 1,500,000 | 9 | the same | Worked out: each holds as many units as in the row above. |
 
 Only the nodes and their cores were tried as given. The machines had 32 GB, and no cap on disk or network: those columns are about twice what was used, or more.
-A lost site adds no replicas to the others, only leaders. The record's disk grows with time, and these runs were too short to measure that.
-
-## The first question, as it was planned
-
-The first run did not follow its scenario, so it is made once more on the same 38 vCPU, with the same recipe and seed, and the timetable mended. Both runs are reported.
+A lost site adds no replicas to the others, only leaders. Twelve such nodes carried 3,000,000 units through the loss of one node, but the 5.6 cores above
+would be 8.4 at their load, which leaves no room for a site. The record's disk grows with time, and these runs were too short to measure that.
