@@ -8,7 +8,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tidewell.input.Subcommand;
 import tidewell.node.oncall.Release;
-import tidewell.node.pool.Practising;
 import tidewell.node.runtime.HeapGrowth;
 
 /** {@code tidewell node}. */

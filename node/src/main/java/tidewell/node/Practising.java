@@ -1,19 +1,20 @@
-package tidewell.node.pool;
+package tidewell.node;
 
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
 import tidewell.dispatch.understudy.Practice;
+import tidewell.node.pool.HostedPool;
+import tidewell.node.pool.HostedPools;
 import tidewell.protocol.Background;
 
 /**
  * Has the code of a takeover compiled before it is needed. A node that has restarted leads nothing for a minute, and at a
  * second fault must take over many logs at once. See journal/decisions/full-size.md.
  */
-public final class Practising {
+final class Practising {
     /** Cold code takes over fewer in time. */
     private static final int WORTHWHILE_UNITS = 30_000;
     /** Each rare case that no sample had sends some code back to the interpreter. */
@@ -28,7 +29,7 @@ public final class Practising {
     private Practising() {}
 
     /** Once for each process. */
-    public static void start(HostedPools pools) {
+    static void start(HostedPools pools) {
         Thread.ofPlatform()
                 .name("practice")
                 .daemon()
@@ -67,9 +68,8 @@ public final class Practising {
     }
 
     private static Optional<Practice> ask(HostedPool pool) {
-        var answer = new CompletableFuture<Optional<Practice>>();
-        pool.run(replica -> answer.complete(replica.dispatch().practice()));
-        return answer.completeOnTimeout(Optional.empty(), BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS)
+        return pool.practice()
+                .completeOnTimeout(Optional.empty(), BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
     }
 }
