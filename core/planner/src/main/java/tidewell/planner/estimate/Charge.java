@@ -131,6 +131,11 @@ public final class Charge {
         return Math.max(0, (sign > 0 ? dischargeWatts : chargeWatts) - sign * baselineWatts);
     }
 
+    /** Both limits are stated as zero, which says that the inverter has stopped. */
+    boolean allowsNothing() {
+        return dischargeLimitWatts == 0 && chargeLimitWatts == 0;
+    }
+
     boolean allowsMoreThanRated(int sign) {
         return sign > 0 ? dischargeLimitWatts > dischargeWatts : chargeLimitWatts > chargeWatts;
     }

@@ -180,6 +180,10 @@ public final class Estimator {
             // The next readings are still from before the cut.
             unit.delivery.broke(atSeconds);
         }
+        if (unit.hasStopped()) {
+            // Its meter may have shown that a moment before its agent saw it.
+            unit.meter.excuse();
+        }
         boolean unloaded = report.getSetpointW() == 0 && unit.commands.newestWatts(atSeconds) == 0;
         unit.ended = unloaded && unit.isRetired();
         if (unloaded) {

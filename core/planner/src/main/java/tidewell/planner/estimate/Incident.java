@@ -127,7 +127,8 @@ record Incident(double onsetSeconds, int units, int sign, double keptShare, bool
     /** It has no such ceiling yet, and has not delivered more since. One with a newer reading is capped only at first. */
     private boolean isInDoubt(TrackedUnit unit, double nowSeconds) {
         double tellingWatts = unit.keptWatts(sign, keptShare) + TELLING_SHARE * unit.nameplateWatts;
-        return unit.meter.shownWatts(sign) > tellingWatts
+        return !unit.hasStopped()
+                && unit.meter.shownWatts(sign) > tellingWatts
                 && (shareBefore(unit) > 0 || (sign * unit.delivery.watts() < tellingWatts && isFresh(nowSeconds)));
     }
 

@@ -169,6 +169,14 @@ public final class Meter {
         setCeiling(sign, sign * watts > SLACK * nameplateWatts ? sign * watts : 0);
     }
 
+    /** Something else explains why it fell short, so it need not prove itself again. */
+    void excuse() {
+        if (hasCeiling()) {
+            upCeilingWatts = downCeilingWatts = NO_CEILING;
+            clear();
+        }
+    }
+
     private void setCeiling(int sign, float watts) {
         if (sign > 0) {
             upCeilingWatts = watts;
