@@ -187,6 +187,7 @@ each-minimum-low:
   columns: {sim_min_w: 500}
   activations: [{from_s: 0, to_s: 60, level: 0.1}, {from_s: 60, to_s: 120, level: -0.05}]
 each-rounding: {columns: {sim_step_w: 200}}
+each-setpoint-step: {units: 240, pools: 4, shape: sharp, columns: {sim_setpoint_step_w: 300}}
 each-reversal: {columns: {sim_reverse_ms: 2000}}
 each-reversal-20s: {columns: {sim_reverse_ms: 20000}}
 each-sleep: {columns: {sim_wake_ms: 20000, sim_house_kw: 0}}

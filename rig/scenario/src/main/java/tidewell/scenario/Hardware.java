@@ -11,10 +11,11 @@ public record Hardware(
         double overshootPct,
         double minWatts,
         double stepWatts,
+        double setpointStepWatts,
         double reverseMillis,
         double wakeMillis,
         Counter counter) {
-    public static final Hardware IDEAL = new Hardware(500, 0, 0, 1, 1, 0, 0, 0, 1, 0, 0, Counter.PROMPT);
+    public static final Hardware IDEAL = new Hardware(500, 0, 0, 1, 1, 0, 0, 0, 1, 1, 0, 0, Counter.PROMPT);
 
     /** The energy counter. A step of 0 is none. */
     public record Counter(double refreshMillis, double lagMillis, double stepWattHours) {

@@ -82,7 +82,7 @@ final class RealHardware {
 
     private SimUnit commercial(SimUnit unit) {
         var motion = new Motion(random.nextInt(100, 501), random.nextInt(100, 401), random.nextInt(80, 201), 0);
-        var hardware = new Hardware(500, 0, 0, 1, meterGain(1, 0.002), 100, 0, 0, 1, 0, 0, Hardware.Counter.PROMPT);
+        var hardware = new Hardware(500, 0, 0, 1, meterGain(1, 0.002), 100, 0, 0, 1, 1, 0, 0, Hardware.Counter.PROMPT);
         return fitted(unit, unit.nameplate(), motion, unit.houseKw(), hardware);
     }
 
@@ -104,6 +104,7 @@ final class RealHardware {
                 motion.overshootPct,
                 limits.minWatts,
                 limits.stepWatts,
+                1,
                 limits.reverseMillis,
                 limits.wakeMillis,
                 Hardware.Counter.PROMPT);

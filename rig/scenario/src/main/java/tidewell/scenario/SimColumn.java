@@ -27,6 +27,7 @@ public enum SimColumn {
     OVERSHOOT_PCT(0, 99, 0),
     MIN_W(0, 1e8, 0),
     STEP_W(0, 1e8, 1),
+    SETPOINT_STEP_W(1, 1e8, 1),
     REVERSE_MS(0, 3_600_000, 0),
     WAKE_MS(0, 3_600_000, 0),
     COUNTER_MS(0, 3_600_000, 0),
@@ -80,6 +81,7 @@ public enum SimColumn {
             case OVERSHOOT_PCT -> unit.hardware().overshootPct();
             case MIN_W -> unit.hardware().minWatts();
             case STEP_W -> unit.hardware().stepWatts();
+            case SETPOINT_STEP_W -> unit.hardware().setpointStepWatts();
             case REVERSE_MS -> unit.hardware().reverseMillis();
             case WAKE_MS -> unit.hardware().wakeMillis();
             case COUNTER_MS -> unit.hardware().counter().refreshMillis();

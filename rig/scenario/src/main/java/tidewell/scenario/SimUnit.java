@@ -64,6 +64,7 @@ public record SimUnit(
                 values.applyAsDouble(SimColumn.OVERSHOOT_PCT),
                 values.applyAsDouble(SimColumn.MIN_W),
                 values.applyAsDouble(SimColumn.STEP_W),
+                values.applyAsDouble(SimColumn.SETPOINT_STEP_W),
                 values.applyAsDouble(SimColumn.REVERSE_MS),
                 values.applyAsDouble(SimColumn.WAKE_MS),
                 new Hardware.Counter(

@@ -24,6 +24,7 @@ final class Battery {
     private final double meanHouseWatts;
     private final double minWatts;
     private final double stepWatts;
+    private final int setpointStepWatts;
     private final SetpointPath path;
     private final PowerStage stage;
     private final @Nullable Reversal reversal;
@@ -46,6 +47,7 @@ final class Battery {
         meanHouseWatts = unit.houseKw() * 1000;
         minWatts = unit.hardware().minWatts();
         stepWatts = unit.hardware().stepWatts();
+        setpointStepWatts = (int) unit.hardware().setpointStepWatts();
         path = new SetpointPath(unit, startMicros, random);
         stage = new PowerStage(unit, nameplateWatts());
         reversal = unit.hardware().reverseMillis() > 0
@@ -59,7 +61,7 @@ final class Battery {
 
     void steer(int watts) {
         if (!condition.inverterOff) {
-            path.add(watts, nowMicros);
+            path.add(watts - watts % setpointStepWatts, nowMicros);
         }
     }
 

@@ -99,6 +99,13 @@ class InverterLimitsTest {
         assertThat(after(battery, setpoint, 5_000)[5_000]).isCloseTo(delivered, within(0.1));
     }
 
+    @ParameterizedTest
+    @CsvSource({"299, 0", "899, 600", "900, 900", "-899, -600"})
+    void aSetpointIsCutTowardZeroToItsStepWhateverTheBaseline(int setpoint, double delivered) {
+        Battery battery = battery(Map.of(SimColumn.SETPOINT_STEP_W, 300.0, HOUSE_KW, 0.33));
+        assertThat(after(battery, setpoint, 5_000)[5_000]).isCloseTo(delivered, within(0.1));
+    }
+
     @Test
     void powerPassesThroughTheMinimumOnItsWay() {
         assertThat(after(battery(Map.of(MIN_W, 500.0)), 600, 500)[500])

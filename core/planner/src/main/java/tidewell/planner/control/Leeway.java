@@ -8,7 +8,7 @@ import static tidewell.planner.control.Tuning.WAKING_WATTS;
 
 /**
  * Which setpoints one unit's hardware allows now. It may be asleep, face a long rest at zero, have changed too lately
- * for its maker's limit, or do nothing under a minimum power.
+ * for its maker's limit, do nothing under a minimum power, or take only whole steps.
  */
 public final class Leeway {
 
@@ -81,11 +81,28 @@ public final class Leeway {
     }
 
     /**
-     * The goal nearest to a wanted one that keeps clear of the unit's minimum: zero, the wanted one, or an edge.
+     * The goal nearest to a wanted one that keeps clear of the unit's minimum, and to its steps.
      *
      * @param prudent whether to keep clear of a minimum that it may have, too
      */
     double nearestWatts(int slot, double wantedWatts, boolean prudent) {
+        return onStepWatts(slot, clearOfMinimumWatts(slot, wantedWatts, prudent));
+    }
+
+    /** The nearest goal whose setpoint is a whole number of steps. Rounding takes none beyond its usable power. */
+    double onStepWatts(int slot, double goalWatts) {
+        double stepWatts = table.is(slot, UnitTable.STEPPED) ? table.unit(slot).stepWatts() : 0;
+        if (stepWatts == 0) {
+            return goalWatts;
+        }
+        int sign = goalWatts > 0 ? 1 : -1;
+        double givenWatts = stepWatts * table.value(slot, UnitTable.GAIN);
+        double mostSteps = Math.floor((usableWatts(slot, sign) + 0.5) / givenWatts);
+        return sign * givenWatts * Math.min(Math.rint(sign * goalWatts / givenWatts), mostSteps);
+    }
+
+    /** Zero, the wanted goal, or an edge. */
+    private double clearOfMinimumWatts(int slot, double wantedWatts, boolean prudent) {
         double leastWatts = MIN_MARGIN * table.value(slot, UnitTable.MIN_WATTS);
         if (prudent) {
             leastWatts = Math.max(leastWatts, prudentMinWatts(slot));

@@ -27,8 +27,12 @@ final class RowWriter {
 
     private static final int LINK_FLAGS =
             UnitTable.DEAF | UnitTable.CLOSED | UnitTable.SELDOM_HEARD | UnitTable.UNPROVABLE;
-    private static final int HARDWARE_FLAGS =
-            LINK_FLAGS | UnitTable.FELL_SHORT | UnitTable.SET_ASIDE | UnitTable.RETIRED | UnitTable.RATIONED;
+    private static final int HARDWARE_FLAGS = LINK_FLAGS
+            | UnitTable.FELL_SHORT
+            | UnitTable.SET_ASIDE
+            | UnitTable.RETIRED
+            | UnitTable.RATIONED
+            | UnitTable.STEPPED;
     private static final int UNDER_WAY_FLAGS =
             UnitTable.MOVING | UnitTable.LAPSING | UnitTable.WAITING | UnitTable.UNREADY_UP | UnitTable.UNREADY_DOWN;
     private static final int ORDER_FLAGS = UNDER_WAY_FLAGS
@@ -178,6 +182,7 @@ final class RowWriter {
         int flags = linkFlags(unit)
                 | (unit.hasFallenShort() ? UnitTable.FELL_SHORT : 0)
                 | (unit.isSetAside() ? UnitTable.SET_ASIDE : 0)
+                | (unit.stepWatts() > 0 ? UnitTable.STEPPED : 0)
                 | (unit.isRetired() ? UnitTable.RETIRED : 0)
                 | (unit.commands.gapSeconds() > Holds.ROUND_SECONDS ? UnitTable.RATIONED : 0);
         table.putFlags(unit.slot, HARDWARE_FLAGS, flags);

@@ -147,6 +147,9 @@ public final class UnitTable {
     /** It is silent, all that it was told has run out, and its power has died away. */
     static final int SPENT = 1 << 25;
 
+    /** It cuts setpoints down to a step. */
+    static final int STEPPED = 1 << 26;
+
     static final int NO_TIER = -1;
 
     /** Rows from this slot on are never put off, which bounds the work that a new coordinator finds waiting. */

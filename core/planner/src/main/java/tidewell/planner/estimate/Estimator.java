@@ -168,6 +168,12 @@ public final class Estimator {
     }
 
     private static void followKind(TrackedUnit unit) {
+        if (!unit.stepped && unit.stepWatts() > 0) {
+            // What the step cut off has been taken for weakness or failure.
+            unit.stepped = true;
+            unit.meter.excuse();
+            unit.response.forgetGain();
+        }
         if (unit.stalls.followKind()) {
             unit.response.followKind(unit.canBePrompt());
         }

@@ -119,6 +119,14 @@ public final class Response {
         caughtUpWithKind();
     }
 
+    void forgetGain() {
+        gain = 1;
+        for (int i = 0; i < TERMS; i++) {
+            covariance[i * TERMS + GAIN] = covariance[GAIN * TERMS + i] = (float) ResponsePrior.spread(i, GAIN);
+        }
+        derive(false);
+    }
+
     /** Where power is, this long after it set out for a goal. */
     public static double approach(
             double watts, double goalWatts, double seconds, double tau, double rampWattsPerSecond) {
