@@ -4,7 +4,9 @@ import static tidewell.planner.control.Tuning.BASE_FROM;
 import static tidewell.planner.control.Tuning.BASE_TO;
 import static tidewell.planner.control.Tuning.COVER_SECONDS;
 import static tidewell.planner.control.Tuning.FOLLOWING_LOAD;
+import static tidewell.planner.control.Tuning.LASTING_SECONDS;
 import static tidewell.planner.control.Tuning.LATEST_COVER_SECONDS;
+import static tidewell.planner.control.Tuning.PLATEAU_RESERVES;
 import static tidewell.planner.control.Tuning.RESERVE_ENERGY_FACTOR;
 import static tidewell.planner.control.Tuning.RESERVE_HASTE;
 import static tidewell.planner.control.Tuning.RESERVE_LOAD;
@@ -12,6 +14,7 @@ import static tidewell.planner.control.Tuning.STEADY_RESERVE_HASTE;
 import static tidewell.planner.control.Tuning.STEADY_SHARE;
 import static tidewell.planner.control.Tuning.SUDDEN_COVER_SECONDS;
 import static tidewell.planner.control.Tuning.TRUSTED_LOAD;
+import static tidewell.planner.control.Tuning.WELL_HEARD_SHARE;
 
 import java.util.Arrays;
 import java.util.BitSet;
@@ -21,6 +24,7 @@ import java.util.function.IntToDoubleFunction;
 /**
  * Where each tier should come to rest. Load stays on the quick units that took it, since handing it on is wear. Slow
  * units get what is too much for those, their share of a target that has lasted, and as much more as frees a reserve.
+ * See journal/decisions/slow-first.md.
  */
 final class Duties {
 
@@ -31,14 +35,15 @@ final class Duties {
     private final boolean steady;
     private final double coveredShare;
 
-    /** {@code lastingWatts} is the part of the target that has been asked without a break for a while. */
     Duties(
             List<Tier> tiers,
-            double targetWatts,
-            double lastingWatts,
+            Targets targets,
+            double nowSeconds,
             double soldWatts,
             double coveredShare,
             boolean keepsReserve) {
+        double targetWatts = targets.newest().watts;
+        double lastingWatts = targets.lastingWatts(nowSeconds - LASTING_SECONDS);
         double lastingShare = lastingWatts / soldWatts;
         this.tiers = tiers;
         this.coveredShare = coveredShare;
@@ -49,12 +54,24 @@ final class Duties {
         double[] usual = evenShare == 0
                 ? following
                 : blend(following, fill(watts, tier -> side(tier).preferredWatts + 1, 1), evenShare);
-        steady = lastingWatts >= STEADY_SHARE * watts;
+        boolean slowFirst = targets.isOnPlateau(soldWatts, nowSeconds) && isWellHeard();
+        steady = slowFirst || lastingWatts >= STEADY_SHARE * watts;
         var cover = new Cover(tiers, sign, steady ? SUDDEN_COVER_SECONDS : COVER_SECONDS, coveredShare);
         double[] safest = slowestFirst(watts, cover);
-        reserveShare =
+        double neededShare =
                 keepsReserve ? leastShareThatCovers(cover.uncoveredWatts(usual), cover.uncoveredWatts(safest)) : 0;
+        reserveShare = slowFirst ? Math.min(1, PLATEAU_RESERVES * neededShare) : neededShare;
         loadWatts = blend(usual, safest, reserveShare);
+    }
+
+    private boolean isWellHeard() {
+        double promptWatts = 0;
+        double allWatts = 0;
+        for (int tier = 0; tier < tiers.size(); tier++) {
+            promptWatts += tiers.get(tier).kind == Tier.Kind.FREE ? trustedWatts(tier) : 0;
+            allWatts += trustedWatts(tier);
+        }
+        return promptWatts >= WELL_HEARD_SHARE * allWatts;
     }
 
     /** Cover is linear in the loads, so each domain says how far to go from the usual loads to the safest. */

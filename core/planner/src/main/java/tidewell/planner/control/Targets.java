@@ -170,6 +170,20 @@ public final class Targets {
         return Math.max(0, watts);
     }
 
+    /** Whether the target is high and steady, and the signal has not jumped lately. */
+    boolean isOnPlateau(double soldWatts, double nowSeconds) {
+        for (int i = targets.size() - 1;
+                i > 1 && targets.get(i).dueSeconds > nowSeconds - Tuning.LASTING_SECONDS;
+                i--) {
+            if (Math.abs(stepWatts(i)) >= Tuning.JUMP_SHARE * soldWatts) {
+                return false;
+            }
+        }
+        double watts = Math.abs(newest().watts);
+        return watts >= Tuning.PLATEAU_SHARE * soldWatts
+                && lastingWatts(nowSeconds - Tuning.PLATEAU_SECONDS) >= Tuning.STEADY_SHARE * watts;
+    }
+
     /** When the next target is due, if they keep their beat. */
     double nextDueSeconds() {
         return 2 * newest().dueSeconds - targets.get(targets.size() - 2).dueSeconds;

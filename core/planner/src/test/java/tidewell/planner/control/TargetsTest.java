@@ -33,6 +33,20 @@ class TargetsTest {
     }
 
     @Test
+    void aHighTargetIsOnAPlateauSoonAfterARampButLongAfterAJump() {
+        for (int epoch = 1; epoch <= 9; epoch++) {
+            aim(epoch, 100 * epoch, 2 * epoch);
+        }
+        assertThat(targets.isOnPlateau(1_000, 18)).isFalse();
+        assertThat(targets.isOnPlateau(1_000, 24)).isTrue();
+        assertThat(targets.isOnPlateau(2_000, 24)).isFalse();
+
+        aim(10, -900, 30);
+        assertThat(targets.isOnPlateau(1_000, 50)).isFalse();
+        assertThat(targets.isOnPlateau(1_000, 56)).isTrue();
+    }
+
+    @Test
     void aSignalThatKeepsItsDirectionIsExpectedToGoOn() {
         for (int epoch = 1; epoch <= 10; epoch++) {
             aim(epoch, 1_000 - 20 * epoch, 2 * epoch);
