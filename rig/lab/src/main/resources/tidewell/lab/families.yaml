@@ -394,3 +394,14 @@ real-losses-told:
     - {at_s: 105.5, do: derate, to_pct: 40, units: {share: 0.15, draw: 4}, for_s: 10}
     - {at_s: 130.2, do: disconnect, units: {maker: m1}, for_s: 10}
     - {at_s: 155.7, do: inverter_trip, units: {share: 0.12, draw: 6}, for_s: 10}
+real-everyday:
+  hardware: real
+  duration_s: 180
+  events:
+    - {at_s: 20, do: flap, units: {share: 0.03, draw: 1}, every_s: 6, for_s: 60}
+    - {at_s: 35.3, do: silence, units: {maker: m4}, for_s: 20}
+    - {at_s: 60.7, do: ignore, units: {share: 0.03, draw: 2}, for_s: 40}
+    - {at_s: 85.1, do: trip, units: {share: 0.01, draw: 3}, for_s: 20}
+    - {at_s: 105.5, do: withdraw, units: {share: 0.02, draw: 4}, for_s: 40}
+    - {at_s: 125.2, do: delay, units: {maker: m3}, delay_s: 0.8, for_s: 15}
+    - {at_s: 150.9, do: kill, node: 0, for_s: 10}

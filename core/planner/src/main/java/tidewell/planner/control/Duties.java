@@ -54,7 +54,7 @@ final class Duties {
         double[] usual = evenShare == 0
                 ? following
                 : blend(following, fill(watts, tier -> side(tier).preferredWatts + 1, 1), evenShare);
-        boolean slowFirst = targets.isOnPlateau(soldWatts, nowSeconds) && isWellHeard();
+        boolean slowFirst = targets.isOnPlateau(soldWatts, nowSeconds) && areWellHeard(tiers, sign);
         steady = slowFirst || lastingWatts >= STEADY_SHARE * watts;
         var cover = new Cover(tiers, sign, steady ? SUDDEN_COVER_SECONDS : COVER_SECONDS, coveredShare);
         double[] safest = slowestFirst(watts, cover);
@@ -64,13 +64,10 @@ final class Duties {
         loadWatts = blend(usual, safest, reserveShare);
     }
 
-    private boolean isWellHeard() {
-        double promptWatts = 0;
-        double allWatts = 0;
-        for (int tier = 0; tier < tiers.size(); tier++) {
-            promptWatts += tiers.get(tier).kind == Tier.Kind.FREE ? trustedWatts(tier) : 0;
-            allWatts += trustedWatts(tier);
-        }
+    /** Whether most of the trusted power in the direction of the sign soon shows what it does. */
+    static boolean areWellHeard(List<Tier> tiers, int sign) {
+        double promptWatts = Tier.sum(tiers, tier -> tier.kind == Tier.Kind.FREE ? tier.side(sign).usableWatts : 0);
+        double allWatts = Tier.sum(tiers, tier -> tier.kind == Tier.Kind.PROBATION ? 0 : tier.side(sign).usableWatts);
         return promptWatts >= WELL_HEARD_SHARE * allWatts;
     }
 

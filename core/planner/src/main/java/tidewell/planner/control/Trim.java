@@ -30,7 +30,12 @@ final class Trim {
         double offWatts = Math.max(0, watts - targets.edgeWatts(1, 0, nowSeconds))
                 + Math.min(0, watts - targets.edgeWatts(-1, 0, nowSeconds));
         double off = Math.signum(target.watts) * offWatts / target.bandWatts;
-        boolean steady = Math.abs(off) < TRIM_STEADY_BANDS && Math.abs(survey.absentees.heldWatts()) < target.bandWatts;
+        // A lean is no error, and a trim that learned it would take it back.
+        boolean leans = Hedge.of(survey, targets.lastSign()).firm()
+                && Math.abs(survey.doubtfulWatts()[0]) > Tuning.BAND_SHARE * target.bandWatts;
+        boolean steady = !leans
+                && Math.abs(off) < TRIM_STEADY_BANDS
+                && Math.abs(survey.absentees.heldWatts()) < target.bandWatts;
         bands += seconds * ((steady ? off / TRIM_LEARNING_SECONDS : 0) - bands / TRIM_FORGETTING_SECONDS);
         bands = Math.clamp(bands, -TRIM_MOST_BANDS, TRIM_MOST_BANDS);
         return Math.signum(target.watts) * bands * target.bandWatts;

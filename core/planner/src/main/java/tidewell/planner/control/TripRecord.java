@@ -20,6 +20,7 @@ public final class TripRecord {
     private int rebooted;
     private int reconnected;
     private double trippedSeconds = Double.NEGATIVE_INFINITY;
+    private boolean linksFailedSince;
 
     /** A unit of a pool of this size is heard again after a silence. */
     public void returned(boolean newBoot, int units, double nowSeconds) {
@@ -30,17 +31,24 @@ public final class TripRecord {
         double incidentUnits = Math.max(FEWEST_UNITS, LEAST_SHARE * units);
         if (newBoot && ++rebooted >= incidentUnits) {
             trippedSeconds = nowSeconds;
+            linksFailedSince = false;
         } else if (!newBoot && ++reconnected >= incidentUnits) {
-            trippedSeconds = Double.NEGATIVE_INFINITY;
+            linksFailedSince = true;
         }
     }
 
     /** The last incident was a trip. The next may still be a failed link, so this shortens holds and ends none early. */
     boolean isRecent(double nowSeconds) {
+        return !linksFailedSince && hasAny(nowSeconds);
+    }
+
+    /** One of the recent incidents was a trip, if not the last. */
+    boolean hasAny(double nowSeconds) {
         return nowSeconds < trippedSeconds + RECALLED_SECONDS;
     }
 
     public void recall(Lesson lesson) {
         trippedSeconds = lesson.time(trippedSeconds);
+        linksFailedSince = lesson.flag(linksFailedSince);
     }
 }

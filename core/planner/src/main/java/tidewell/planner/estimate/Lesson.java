@@ -59,7 +59,7 @@ public final class Lesson {
         return value;
     }
 
-    boolean flag(boolean value) {
+    public boolean flag(boolean value) {
         return count(value ? 1 : 0) != 0;
     }
 }

@@ -19,6 +19,7 @@ class TripRecordTest {
         assertThat(afterReturnOf(100, true, 0)).isTrue();
         assertThat(afterReturnOf(100, true, 30)).isTrue();
         assertThat(afterReturnOf(100, false, 60)).isFalse();
+        assertThat(record.hasAny(70)).isTrue();
     }
 
     @Test
