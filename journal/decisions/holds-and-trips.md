@@ -31,6 +31,10 @@ with many bands in doubt no power suits both cases, so the lean only added to th
 That is a draw, so the first was set halfway, to 0.45. A pool's first two trips still keep it outside for 2.7 to 3.3 s if they are over about 5%. The holds of silent units end 1.5 to 3.5 s after the trip, and a unit that had only lost its link would
 need another second to stop. Anything sooner is a presumption.
 
+Later traces showed that power reached only a third of the lean as the doubt ran out. The trim learned it as an error, and steering's slack of 0.3 of a band took the rest. For ten minutes after any trip, both now give way.
+On seeds 501 to 510 that takes `loss-of-makers` from 80.3 to 81.6%. Leaning by the whole doubt, or by 0.85 of a band, gained no more.
+It is kept to pools with prompt meters. On `real-trips` it gained two points of delivery, but none of those targets could be proved, and the share that is `met` fell by three.
+
 ## Long holds where nothing can cover
 
 A short hold serves to bring substitutes in. If the rest of the pool could never carry a maker's load, it only begins the shortfall sooner. Percent delivered, one seed each, compared within a column:
