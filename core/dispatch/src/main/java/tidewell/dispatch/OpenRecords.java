@@ -79,6 +79,9 @@ final class OpenRecords {
         }
         if (report.getOpenRecord().hasCounters()) {
             keep(row, report, heardMillis);
+        } else {
+            // The boot that has the row still lives, so the patience begins anew.
+            rows[row + HEARD_MILLIS] = heardMillis;
         }
         List<Lost> lost = lostBySlot.isEmpty() ? null : lostBySlot.get(slot);
         if (lost == null) {
@@ -118,8 +121,12 @@ final class OpenRecords {
         int listed = report.getRecordsCount();
         boolean passedOver = listed > 0 && report.newestRecordStamp() > stampOf(lost.record());
         boolean listsAll = report.hasRecordsHeld() && report.getRecordsHeld() == listed;
+        // Commands rise across reboots too, so a boot that is under an older one came before.
+        long openStamp = report.getOpenRecord().stamp();
+        boolean straggler = openStamp != Stamp.NONE && openStamp < stampOf(lost.record());
         return passedOver
                 || (listsAll
+                        && !straggler
                         && report.getBootId() != lost.bootId()
                         && heardMillis - lost.heardMillis() >= PATIENCE_MILLIS);
     }

@@ -127,4 +127,15 @@ class OpenRecordsTest {
         assertThat(hear(report(3, record(7, 100)), 9_000))
                 .containsExactly(asHeard(5, 900), asHeard(6, 300), record(7, 100));
     }
+
+    @Test
+    void norDoesOneThatComesAfterALongSilence() {
+        assertThat(hear(report(9).setOpenRecord(record(2, 300)), LATER)).isEmpty();
+    }
+
+    @Test
+    void norOneThatFollowsTheClosedRecordBeforeThatIsStored() {
+        hear(report(1, record(5, 2_000)), LATER);
+        assertThat(hear(report(9), LATER + 300)).isEmpty();
+    }
 }
