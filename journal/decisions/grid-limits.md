@@ -56,7 +56,7 @@ The first version ran 84 families with 400 units, 8 of 16 areas at 20% and 4 see
 A limit that is loaded as it starts is reached by real hardware in 3.2 to 4.3 s.
 
 Drills of `grid-limits` with 8,000 units in 4 pools, before the fix for zero limits: ideal hardware (seed 902) was over for 1.0 s at most and delivered 100%;
-real hardware (seed 901) had the 7.1 s above, and delivered 98.6%.
+real hardware (seed 901) had the 7.1 s above, and delivered 98.6%. After the fix, real hardware was never over, on seed 901 or on the new 903, whose zero limit began at 95 s. Both delivered 98.6%.
 
 **CPU.** The lab with 5,000 units for 400 s on a quiet machine, in seconds of user time, simulator included. 068bdf11 ignores the scenario's limits, and 1f72c152 keeps them.
 
