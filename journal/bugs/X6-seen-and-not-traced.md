@@ -66,7 +66,7 @@ None of these has a fix or a test.
 | C19 | drill `calm`, real, 9703 | Power overshot by 11.9% with no fault. | The simulator was up to 1.2 s behind. The run's files were not kept. |
 | none | the market's world, seed 462 | Power seemed to return after `operator_silent`. | 0.5.0 passes that seed. It looks like [P19](P19-beyond-the-schedule.md). |
 | none | `thousand-pools` | Two drills of three did not finish. | See [one judge](../decisions/one-judge.md). |
-| D2, D6 | 11010, 11015, 11017, 11018, 12013, 12015 | Bounds were up to 48% too wide for energy, and 57% for a shortfall. | The truth lay within them. 5d42f7e7 states bounds as wide from the record of 12015. |
+| D2, D6 | 11010, 11015, 11017, 11018, 12013, 12015, 13011, 13013 | Bounds were up to 48% too wide for energy, and 57% for a shortfall. | The truth lay within them. 5d42f7e7 states bounds as wide from the record of 12015. |
 | C15 | `staged`, 11027 | Two sound nodes streamed an `unconfirmed` for `seq` 83 under epoch 29, which went to `seq` 87. | It was raised 0.13 s after the third node woke with `seq` 83 in its socket, so it seems to be that node's, passed on. The promise allows that node the epoch. The check goes by the stream. |
 | C24 | `rejoin`, 11005 | A marked notice came 0.24 s after one that a shard's setpoints were not known to be stored. | Power stayed off its target for 8 s more. |
 | C50 | 11010, 11022 | One episode had two ids, 101 and 28 ms apart. | Each time a node raised `no_coordinator` with no fault near, on busy cores. |
@@ -93,6 +93,28 @@ On a46c8286, 6 of 3,039 seeds of the node world failed, from 100001 on. So did 3
 | `PAID` | 103001 | A statement failed the check of its bounds. | True upward energy was 0.01 Wh over its high bound, of 96 Wh. |
 | `RECOVERS` | market 244, 2634, 3065 | A marked notice seemed to be the last word on a sound pool. | The check's fault. Meters were late, and each target ended as `unproved` after 30 s, which the check does not read. |
 | `TRUE_NOTICES` | market 3096 | A repeated `short` stated 149 kW, where at least 189 lacked. | Seven units had tripped, and one of two shards was out of reach. |
+| C11, F1, F2 | `answers`, 13004 | As in 12006, no `short` came within 10 s, and units that never followed were not listed. | Nothing more. |
+| C53 | `moves`, 13005 | Power stayed 86 and 21 kW off two targets in a row, with no alarm in time. | It may be [issue N30](../../docs/known-issues.md). |
+| D84 | `moves`, 13005 | With `resettle=true`, all five nodes gave another series than the one read before. On the first, the bounds of one second in 383 differed by 3 W. | That second lay 11 s before the end, so a late record may have come between the reads. That is not shown. |
+| C50 | `local`, 13007 | One episode had two ids, 108 ms apart. | One was a `no_coordinator`, as in 11010. |
+| C9 | `staged`, 13010 | A `short` gave 959 kW, and power lacked 2,340. | Its bounds were 785 to 3,915. The target was five times what was sold, and was answered `unknown`. |
+| E4 | `staged`, 13010 | With one slow disk, one target of 18 took 1.56 s to be accepted. | As in 11027, that is about one slow sync. This time the machine was far less busy, and the audit did not stall. |
+
+## Grid limits
+
+The audit has no check of these. Each area's true power was judged from the simulator's samples, by a script that shares nothing with the drill's checker. Like that, it allows 3%, or 10 W.
+
+The drills are `grid-limits` with 6,000 real units in 100 areas, and six more faults: a pause, two partitions, an empty disk, an old disk, and a kill of all nodes.
+The run by hand had 300 real units in two pools, and six areas. Units changed area and pool, all nodes were killed, and then a backup was restored on empty disks.
+
+| run | commit | limits above zero | limits of zero |
+| --- | --- | --- | --- |
+| drill, 13101 | 3e028f32 | Kept. At most 92% was used. | **Broken.** One was passed for 6.0 s, by up to 30 W. |
+| by hand, 13102 | 3e028f32 | Kept. They were passed for up to 2.6 s, when loaded or when a loaded unit joined the area. | **Broken.** One that was loaded 22 s ahead was passed for 7.4 s, by up to 124 W. One that began at once was passed until 17.2 s after it was confirmed, and later for 6.3 s, half of it after a loaded unit joined. |
+| drill, 13101, after the fix in bee9955f | 0463b5f3 | Kept. In the first 3 s, one was passed by 50% and for 1.1 s. | Kept, and never passed. |
+| drill, 13103, with 0.15 for the level of 0.2 | 0463b5f3 | Kept. In the first 4 s, some were passed by up to 110% and for up to 2.6 s. A drill loads its limits just before it starts. | Kept. One was passed for up to 2.9 s, by 93 W. |
+
+Of 31 tables, each was loaded whole or refused with its cause. `limits withdraw` with a reference that does not exist says `1 unchanged` and exits with 0, so a slip leaves the limit standing.
 
 ## Checks that were wrong
 
