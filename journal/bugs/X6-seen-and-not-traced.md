@@ -94,11 +94,12 @@ On a46c8286, 6 of 3,039 seeds of the node world failed, from 100001 on. So did 3
 | `RECOVERS` | market 244, 2634, 3065 | A marked notice seemed to be the last word on a sound pool. | The check's fault. Meters were late, and each target ended as `unproved` after 30 s, which the check does not read. |
 | `TRUE_NOTICES` | market 3096 | A repeated `short` stated 149 kW, where at least 189 lacked. | Seven units had tripped, and one of two shards was out of reach. |
 | C11, F1, F2 | `answers`, 13004 | As in 12006, no `short` came within 10 s, and units that never followed were not listed. | Nothing more. |
-| C53 | `moves`, 13005 | Power stayed 86 and 21 kW off two targets in a row, with no alarm in time. | It may be [issue N30](../../docs/known-issues.md). |
+| C53 | 13005, 13016, 13017 | Power stayed 21 to 86 kW off four targets, with no alarm in time. | It may be [issue N30](../../docs/known-issues.md). But no run from 12001 to 12025 had it, so a regression is not ruled out. |
 | D84 | `moves`, 13005 | With `resettle=true`, all five nodes gave another series than the one read before. On the first, the bounds of one second in 383 differed by 3 W. | That second lay 11 s before the end, so a late record may have come between the reads. That is not shown. |
 | C50 | `local`, 13007 | One episode had two ids, 108 ms apart. | One was a `no_coordinator`, as in 11010. |
 | C9 | `staged`, 13010 | A `short` gave 959 kW, and power lacked 2,340. | Its bounds were 785 to 3,915. The target was five times what was sold, and was answered `unknown`. |
 | E4 | `staged`, 13010 | With one slow disk, one target of 18 took 1.56 s to be accepted. | As in 11027, that is about one slow sync. This time the machine was far less busy, and the audit did not stall. |
+| `kept-over` | `changes`, 13012 | A unit that had moved and handed in its records was not commanded again while the check waited. | No record was lost. The machine was busy. |
 
 ## Grid limits
 
@@ -113,6 +114,7 @@ The run by hand had 300 real units in two pools, and six areas. Units changed ar
 | by hand, 13102 | 3e028f32 | Kept. They were passed for up to 2.6 s, when loaded or when a loaded unit joined the area. | **Broken.** One that was loaded 22 s ahead was passed for 7.4 s, by up to 124 W. One that began at once was passed until 17.2 s after it was confirmed, and later for 6.3 s, half of it after a loaded unit joined. |
 | drill, 13101, after the fix in bee9955f | 0463b5f3 | Kept. In the first 3 s, one was passed by 50% and for 1.1 s. | Kept, and never passed. |
 | drill, 13103, with 0.15 for the level of 0.2 | 0463b5f3 | Kept. In the first 4 s, some were passed by up to 110% and for up to 2.6 s. A drill loads its limits just before it starts. | Kept. One was passed for up to 2.9 s, by 93 W. |
+| by hand, 13102, after the fix | 0463b5f3 | Kept. They were passed for up to 2.8 s. | **Broken.** The one loaded ahead was passed for 4.9 s, by up to 50 W. The other was passed until 17.3 s, and later for 4.4 s by 24 W. The manual now states this of a late limit. |
 
 Of 31 tables, each was loaded whole or refused with its cause. `limits withdraw` with a reference that does not exist says `1 unchanged` and exits with 0, so a slip leaves the limit standing.
 
