@@ -18,6 +18,9 @@ figures of their time. The [docs](../docs/README.md) describe today.
 - [Loads that cancel each other come off at their own pace](decisions/no-fighting.md)
 - [A pool that is on course keeps a command in reserve](decisions/a-command-in-reserve.md)
 - [Evidence of a trip](decisions/trip-evidence.md)
+- [Coarse steps](decisions/coarse-steps.md)
+- [A grid limit becomes a quota for each unit](decisions/grid-limits.md)
+- [Slow units first](decisions/slow-first.md)
 
 ## Real batteries
 
@@ -65,6 +68,7 @@ figures of their time. The [docs](../docs/README.md) describe today.
 - [A fence window that follows the links](decisions/fence-window.md)
 - [Shared files that are missing, and a slow disk beside a dead node](decisions/missing-and-slow-syncs.md)
 - [One measure of strain, and a fixed order of shedding](decisions/shedding.md)
+- [Old targets on starved nodes](decisions/no-old-target.md)
 
 ## Shards and scale
 
@@ -101,6 +105,8 @@ figures of their time. The [docs](../docs/README.md) describe today.
 - [The estimator: a short way, and no single row](decisions/one-row.md)
 - [Rehearsing before a node starts](decisions/rehearsal.md)
 - [A survey that follows what changed](decisions/running-survey.md)
+- [Full size](decisions/full-size.md)
+- [One bucket for a small pool, and what a starved node spends](decisions/one-bucket.md)
 
 ## The record and money
 
@@ -134,6 +140,7 @@ figures of their time. The [docs](../docs/README.md) describe today.
 - [A change counts from when the pool's log takes it](decisions/the-pool-dates-a-change.md)
 - [The control room's orders](decisions/orders.md)
 - [The cluster runs a test, and the clock ends it](decisions/prequalification.md)
+- [Where grid limits are kept](decisions/limits-in-the-catalog.md)
 
 ## Interfaces
 
@@ -155,6 +162,9 @@ figures of their time. The [docs](../docs/README.md) describe today.
 - [The lab as a gate](decisions/lab-gate.md)
 - [A cheaper simulator](decisions/simulator-cost.md)
 - [One seeded world runs the whole node](decisions/node-world.md)
+- [The quality of control is a figure with a ceiling](decisions/ceilings.md)
+- [Figures of earlier code](decisions/earlier-figures.md)
+- [Losing power on real machines](decisions/real-machines.md)
 
 ## Bugs of 0.4.0
 
@@ -321,34 +331,34 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P3b: A drill exported its record while the pool still wound down](bugs/P3b-export-before-rest.md)
 - [P3c: Power strayed after a schedule had ended](bugs/P3c-end-of-a-schedule.md)
 - [P3d: With no majority after a jump, power strayed as setpoints ran out (partly open)](bugs/P3d-holds-that-end-unevenly.md)
-- [P3e: Power strayed when a second coordinator was lost in a wind-down (partly open)](bugs/P3e-two-successors-in-a-wind-down.md)
-- [P4: Overshoot with no fault, and beyond the award (partly open)](bugs/P4-overshoot-without-fault.md)
+- [P3e: Power strayed when a second coordinator was lost in a wind-down (now a figure)](bugs/P3e-two-successors-in-a-wind-down.md)
+- [P4: Overshoot with no fault, and beyond the award (now a figure)](bugs/P4-overshoot-without-fault.md)
 - [P4b: Units that follow again came on top of their substitutes](bugs/P4b-units-that-follow-again.md)
-- [P4c: A pool stayed well short of its award after a reversal (partly open)](bugs/P4c-short-of-the-award.md)
-- [P4d: Units that follow again during a reversal overshoot (partly open)](bugs/P4d-following-again-in-a-reversal.md)
-- [P4e: A small real pool misses targets at which the signal turns (open)](bugs/P4e-targets-at-a-turn.md)
-- [P4f: A small pool is off its schedule after the last target is ramped down (open)](bugs/P4f-off-a-schedule-after-a-fall.md)
-- [P4g: Units with no lag overshoot a pool's first large move (open)](bugs/P4g-units-with-no-lag.md)
-- [P23: A tripped maker is covered a little late (open)](bugs/P23-a-late-cover.md)
+- [P4c: A pool stayed well short of its award after a reversal (now a figure)](bugs/P4c-short-of-the-award.md)
+- [P4d: Units that follow again during a reversal overshoot (now a figure)](bugs/P4d-following-again-in-a-reversal.md)
+- [P4e: A small real pool misses targets at which the signal turns (now a figure)](bugs/P4e-targets-at-a-turn.md)
+- [P4f: A small pool is off its schedule after the last target is ramped down (now a figure)](bugs/P4f-off-a-schedule-after-a-fall.md)
+- [P4g: Units with no lag overshoot a pool's first large move (now a figure)](bugs/P4g-units-with-no-lag.md)
+- [P23: A tripped maker is covered a little late (now a figure)](bugs/P23-a-late-cover.md)
 - [P22: With the shortest fence, a failover can leave the corridor](bugs/P22-the-shortest-fence.md)
 - [P5: A meter's lag of over 10 s was accepted and cut](bugs/P5-very-late-meters.md)
 - [P6: `covered` and the power in time offered power that was not there](bugs/P6-power-in-time.md)
 - [P6b: Trial loads made a pool of sleepers stray at a target of zero](bugs/P6b-sleepers-strayed-at-zero.md)
 - [P6c: A sound, idle pool is `uncovered` until it has had targets](bugs/P6c-idle-pool-uncovered.md)
 - [P6d: Sleepers overshot a small target as they woke](bugs/P6d-sleepers-overshot-a-small-target.md)
-- [P6e: Other pools of sleepers still overshoot a small target (open)](bugs/P6e-other-sleepers-overshoot.md)
+- [P6e: Other pools of sleepers still overshoot a small target (now a figure)](bugs/P6e-other-sleepers-overshoot.md)
 - [P7: The list of troubles named sound units, and missed broken ones](bugs/P7-troubles.md)
 - [P7b: A sound unit was listed on its way to a higher setpoint](bugs/P7b-listed-on-its-way.md)
 - [P7c: Sound units were still listed as not following](bugs/P7c-listed-on-one-reading.md)
 - [P7d: Units that never follow, and are never listed](bugs/P7d-never-listed.md)
 - [P7e: Two ways in which a sound unit was taken to have failed](bugs/P7e-sound-units-failed.md)
-- [P7f: Test loads cost notices (partly fixed)](bugs/P7f-test-loads-cost-notices.md)
+- [P7f: Test loads cost notices (now a figure)](bugs/P7f-test-loads-cost-notices.md)
 - [P7g: A maker that never followed went unnamed](bugs/P7g-a-dead-maker-unnamed.md)
 - [P8: One log was given more units than it could steer](bugs/P8-size-of-one-log.md)
 - [P9: False reports drew a setpoint of four times the nameplate](bugs/P9-claimed-setpoint.md)
 - [P9b: A weak unit got a setpoint beyond its rating](bugs/P9b-setpoints-of-weak-units.md)
 - [P18: A retired unit got a second zero](bugs/P18-a-second-zero-for-a-retired-unit.md)
-- [P19: Power can pass the schedule after the operator falls silent (open)](bugs/P19-beyond-the-schedule.md)
+- [P19: Power can pass the schedule after the operator falls silent (now a figure)](bugs/P19-beyond-the-schedule.md)
 - [P21: A pool of sleepers offers more than comes in time](bugs/P21-sleepers-are-overrated.md)
 - [P1g: A pool overshoots when all its reports are nearly 4 s late](bugs/P1g-reports-at-the-edge-of-silence.md)
 - [P24: A strained successor took its units for silent](bugs/P24-thinned-reports-at-a-takeover.md)

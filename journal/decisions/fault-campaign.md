@@ -103,6 +103,6 @@ their repair.
 
 ## The runs of 0.2.0
 
-Seeds 916 to 922 ran at 3f47274, and 922 to 926 at 9ca645d. [Figures](../../docs/figures.md#faults-on-nodes) has the totals. Seed 922 broke promise 3 in the
+Seeds 916 to 922 ran at 3f47274, and 922 to 926 at 9ca645d. [Figures](earlier-figures.md#faults-on-nodes) has the totals. Seed 922 broke promise 3 in the
 first batch, through [a coordinator that slept with its majority](late-targets.md#a-coordinator-that-slept-with-its-majority). Timing is real, so its passing in the
 second is weak evidence, and a test has the case. The misses at failovers and lost holders in these runs were not traced.

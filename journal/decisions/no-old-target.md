@@ -1,4 +1,4 @@
-# A starved pool follows no old target
+# Old targets on starved nodes
 
 **Problem.** Overloaded pools overshot by 28 to 129%, and nobody knew why. In a drill of `overload-small-pools` the worst came 4 to 6 s after the processor was cut, as the last commands ran out.
 The lab then separated the causes. Its nodes' routine work waits 100 ms, and from 44 s on targets are lost: unread, or refused at the door.
@@ -22,3 +22,6 @@ So the second is left out only while setpoints are within two bands of the targe
 
 **Costs.** An operator who really skips a beat loses power from a starved pool, with a warning. On a sharp signal (20 seeds) a crowded pool of three buckets delivers 85% against 89%, and strays by 3.3% against 2.3%. With one bucket that is 90% and 4.3%.
 Holds that were given before a node knew of its strain are not shortened.
+
+**Real processes did not bear the lab out.** In one drill each of `overload-small-pools`, on a busy machine, 22 pools overshot by over 3% against 31 before. But the worst was 51% against 43, stray power 9.3% against 2.3, and only 5% of targets were accepted either way.
+The overshoot that is left comes 4 to 6 s after the cut, and again on recovery. Retries had opened about 400 threads, and compilers took a quarter of a starved node's time.
