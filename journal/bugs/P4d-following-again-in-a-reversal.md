@@ -20,6 +20,7 @@ Units with late meters go on learning, since their ceilings are often false. The
 **A second cause.** A unit that stops just before the reversal is never seen to fall short, and passed for slow. One that then stood at zero passed for resting before a change of sign. Its load stayed on it, in no forecast, and was given to others too (seed 841: 20%).
 
 **Second fix.** For 6 s after a sudden loss that only meters show, no reading teaches a unit's response, or a stall where none is known.
+A planner's first 15 s are exempt, since slow units' first move looks like such a loss. Without that, as in the table, 40 splits with no fault missed 35 targets where they had missed 30.
 
 | runs over 3%, and the worst | ignoring from 0.9 s before | from 0.13 s before |
 | --- | --- | --- |

@@ -25,6 +25,9 @@ public final class SuddenLoss {
     /** A unit that was struck too has shown it by then, even if a reversal hid it at first. */
     private static final double HIDDEN_SECONDS = 6;
 
+    /** To a planner this young, slow units seem to lose power in their first move. It needs just those readings. */
+    private static final double UNTAUGHT_SECONDS = 15;
+
     // By when the reports were made.
     private final int[] reports = new int[BINS];
     private final int[] losses = new int[BINS];
@@ -68,7 +71,10 @@ public final class SuddenLoss {
 
     /** Whether any unit may have stopped following at this time, though its readings have yet to show that. */
     boolean mayHideMore(double atSeconds) {
-        return incident != null && !incident.stated() && atSeconds < incident.onsetSeconds() + HIDDEN_SECONDS;
+        return incident != null
+                && !incident.stated()
+                && incident.onsetSeconds() > UNTAUGHT_SECONDS
+                && atSeconds < incident.onsetSeconds() + HIDDEN_SECONDS;
     }
 
     /** A replica that makes no plans must judge by the clock, since ceilings are presumed soon after a loss or never. */
