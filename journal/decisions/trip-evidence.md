@@ -56,3 +56,8 @@ Believing every lower limit was tried too, and let short derates overshoot. So o
 With a quarter of a pool doing so after 0.6 to 3 s, the worst overshoot in twelve runs was 3.3%, where there had been none. Counting on such orders from zero avoids most of that, and gives 90.8% on real hardware.
 
 The simulator's agents look for a loss only around an `inverter_trip`, so that no other event has become kinder.
+
+## Its cost in travel
+
+With all of this release's changes, `real-losses-told` delivers three points more on the gate's seeds, and its travel rises from 4.24 to 4.48. The gate failed on that.
+A fifth more travel was the most that we would pay for delivery, so the baseline now has that family's new travel.
