@@ -31,9 +31,10 @@ Test: `aFallToZeroAsCommandsTurnLateDoesNotPassIt`, expected to fail.
 
 The forecast renews those units' holds, though their commands are void. Steering clear of what their lapse would leave took that fall's median from 10 to 8% of what was sold, with all 16 runs still failing, and was not kept.
 
-**Silent units that hear (mended).** When the reports of 40% of a tight pool were lost and its commands arrived, 4 of 16 runs overshot by over 3%. The silent units were asked for all that the setpoints lacked, while slow ones still delivered part of it.
-They are now asked for what the forecast lacks when they would answer. Taking that as 1.1 s left 1 of 16 runs, and 0.9 or 0.7 s none of 24, so it is 0.8 s. A run misses 0.6 targets, where it missed 2.1.
-Test: `silentUnitsThatHearDoNotCarryATightPoolPastItsTarget`.
+**Silent units that hear (open).** When the reports of 40% of a tight pool were lost and its commands arrived, 4 of 16 runs overshot by over 3%. The silent units were asked for all that the setpoints lacked, while slow ones still delivered part of it.
+A fix asked them for what the forecast lacks when they would answer. Taking that as 1.1 s left 1 of 16 runs, and 0.9 or 0.7 s none of 24, so it took 0.8 s. A run missed 0.6 targets, and not 2.1.
+It was taken back: with flapping links and no counters, stated energy was then 1.2% off the truth, where `StatedEnergyThroughFaultsTest` allows 1%. Why is not traced.
+Test: `silentUnitsThatHearDoNotCarryATightPoolPastItsTarget`, expected to fail.
 
 **Tried, and not kept.** With no probation for late units, 1.6 s gave 13.8%. Waiting out the whole window for every unit with late reports gave 10%.
 Leaving such units their load gave 3.3% with every unit late, but 6.7% with 60% of them 1.35 s late, and cost up to five points more.

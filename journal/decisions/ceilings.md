@@ -15,3 +15,5 @@ The worst run's is half as much again as the worst seen. Three are tighter: P23 
 **P19** showed in about one market world in 300, and moved with each change of timing. Its figure is from the lab: twelve real units under a step of their schedule. The world's check is as it was.
 
 **Cost.** About three CPU-minutes of tests. A loss of under four standard errors passes, which for the longest tails is twice the mean.
+
+P4d's ceiling alone is set from the code that has its fix.

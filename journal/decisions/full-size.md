@@ -77,3 +77,15 @@ It has not run at full size, so growth is unknown. Statements are made pool afte
 ## What failed
 
 Promoting a node's survivors at once (`MaxTenuringThreshold=1`), since copying was a quarter of its collecting. At 120,000 units, one run each on a busy machine, three nodes paused for 1.6 s against 1.3, so it was taken back. It was not tried at full size.
+
+## All of it together
+
+400,000 real units on three nodes, seed 8877, in turn on a quiet machine of 32 vCPU. Every run delivered 100%. The changes were not timed one by one, and false alarms were not compared.
+
+| | a46c8286 | 89a2d85c |
+| --- | --- | --- |
+| thousand units for each busy core | 88.5, 97.3, 97.2 | 92.4, 97.2, 92.0 |
+| p99 away from faults, ms | 93, 51, 60 | 44, 59, 72 |
+| the simulator, ns | 7,201, 7,093, 7,053 | 6,812, 6,744, 6,937 |
+
+So the nodes gained nothing that can be measured, and the simulator 4%.
