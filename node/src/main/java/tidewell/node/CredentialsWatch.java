@@ -1,9 +1,7 @@
 package tidewell.node;
 
-import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -14,6 +12,7 @@ import tidewell.node.runtime.Sockets;
 import tidewell.protocol.Background;
 import tidewell.web.WebServer;
 import tidewell.web.identity.Credentials;
+import tidewell.web.identity.Distrust;
 
 /** Takes up replaced TLS files, and ends the connections of certificates that no longer hold. */
 final class CredentialsWatch implements AutoCloseable {
@@ -31,12 +30,12 @@ final class CredentialsWatch implements AutoCloseable {
 
     CredentialsWatch(Credentials credentials, RevokedSerials revoked, List<Sockets> ports) {
         this.revoked = revoked;
-        revoked.store(credentials.revoked());
+        revoked.store(credentials.distrust());
         this.credentials = credentials;
         sweep = () -> {
             ports.forEach(Sockets::closeUntrusted);
             web.ifPresent(WebServer::closeUntrusted);
-            revoked.store(credentials.revoked());
+            revoked.store(credentials.distrust());
         };
         every(EXPIRY_EVERY_SECONDS, sweep);
         every(FILES_EVERY_SECONDS, () -> {
@@ -52,17 +51,21 @@ final class CredentialsWatch implements AutoCloseable {
         web = Optional.of(server);
     }
 
-    Set<BigInteger> revoked() {
-        return credentials.revoked();
+    Distrust distrust() {
+        return credentials.distrust();
     }
 
-    /** Says whether they are now refused, and stored. They are not while the node's own files are broken, or among them. */
-    CompletableFuture<Boolean> revoke(Set<BigInteger> serials) {
+    boolean rulesOut(Distrust other) {
+        return credentials.rulesOut(other);
+    }
+
+    /** It holds from now on. Says whether the revocations are stored too. */
+    CompletableFuture<Boolean> ruleOut(Distrust more) {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    credentials.refresh(serials);
+                    credentials.refresh(more);
                     sweep.run();
-                    return revoked.stored().containsAll(serials);
+                    return revoked.stored().revoked().containsAll(more.revoked());
                 },
                 timer);
     }

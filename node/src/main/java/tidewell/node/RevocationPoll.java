@@ -2,7 +2,6 @@ package tidewell.node;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -11,9 +10,11 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import tidewell.node.RevocationRoutes.Serials;
 import tidewell.node.peer.Calls;
 import tidewell.protocol.Loop;
+import tidewell.web.identity.Distrust;
+import tidewell.web.identity.Revocation;
+import tidewell.web.identity.Serials;
 
 /**
  * Learns from a few other nodes what is revoked, so that a node that was away, is new or lost its disk revives nobody. A
@@ -22,7 +23,7 @@ import tidewell.protocol.Loop;
  */
 final class RevocationPoll {
     /** @param revoked empty if the asker has the same */
-    record Answer(Serials revoked, boolean informed) {}
+    record Answer(Serials revoked, Set<String> confined, boolean informed) {}
 
     /** The question is a digest of what the asker has. */
     private static final Calls.Kind<String, Answer> REVOKED = new Calls.Kind<>("revoked", String.class, Answer.class);
@@ -32,7 +33,7 @@ final class RevocationPoll {
     private static final long GAP_MILLIS = 1_000;
     private static final long UNINFORMED_GAP_MILLIS = 100;
 
-    private record Digest(Set<BigInteger> of, String text) {}
+    private record Digest(Set<Revocation> of, String text) {}
 
     private final CredentialsWatch watch;
     private final Calls calls;
@@ -49,8 +50,10 @@ final class RevocationPoll {
         calls.answer(REVOKED, theirs -> {
             // Read before the list, so that it speaks for no less than that.
             boolean whole = informed.isDone();
-            Set<BigInteger> own = theirs.equals(digest()) ? Set.of() : watch.revoked();
-            return CompletableFuture.completedFuture(new Answer(Serials.of(own), whole));
+            Set<Revocation> own =
+                    theirs.equals(digest()) ? Set.of() : watch.distrust().revoked();
+            return CompletableFuture.completedFuture(
+                    new Answer(Serials.of(own), watch.distrust().confined(), whole));
         });
     }
 
@@ -91,12 +94,10 @@ final class RevocationPoll {
 
     private void ask(int node) {
         var _ = calls.ask(node, REVOKED, digest(), PATIENCE).thenCompose(answer -> {
-            Set<BigInteger> theirs = answer.revoked().numbers();
-            var taken = watch.revoked().containsAll(theirs)
-                    ? CompletableFuture.completedFuture(true)
-                    : watch.revoke(theirs);
+            var theirs = new Distrust(answer.revoked().revocations(), answer.confined());
+            var taken = watch.rulesOut(theirs) ? CompletableFuture.completedFuture(true) : watch.ruleOut(theirs);
             return taken.thenRun(() -> {
-                if (watch.revoked().containsAll(theirs)) {
+                if (watch.rulesOut(theirs)) {
                     heard.add(node);
                     if (answer.informed()) {
                         informed.complete(true);
@@ -107,10 +108,10 @@ final class RevocationPoll {
     }
 
     private String digest() {
-        Set<BigInteger> revoked = watch.revoked();
+        Set<Revocation> revoked = watch.distrust().revoked();
         Digest known = digest;
         if (!known.of().equals(revoked)) {
-            byte[] listed = String.join(",", Serials.of(revoked).serials()).getBytes(US_ASCII);
+            byte[] listed = Serials.of(revoked).toString().getBytes(US_ASCII);
             known = new Digest(revoked, UUID.nameUUIDFromBytes(listed).toString());
             digest = known;
         }

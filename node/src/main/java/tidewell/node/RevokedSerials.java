@@ -1,57 +1,76 @@
 package tidewell.node;
 
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.input.Durable;
+import tidewell.web.identity.Credentials;
+import tidewell.web.identity.Distrust;
+import tidewell.web.identity.Revocation;
 
 /**
- * Every revocation that this node has seen, kept in its data folder, so that an older {@code crl.pem} and a restart
- * revive nobody. It only adds to that list, so a disk that fails here stops nothing.
+ * Every revocation that this node has seen, and the authorities that its table has named, kept in its data folder, so that
+ * older files and a restart allow nothing again. It only adds to those files, so a disk that fails here stops nothing.
  */
 final class RevokedSerials {
     private static final String FILE = "revoked.txt";
-    private static final String HEADER = "tidewell-revoked 1\n";
+    private static final String HEADER = "tidewell-revoked 2";
+    private static final String HEADER_WITHOUT_ISSUERS = "tidewell-revoked 1";
+    private static final String CONFINED = "confined ";
     private static final Logger LOG = LoggerFactory.getLogger(RevokedSerials.class);
 
     private final Path file;
-    private Set<BigInteger> stored = Set.of();
+    private Distrust stored = Distrust.NONE;
+    private boolean lacksIssuers;
 
     RevokedSerials(Path data) {
         file = data.resolve(FILE);
         try {
             List<String> lines = Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
-            stored = lines.stream()
-                    .filter(line -> line.matches("[0-9a-f]+"))
-                    .map(line -> new BigInteger(line, 16))
-                    .collect(Collectors.toUnmodifiableSet());
+            lacksIssuers = lines.contains(HEADER_WITHOUT_ISSUERS);
+            stored = new Distrust(
+                    lines.stream()
+                            .flatMap(line -> Revocation.parse(line).stream())
+                            .collect(Collectors.toSet()),
+                    lines.stream()
+                            .filter(line -> line.startsWith(CONFINED))
+                            .map(line -> line.substring(CONFINED.length()))
+                            .collect(Collectors.toSet()));
         } catch (IOException problem) {
             LOG.warn("{} cannot be read, so only crl.pem says what is revoked", file, problem);
         }
     }
 
-    Set<BigInteger> stored() {
+    Distrust stored() {
         return stored;
     }
 
-    void store(Set<BigInteger> serials) {
-        if (serials.equals(stored)) {
+    /** The identity in this folder, which refuses all that is stored. */
+    Credentials load(Path tls) {
+        return Credentials.load(
+                tls, lacksIssuers ? Distrust.of(Credentials.attributed(stored.revoked(), tls)) : stored);
+    }
+
+    void store(Distrust distrust) {
+        if (distrust.equals(stored) && !lacksIssuers) {
             return;
         }
-        String text = serials.stream()
+        String text = Stream.concat(
+                        distrust.revoked().stream().map(Revocation::toString),
+                        distrust.confined().stream().map(key -> CONFINED + key))
                 .sorted()
-                .map(serial -> serial.toString(16) + "\n")
-                .collect(Collectors.joining("", HEADER, ""));
+                .map(line -> line + "\n")
+                .collect(Collectors.joining("", HEADER + "\n", ""));
         try {
             Durable.write(file.resolveSibling(FILE + ".new"), text.getBytes(StandardCharsets.US_ASCII), file);
-            stored = serials;
+            stored = distrust;
+            lacksIssuers = false;
         } catch (IOException problem) {
             LOG.warn("{} cannot be written, which is tried again later: {}", file, problem.toString());
         }

@@ -22,6 +22,7 @@ import tidewell.web.identity.Authority;
 import tidewell.web.identity.Credentials;
 import tidewell.web.identity.Identity;
 import tidewell.web.identity.Role;
+import tidewell.web.identity.Serials;
 import tools.jackson.databind.JsonNode;
 
 @Timeout(60)
@@ -66,6 +67,10 @@ class RevocationTest {
             };
             cluster.start(0, 1, 2);
             cluster.enrol(Credentials.load(admin));
+            var odd = new Serials(List.of("-75bcd15", "f".repeat(60)), null);
+            try (var client = new NodeClient(cluster.address(0), Credentials.load(admin))) {
+                client.post("/v1/revocations", odd, JsonNode.class);
+            }
             assertThat(new CommandLine(new BackupCommand()).execute(arguments)).isZero();
             cluster.stop(0, 1, 2);
             for (int node = 0; node < 3; node++) {
@@ -79,11 +84,40 @@ class RevocationTest {
             assertThat(new CommandLine(new RestoreCommand()).execute(arguments)).isZero();
 
             for (int node = 0; node < 3; node++) {
+                assertThat(new RevokedSerials(
+                                        NodeConfig.read(cluster.config(node)).data())
+                                .stored()
+                                .revoked())
+                        .containsAll(odd.revocations());
                 try (var client = new NodeClient(cluster.address(node), viewer)) {
                     assertThatThrownBy(() -> client.get("/v1/health", JsonNode.class))
                             .hasMessageContaining("is revoked");
                 }
             }
+        }
+    }
+
+    @Test
+    void numbersThatWereStoredWithoutTheirIssuersStayRevoked(@TempDir Path folder) throws IOException {
+        Authority authority = Authority.create(folder.resolve("pki"));
+        Path own = authority.issue(Identity.node(0), List.of("127.0.0.1"));
+        Credentials viewer = Credentials.load(authority.issue(new Identity(Role.VIEWER, "ann", Set.of()), List.of()));
+        String older = Files.readString(own.resolve("crl.pem"));
+        authority.revoke(Role.VIEWER, "ann", false);
+        String serial =
+                Serials.of(Credentials.load(own).distrust().revoked()).serials().getFirst();
+        Files.writeString(own.resolve("crl.pem"), older);
+        try (var cluster = new TestCluster(folder, 1, folder.resolve("pki"));
+                var client = new NodeClient(cluster.address(0), viewer)) {
+            cluster.start(0);
+            cluster.stop(0);
+            Path stored = NodeConfig.read(cluster.config(0)).data().resolve("revoked.txt");
+            Files.writeString(stored, "tidewell-revoked 1\n-75bcd15\n" + serial + "\n");
+
+            cluster.start(0);
+
+            assertThatThrownBy(() -> client.get("/v1/health", JsonNode.class)).hasMessageContaining("is revoked");
+            assertThat(stored).hasContent("tidewell-revoked 2\nany:-75bcd15\nany:" + serial);
         }
     }
 }

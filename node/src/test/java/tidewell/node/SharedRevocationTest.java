@@ -240,6 +240,7 @@ class SharedRevocationTest {
     private boolean isRevokedOnDisk() {
         return !new RevokedSerials(NodeConfig.read(cluster.config(2)).data())
                 .stored()
+                .revoked()
                 .isEmpty();
     }
 

@@ -116,7 +116,7 @@ record Conversation(
     private Identity identify(Exchange exchange) {
         return client.identity().get().orElseThrow(() -> {
             exchange.hangUpAfterwards();
-            return new HttpException(403, client.refusal());
+            return new HttpException(403, client.refusal().get());
         });
     }
 

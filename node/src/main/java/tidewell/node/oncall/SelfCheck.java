@@ -296,11 +296,11 @@ public final class SelfCheck {
     }
 
     private void checkCredentials(Credentials credentials, List<Finding> found) {
-        String renew = "Run `tidewell pki issue`, and copy the new folder over its tls folder.";
+        String renew = "Run `tidewell pki issue`, and copy the new cert.pem and key.pem into its tls folder.";
         credentials
                 .problem()
                 .ifPresent(problem -> found.add(Finding.warning(
-                        self + " keeps its earlier TLS files, because " + problem,
+                        self + " keeps some of its earlier TLS files, because " + problem,
                         "Put a complete set in its tls folder.")));
         if (credentials.own().isEmpty()) {
             found.add(Finding.critical("the certificate of " + self + " is revoked or expired", renew));

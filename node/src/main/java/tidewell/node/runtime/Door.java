@@ -48,7 +48,7 @@ public final class Door {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         if (tls != null) {
             InetAddress from = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-            lobby.enter(from, channel).ifPresent(Door::drop);
+            lobby.enter(from, channel).ifPresent(Sockets::drop);
             var _ = channel.closeFuture().addListener(_ -> leaveLobby(from, channel));
             var _ = tls.handshakeFuture().addListener(handshake -> {
                 if (handshake.isSuccess()) {
@@ -98,12 +98,6 @@ public final class Door {
     private void turnAway(Channel channel, String reason) {
         log.warn("closed the connection from " + channel.remoteAddress() + " to " + channel.localAddress() + ": "
                 + reason);
-        drop(channel);
-    }
-
-    /** Past the TLS handler, which would keep the channel open while it says goodbye. */
-    private static void drop(Channel channel) {
-        var first = channel.pipeline().firstContext();
-        var _ = first == null ? channel.close() : first.close();
+        Sockets.drop(channel);
     }
 }

@@ -15,6 +15,8 @@ import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.Attribute;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
@@ -28,6 +30,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidewell.web.Handshakes;
 import tidewell.web.Transport;
+import tidewell.web.identity.Admission;
 import tidewell.web.identity.Credentials;
 import tidewell.web.identity.Identity;
 
@@ -41,6 +44,8 @@ public final class Sockets implements AutoCloseable {
     private static final int BACKLOG = 16_384;
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
     private static final long HANDSHAKE_TIMEOUT_MILLIS = 5_000;
+
+    private static final AttributeKey<Admission> ADMISSION = AttributeKey.valueOf("admission");
 
     /** Makes a connection's handler of TLS, whose slow steps go to {@code steps}. */
     public interface Tls {
@@ -143,29 +148,44 @@ public final class Sockets implements AutoCloseable {
         };
     }
 
-    /** Who is at the other end of a connection that has carried data. Empty if its certificate no longer holds. */
+    /** Who is at the other end of a connection that has carried data. Empty if its certificate no longer holds, or has other rights than at first. */
     public Optional<Identity> identify(Channel channel) {
         if (credentials == null) {
             return Optional.of(Identity.LOCAL);
         }
         return Optional.ofNullable(channel.pipeline().get(SslHandler.class))
-                .flatMap(tls -> credentials.identify(tls.engine().getSession()));
+                .filter(tls -> tls.handshakeFuture().isSuccess())
+                .flatMap(tls -> admission(channel, tls, credentials).identity());
     }
 
-    /** Closes the connections whose certificates have expired or been revoked since their handshakes. */
+    private static Admission admission(Channel channel, SslHandler tls, Credentials own) {
+        Attribute<Admission> first = channel.attr(ADMISSION);
+        if (first.get() == null) {
+            first.setIfAbsent(new Admission(own, tls.engine().getSession()));
+        }
+        return first.get();
+    }
+
+    /** Closes the connections whose certificates have expired, been revoked or got other rights since their handshakes. */
     public void closeUntrusted() {
         for (Channel channel : connections) {
             SslHandler tls = channel.pipeline().get(SslHandler.class);
             if (tls != null
                     && tls.handshakeFuture().isSuccess()
                     && identify(channel).isEmpty()) {
-                close(channel);
+                drop(channel);
             }
         }
     }
 
     public static void close(Channel channel) {
         var _ = channel.close();
+    }
+
+    /** Past the TLS handler, which would keep the channel open while it says goodbye. */
+    static void drop(Channel channel) {
+        var first = channel.pipeline().firstContext();
+        var _ = first == null ? channel.close() : first.close();
     }
 
     /** A write that fails reaches the pipeline as an exception. */

@@ -1251,17 +1251,18 @@ paths:
       summary: The certificates that this node knows to be revoked, for `tidewell backup`
       responses:
         "200":
-          description: Their serial numbers, in hexadecimal.
-          content: {application/json: {schema: {type: object, properties: {serials: {type: array, items: {type: string}}}}}}
+          description: Their serial numbers in hexadecimal, and in `issuers` for each the SHA-256 of its authority's public key, or `any`.
+          content: {application/json: {schema: {type: object, properties: {serials: {type: array, items: {type: string}}, issuers: {type: array, items: {type: string}}}}}}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: revoke
       tags: [record]
       x-access: administer
       summary: Has every node refuse these certificates for good, for `tidewell restore`
+      description: Without `issuers`, each number is refused of any authority.
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, required: [serials], properties: {serials: {type: array, items: {type: string}}}}}}
+        content: {application/json: {schema: {type: object, required: [serials], properties: {serials: {type: array, items: {type: string}}, issuers: {type: array, items: {type: string}}}}}}
       responses:
         "200":
           description: The nodes that did not confirm it.

@@ -101,7 +101,8 @@ public final class Authority {
         return writing(root, () -> {
             KeyPair keys = Signer.newKeys();
             X509Certificate certificate = signer.certify(identity, keys.getPublic(), List.of(), DEFAULT_LIFE);
-            var set = KeySet.of(certificate, keys.getPrivate(), List.of(signer.certificate()), Set.of());
+            var issuers = new Issuers(List.of(signer.certificate()));
+            var set = KeySet.of(new Trust(certificate, issuers, IdentityTable.NONE, Distrust.NONE), keys.getPrivate());
             return new Credentials(set, null, List.of());
         });
     }

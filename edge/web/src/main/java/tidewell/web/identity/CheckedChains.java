@@ -1,9 +1,6 @@
 package tidewell.web.identity;
 
 import java.net.Socket;
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Set;
@@ -18,8 +15,6 @@ import javax.net.ssl.X509ExtendedTrustManager;
 final class CheckedChains extends X509ExtendedTrustManager {
     private static final int MAX_CHAINS = 200_000;
 
-    private record Digest(long first, long second, long third, long fourth) {}
-
     private final X509ExtendedTrustManager checks;
     private final Set<Digest> passed = ConcurrentHashMap.newKeySet();
 
@@ -29,7 +24,7 @@ final class CheckedChains extends X509ExtendedTrustManager {
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String kind, SSLEngine engine) throws CertificateException {
-        Digest digest = digest(chain);
+        Digest digest = Digest.of(chain);
         if (passed.contains(digest) && isCurrent(chain)) {
             return;
         }
@@ -58,19 +53,6 @@ final class CheckedChains extends X509ExtendedTrustManager {
             return true;
         } catch (CertificateException outOfDate) {
             return false;
-        }
-    }
-
-    private static Digest digest(X509Certificate[] chain) throws CertificateException {
-        try {
-            var sha = MessageDigest.getInstance("SHA-256");
-            for (X509Certificate certificate : chain) {
-                sha.update(certificate.getEncoded());
-            }
-            var bytes = ByteBuffer.wrap(sha.digest());
-            return new Digest(bytes.getLong(), bytes.getLong(), bytes.getLong(), bytes.getLong());
-        } catch (NoSuchAlgorithmException impossible) {
-            throw new IllegalStateException(impossible);
         }
     }
 

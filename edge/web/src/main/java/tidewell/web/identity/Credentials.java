@@ -7,15 +7,12 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -37,7 +34,7 @@ public final class Credentials {
 
     private final @Nullable Path folder;
     private final SSLContext context;
-    private final Map<String, X509Certificate> lastShown = new ConcurrentHashMap<>();
+    private final Expiries expiries = new Expiries();
     private volatile KeySet keys;
     private volatile @Nullable String problem;
     private volatile @Nullable LinkTls links;
@@ -51,13 +48,13 @@ public final class Credentials {
     }
 
     public static Credentials load(Path folder) {
-        return load(folder, Set.of());
+        return load(folder, Distrust.NONE);
     }
 
-    /** These serial numbers stay revoked, even if the folder's list is older or from another authority. */
-    public static Credentials load(Path folder, Set<BigInteger> revokedBefore) {
+    /** What was ruled out before stays so, even if the folder's files are older. */
+    public static Credentials load(Path folder, Distrust before) {
         List<String> versions = versionsIn(folder);
-        return new Credentials(KeySet.read(folder, revokedBefore), folder, versions);
+        return new Credentials(new FolderReading(folder).first(before), folder, versions);
     }
 
     private static List<String> versionsIn(Path folder) {
@@ -68,52 +65,29 @@ public final class Credentials {
     }
 
     /**
-     * Reads the folder again if it has changed. A set that is half copied or broken leaves the last good one in use.
+     * Reads the folder again if it has changed. A file that is half copied or broken leaves its last good content in use.
      *
-     * @return whether a new set is in use
+     * @return whether new files are in use, all or some
      */
     public boolean refresh() {
-        return refresh(Set.of());
+        return refresh(Distrust.NONE);
     }
 
-    /** As {@link #refresh()}, and these serial numbers are revoked too. */
-    public synchronized boolean refresh(Set<BigInteger> alsoRevoked) {
+    /** As {@link #refresh()}, and this is ruled out too, whatever the folder holds. */
+    public synchronized boolean refresh(Distrust also) {
         if (folder == null) {
             return false;
         }
         List<String> found = versionsIn(folder);
-        var revoked = new HashSet<>(keys.revoked());
-        if (!revoked.addAll(alsoRevoked) && found.equals(versions) && problem == null) {
+        if (rulesOut(also) && found.equals(versions) && problem == null) {
             return false;
         }
+        KeySet last = keys;
+        var reading = new FolderReading(folder);
+        keys = reading.after(last, also);
         versions = found;
-        try {
-            keys = checkedSuccessor(KeySet.read(folder, revoked));
-            problem = null;
-        } catch (InputException unusable) {
-            problem = unusable.getMessage();
-        }
-        return problem == null;
-    }
-
-    /** The JDK shows any certificate that it is given, so a wrong one would cost every new connection. */
-    private KeySet checkedSuccessor(KeySet next) {
-        if (next.own().equals(keys.own())) {
-            return next;
-        }
-        if (!next.stillTrusts(next.own())) {
-            throw new InputException(
-                    "the new certificate in " + folder + " is revoked, expired or from another authority");
-        }
-        if (!holder(next).equals(holder(keys))) {
-            throw new InputException(
-                    "the new certificate in " + folder + " is that of " + holder(next) + ", not of " + holder(keys));
-        }
-        return next;
-    }
-
-    private static String holder(KeySet set) {
-        return Identity.of(set.own()).map(Identity::toString).orElse("nobody");
+        problem = reading.problem().map(InputException::getMessage).orElse(null);
+        return problem == null || !keys.equals(last);
     }
 
     /** Why the files now in the folder are not the ones in use. */
@@ -123,16 +97,41 @@ public final class Credentials {
 
     /** Empty if the certificate is revoked, expired or not from a trusted authority. */
     public Optional<Identity> own() {
-        return identify(keys.own());
+        return keys.trust().identify(keys.trust().own());
     }
 
-    /** The serial numbers on every list that was ever in use here. */
-    public Set<BigInteger> revoked() {
-        return keys.revoked();
+    /** An authority that is not trusted here needs no confining. */
+    public boolean rulesOut(Distrust other) {
+        Trust trust = keys.trust();
+        return trust.distrust().revoked().containsAll(other.revoked())
+                && trust.issuers().all().stream()
+                        .map(Issuers.Issuer::key)
+                        .filter(other.confined()::contains)
+                        .allMatch(trust.distrust().confined()::contains);
+    }
+
+    /** All that was ever ruled out here. */
+    public Distrust distrust() {
+        return keys.trust().distrust();
+    }
+
+    /**
+     * Finds issuers for numbers that were stored without. One that a list in the folder has may also have been meant for
+     * any other authority there, but not for one that comes later. Any other number stays revoked for all.
+     */
+    public static Set<Revocation> attributed(Set<Revocation> numbers, Path folder) {
+        Trust trust = load(folder).keys.trust();
+        Set<BigInteger> listed =
+                trust.distrust().revoked().stream().map(Revocation::serial).collect(Collectors.toSet());
+        return numbers.stream()
+                .flatMap(number -> listed.contains(number.serial())
+                        ? trust.issuers().all().stream().map(it -> new Revocation(it.key(), number.serial()))
+                        : Stream.of(number))
+                .collect(Collectors.toSet());
     }
 
     public Instant expiry() {
-        return keys.own().getNotAfter().toInstant();
+        return keys.trust().own().getNotAfter().toInstant();
     }
 
     /** For clients and servers alike. */
@@ -203,9 +202,8 @@ public final class Credentials {
     public Optional<Identity> identify(SSLSession session) {
         try {
             var certificate = (X509Certificate) session.getPeerCertificates()[0];
-            Optional<Identity> client = identify(certificate);
-            client.filter(who -> who.role() == Role.OPERATOR || who.role() == Role.MAKER)
-                    .ifPresent(who -> lastShown.put(who.toString(), certificate));
+            Optional<Identity> client = keys.trust().identify(certificate);
+            client.ifPresent(who -> expiries.note(who, certificate, System.nanoTime()));
             return client;
         } catch (SSLPeerUnverifiedException anonymous) {
             return Optional.empty();
@@ -216,25 +214,17 @@ public final class Credentials {
     public String refusalOf(SSLSession session) {
         try {
             var certificate = (X509Certificate) session.getPeerCertificates()[0];
-            return keys.holderOf(certificate).isPresent()
+            return !keys.trust().holds(certificate)
                     ? "this certificate is revoked or expired: ask for a new one"
-                    : "this certificate's subject, %s, names no known role: it needs one CN, and one O that is a role such as operator, or else a row in the node's identities.csv"
+                    : "this certificate's subject, %s, names no known role: from the cluster's authority it needs one CN, and one O that is a role such as operator, and from any other a row in the node's identities.csv"
                             .formatted(certificate.getSubjectX500Principal().getName());
         } catch (SSLPeerUnverifiedException anonymous) {
             return "no certificate was shown";
         }
     }
 
-    /** When the certificate ends that each operator and maker last showed, unless it no longer holds. */
+    /** When the first of the certificates ends that each operator and maker uses. */
     public SortedMap<String, Instant> clientExpiries() {
-        lastShown.values().removeIf(certificate -> !keys.stillTrusts(certificate));
-        var expiries = new TreeMap<String, Instant>();
-        lastShown.forEach((who, certificate) ->
-                expiries.put(who, certificate.getNotAfter().toInstant()));
-        return expiries;
-    }
-
-    private Optional<Identity> identify(X509Certificate certificate) {
-        return keys.stillTrusts(certificate) ? keys.holderOf(certificate) : Optional.empty();
+        return expiries.under(keys.trust());
     }
 }

@@ -2,7 +2,6 @@ package tidewell.web.identity;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +16,7 @@ import tidewell.input.Names;
 import tidewell.input.Table;
 import tidewell.input.TextFiles;
 
-/** Gives roles to the certificates of other authorities. An authority that it names can give none by a subject. */
+/** Gives roles to the certificates of other authorities. */
 record IdentityTable(Map<String, Map<String, Identity>> byIssuer) {
     static final String FILE = "identities.csv";
     static final IdentityTable NONE = new IdentityTable(Map.of());
@@ -110,38 +109,23 @@ record IdentityTable(Map<String, Map<String, Identity>> byIssuer) {
         return name.getName(X500Principal.RFC2253, KEYWORDS_BY_OID).toLowerCase(Locale.ROOT);
     }
 
-    /** Whether this authority can make a unit or a maker. */
+    boolean names(X509Certificate authority) {
+        return !rowsOf(authority.getSubjectX500Principal()).isEmpty();
+    }
+
+    /** Whether this authority has a row for a unit or a maker. */
     boolean mayLink(X509Certificate authority) {
-        Map<String, Identity> rows = byIssuer.get(asText(authority.getSubjectX500Principal()));
-        return rows == null || rows.values().stream().anyMatch(it -> it.role() == Role.UNIT || it.role() == Role.MAKER);
+        return rowsOf(authority.getSubjectX500Principal()).values().stream()
+                .anyMatch(it -> it.role().links());
     }
 
-    /** Of a certificate that a handshake has checked. */
-    Optional<Identity> identify(X509Certificate certificate, List<X509Certificate> authorities) {
-        if (byIssuer.isEmpty()) {
-            return Identity.of(certificate);
-        }
-        // A handshake takes any chain, and another authority could give a link of its own the name of the cluster's.
-        return authorities.stream()
-                .filter(authority -> issued(authority, certificate))
-                .findFirst()
-                .flatMap(authority -> {
-                    Map<String, Identity> bySubject = byIssuer.get(asText(authority.getSubjectX500Principal()));
-                    return bySubject == null
-                            ? Identity.of(certificate)
-                            : Optional.ofNullable(bySubject.get(asText(certificate.getSubjectX500Principal())));
-                });
+    /** Of a certificate that the authority which it names has signed. */
+    Optional<Identity> identify(X509Certificate certificate) {
+        return Optional.ofNullable(
+                rowsOf(certificate.getIssuerX500Principal()).get(asText(certificate.getSubjectX500Principal())));
     }
 
-    private static boolean issued(X509Certificate authority, X509Certificate certificate) {
-        if (!authority.getSubjectX500Principal().equals(certificate.getIssuerX500Principal())) {
-            return false;
-        }
-        try {
-            certificate.verify(authority.getPublicKey());
-            return true;
-        } catch (GeneralSecurityException _) {
-            return false;
-        }
+    private Map<String, Identity> rowsOf(X500Principal issuer) {
+        return byIssuer.getOrDefault(asText(issuer), Map.of());
     }
 }

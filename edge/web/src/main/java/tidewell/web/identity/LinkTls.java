@@ -29,8 +29,8 @@ record LinkTls(KeySet keys, SslContext context) {
 
     /** BoringSSL takes no client with an Ed25519, P-521 or RSA-PSS key, and another's authority may have certified those. */
     private static SslProvider provider(KeySet keys) {
-        boolean anyKey = keys.authorities().stream()
-                .anyMatch(it -> !Signer.made(it) && keys.table().mayLink(it));
+        boolean anyKey = keys.trust().issuers().all().stream()
+                .anyMatch(it -> !Signer.made(it.certificate()) && keys.trust().mayLink(it));
         return anyKey ? SslProvider.JDK : SslContext.defaultServerProvider();
     }
 }

@@ -54,9 +54,8 @@ final class Pem {
             var whole = new ArrayList<X509Certificate>();
             for (String block : BEGIN.split(new String(bytes, StandardCharsets.ISO_8859_1), -1)) {
                 if (block.contains("-----END CERTIFICATE-----")) {
-                    var in = new ByteArrayInputStream((BEGIN.pattern() + block).getBytes(StandardCharsets.ISO_8859_1));
                     whole.add((X509Certificate)
-                            CertificateFactory.getInstance("X.509").generateCertificate(in));
+                            CertificateFactory.getInstance("X.509").generateCertificate(begun(block)));
                 }
             }
             return whole;
@@ -72,6 +71,28 @@ final class Pem {
                         CertificateFactory.getInstance("X.509").generateCRLs(new ByteArrayInputStream(bytes)),
                         bytes,
                         X509CRL.class));
+    }
+
+    /** Those blocks of a damaged file that can be read. */
+    static List<X509CRL> soundRevocations(Path file) {
+        return read(
+                file,
+                "a revocation list",
+                bytes -> BEGIN.splitAsStream(new String(bytes, StandardCharsets.ISO_8859_1))
+                        .flatMap(Pem::listIn)
+                        .toList());
+    }
+
+    private static Stream<X509CRL> listIn(String block) {
+        try {
+            return Stream.of((X509CRL) CertificateFactory.getInstance("X.509").generateCRL(begun(block)));
+        } catch (GeneralSecurityException | IllegalArgumentException _) {
+            return Stream.empty();
+        }
+    }
+
+    private static ByteArrayInputStream begun(String block) {
+        return new ByteArrayInputStream((BEGIN.pattern() + block).getBytes(StandardCharsets.ISO_8859_1));
     }
 
     private static <T> List<T> some(Collection<?> found, byte[] file, Class<T> type) throws GeneralSecurityException {

@@ -1,6 +1,5 @@
 package tidewell.web.identity;
 
-import java.math.BigInteger;
 import java.security.cert.CertPathValidatorException;
 import java.security.cert.Certificate;
 import java.security.cert.PKIXCertPathChecker;
@@ -14,18 +13,18 @@ import java.util.Set;
  * node can tell them why it refuses them.
  */
 final class RevokedNodes extends PKIXCertPathChecker {
-    private final Set<BigInteger> revoked;
+    private final Trust trust;
 
-    RevokedNodes(Set<BigInteger> revoked) {
-        this.revoked = revoked;
+    RevokedNodes(Trust trust) {
+        this.trust = trust;
     }
 
     @Override
     public void check(Certificate certificate, Collection<String> unresolvedExtensions)
             throws CertPathValidatorException {
-        if (certificate instanceof X509Certificate shown && revoked.contains(shown.getSerialNumber())) {
+        if (certificate instanceof X509Certificate shown) {
             Optional<Identity> node = Identity.of(shown).filter(identity -> identity.role() == Role.NODE);
-            if (node.isPresent()) {
+            if (node.isPresent() && trust.revokes(shown)) {
                 throw new CertPathValidatorException("the certificate of " + node.get() + " is revoked");
             }
         }

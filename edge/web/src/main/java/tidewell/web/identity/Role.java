@@ -22,4 +22,9 @@ public enum Role {
     public String word() {
         return Words.of(this);
     }
+
+    /** Whether it speaks for units. */
+    boolean links() {
+        return this == MAKER || this == UNIT;
+    }
 }

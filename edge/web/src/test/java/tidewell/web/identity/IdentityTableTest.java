@@ -70,7 +70,7 @@ class IdentityTableTest {
                 "issuer,subject,role,name,pools\n\"%s\",\"%s\",operator,tso,north\n".formatted(NAME, subject));
         X509Certificate shown = parse(CERTIFICATE);
         return IdentityTable.read(node, parse(Files.readString(node.resolve(KeySet.CERTIFICATE))), List.of(shown))
-                .identify(shown, List.of(shown));
+                .identify(shown);
     }
 
     private static X509Certificate parse(String pem) throws CertificateException {

@@ -1,0 +1,174 @@
+package tidewell.web.identity;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.X509CRL;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import tidewell.input.InputException;
+
+/** One reading of an identity's folder. Each file counts by itself, so that a mistake in one holds up no other's guard. */
+final class FolderReading {
+    private record Own(X509Certificate certificate, PrivateKey key) {}
+
+    private final Path folder;
+    private final List<InputException> problems = new ArrayList<>();
+
+    FolderReading(Path folder) {
+        this.folder = folder;
+    }
+
+    Optional<InputException> problem() {
+        return problems.stream().findFirst();
+    }
+
+    /** With no earlier files to fall back on, any mistake is thrown. */
+    KeySet first(Distrust before) {
+        Own own = own();
+        var issuers = new Issuers(authorities());
+        Distrust distrust = before.and(listed(issuers, issuers));
+        if (!problems.isEmpty()) {
+            throw problems.getFirst();
+        }
+        var table = IdentityTable.read(folder, own.certificate(), issuers.certificates());
+        return keySet(new Trust(own.certificate(), issuers, table, distrust), own.key());
+    }
+
+    /** A file with a mistake leaves its last good content in use. */
+    KeySet after(KeySet last, Distrust also) {
+        Trust before = last.trust();
+        Issuers named =
+                attempt(this::authorities).map(before.issuers()::replacedBy).orElse(before.issuers());
+        Optional<Own> found = attempt(this::own);
+        Distrust distrust = before.distrust().and(also).and(listed(named, before.issuers()));
+        X509Certificate wanted = found.map(Own::certificate).orElse(before.own());
+        IdentityTable table = attempt(() -> IdentityTable.read(folder, wanted, named.certificates()))
+                .orElse(before.table());
+        var whole = new Trust(before.own(), named, table, distrust);
+        Optional<Own> fit = found.flatMap(it -> attempt(() -> checkedSuccessor(it, whole)));
+        if (named.of(wanted).isEmpty() && before.issuers().of(wanted).isPresent()) {
+            problems.add(unusable(KeySet.AUTHORITIES + " lacks the authority of " + KeySet.CERTIFICATE));
+        }
+        Issuers issuers = problems.isEmpty() ? named : remaining(before, named);
+        Own own = fit.filter(it -> issuers.of(it.certificate()).isPresent()).orElse(new Own(before.own(), last.key()));
+        var trust = new Trust(own.certificate(), issuers, table, distrust);
+        return trust.equals(before)
+                ? last
+                : attempt(() -> keySet(trust, own.key()))
+                        .orElseGet(() -> keySet(trust.ownedBy(before.own()), last.key()));
+    }
+
+    /** Beside a mistake an authority can go, but none can come: the wrong file may be the one that restrains it. */
+    private static Issuers remaining(Trust before, Issuers named) {
+        Issuers earlier = before.issuers();
+        return earlier.replacedBy(earlier.all().stream()
+                .filter(it -> named.all().stream().anyMatch(other -> other.key().equals(it.key()))
+                        || earlier.of(before.own()).equals(Optional.of(it)))
+                .map(Issuers.Issuer::certificate)
+                .toList());
+    }
+
+    /** The JDK shows any certificate that it is given, so a wrong one would cost every new connection. */
+    private Own checkedSuccessor(Own next, Trust trust) {
+        if (next.certificate().equals(trust.own())) {
+            return next;
+        }
+        if (!trust.holds(next.certificate())) {
+            throw new InputException(
+                    "the new certificate in " + folder + " is revoked, expired or from another authority");
+        }
+        if (!holder(next.certificate()).equals(holder(trust.own()))) {
+            throw new InputException("the new certificate in " + folder + " is that of " + holder(next.certificate())
+                    + ", not of " + holder(trust.own()));
+        }
+        return next;
+    }
+
+    private static String holder(X509Certificate certificate) {
+        return Identity.of(certificate).map(Identity::toString).orElse("nobody");
+    }
+
+    private List<X509Certificate> authorities() {
+        return Pem.certificates(folder.resolve(KeySet.AUTHORITIES));
+    }
+
+    private Own own() {
+        X509Certificate certificate =
+                Pem.certificates(folder.resolve(KeySet.CERTIFICATE)).getFirst();
+        PrivateKey key = Pem.key(folder.resolve(KeySet.KEY), certificate);
+        try {
+            if (!belong(key, certificate)) {
+                throw unusable(KeySet.KEY + " is not the key of " + KeySet.CERTIFICATE);
+            }
+        } catch (GeneralSecurityException problem) {
+            throw unusable(problem.toString());
+        }
+        return new Own(certificate, key);
+    }
+
+    private static boolean belong(PrivateKey key, X509Certificate certificate) throws GeneralSecurityException {
+        String algorithm = key.getAlgorithm();
+        var signature = Signature.getInstance(
+                switch (algorithm) {
+                    case "EC" -> "SHA256withECDSA";
+                    case "RSA" -> "SHA256withRSA";
+                    default -> algorithm;
+                });
+        signature.initSign(key);
+        byte[] signed = signature.sign();
+        signature.initVerify(certificate.getPublicKey());
+        return signature.verify(signed);
+    }
+
+    /** Of each list that an authority has signed, whatever else is in the file. */
+    private Distrust listed(Issuers named, Issuers earlier) {
+        Path file = folder.resolve(KeySet.REVOCATIONS);
+        if (!Files.exists(file)) {
+            problems.add(new InputException(folder + " has lost its " + KeySet.REVOCATIONS
+                    + ", without which revoked certificates would hold again: copy it from the authority"));
+            return Distrust.NONE;
+        }
+        var revoked = new HashSet<Revocation>();
+        for (X509CRL list : attempt(() -> Pem.revocations(file))
+                .or(() -> attempt(() -> Pem.soundRevocations(file)))
+                .orElse(List.of())) {
+            named.of(list)
+                    .or(() -> earlier.of(list))
+                    .ifPresent(it ->
+                            Pem.serials(list).forEach(serial -> revoked.add(new Revocation(it.key(), serial))));
+            if (named.of(list).isEmpty()) {
+                problems.add(unusable(KeySet.REVOCATIONS + " is from another authority"));
+            }
+        }
+        return Distrust.of(revoked);
+    }
+
+    private KeySet keySet(Trust trust, PrivateKey key) {
+        try {
+            return KeySet.of(trust, key);
+        } catch (GeneralSecurityException problem) {
+            throw unusable(problem.toString());
+        }
+    }
+
+    private InputException unusable(String cause) {
+        return new InputException(folder + " is not a usable identity (" + cause
+                + "): copy all its files again from the folder that `tidewell pki` made");
+    }
+
+    private <T> Optional<T> attempt(Supplier<T> step) {
+        try {
+            return Optional.of(step.get());
+        } catch (InputException problem) {
+            problems.add(problem);
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package tidewell.web.identity;
+
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import tidewell.web.identity.Issuers.Issuer;
+
+/** Whose certificates hold for the owner of {@code own}, and who their holders are. */
+record Trust(X509Certificate own, Issuers issuers, IdentityTable table, Distrust distrust) {
+    Trust {
+        var earlier = distrust.confined();
+        var confined = issuers.all().stream()
+                .filter(it -> table.names(it.certificate()) || earlier.contains(it.key()))
+                .map(Issuer::key)
+                .collect(Collectors.toSet());
+        distrust = confined.equals(earlier) ? distrust : new Distrust(distrust.revoked(), confined);
+    }
+
+    Trust ownedBy(X509Certificate other) {
+        return new Trust(other, issuers, table, distrust);
+    }
+
+    /** Empty unless it is good now. */
+    Optional<Identity> identify(X509Certificate certificate) {
+        return issuers.of(certificate)
+                .filter(_ -> holds(certificate))
+                .flatMap(it -> isConfined(it)
+                        ? table.identify(certificate)
+                        : Identity.of(certificate)
+                                .filter(who -> isOfTheCluster(it) || who.role().links()));
+    }
+
+    boolean holds(X509Certificate certificate) {
+        return certificate.getNotAfter().toInstant().isAfter(Instant.now())
+                && issuers.of(certificate).isPresent()
+                && !revokes(certificate);
+    }
+
+    boolean revokes(X509Certificate certificate) {
+        return issuers.of(certificate)
+                .filter(it -> distrust.revokes(it.key(), certificate.getSerialNumber()))
+                .isPresent();
+    }
+
+    /** Such an authority gives the roles of its rows alone, also once they are gone: a table can be lost or cut short. */
+    private boolean isConfined(Issuer issuer) {
+        return distrust.confined().contains(issuer.key()) && !isOwn(issuer);
+    }
+
+    /** The owner's own, or one that comes before or after it. Any other may be one whose rows have not arrived yet. */
+    private boolean isOfTheCluster(Issuer issuer) {
+        return isOwn(issuer) || Signer.made(issuer.certificate());
+    }
+
+    private boolean isOwn(Issuer issuer) {
+        return issuer.certificate().getSubjectX500Principal().equals(own.getIssuerX500Principal());
+    }
+
+    /** Whether this authority can make a unit or a maker. */
+    boolean mayLink(Issuer issuer) {
+        return !isConfined(issuer) || table.mayLink(issuer.certificate());
+    }
+}
