@@ -277,6 +277,11 @@ final class TrialPlanner implements Planner {
     }
 
     @Override
+    public void withdrawAimsAfter(long epoch) {
+        pool.withdrawAimsAfter(epoch);
+    }
+
+    @Override
     public void giveUpEarlierAims() {
         pool.giveUpEarlierAims();
     }

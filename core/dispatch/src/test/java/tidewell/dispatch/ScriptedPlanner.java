@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tidewell.planner.Aggregate;
 import tidewell.planner.Figures;
@@ -58,6 +60,8 @@ final class ScriptedPlanner implements Planner {
     long heldWatts;
     long shortWatts;
     Aim aim = Aim.REST;
+
+    private final NavigableMap<Long, Runnable> aimsByEpoch = new TreeMap<>(Map.of(0L, () -> aim = Aim.REST));
     Runnable whileRevising = () -> {};
     Runnable whileHearing = () -> {};
 
@@ -112,8 +116,15 @@ final class ScriptedPlanner implements Planner {
 
     @Override
     public void aim(long epoch, Aim aim, long dueMillis) {
+        aimsByEpoch.put(epoch, () -> aim(epoch, aim, dueMillis));
         this.aim = aim;
         this.dueMillis = dueMillis;
+    }
+
+    @Override
+    public void withdrawAimsAfter(long epoch) {
+        aimsByEpoch.tailMap(epoch, false).clear();
+        aimsByEpoch.lastEntry().getValue().run();
     }
 
     @Override

@@ -23,7 +23,6 @@ final class Corridor {
     private final List<Replaced> replaced = new ArrayList<>();
     private PoolSettings settings = PoolSettings.getDefaultInstance();
     private long nowMillis = Long.MIN_VALUE / 2;
-    private boolean scheduled;
 
     /** Returns it as a target. */
     Targets.Target aim(PoolSettings pool, long epoch, Aim aim, long dueMillis) {
@@ -31,9 +30,13 @@ final class Corridor {
             replaced.add(new Replaced(targets.newest(), nowMillis + pool.getDeadlineMs()));
         }
         replaced.removeIf(former -> former.untilMillis < nowMillis);
-        scheduled = aim.scheduledWatts() != 0;
         targets.add(epoch, aim, pool, dueMillis / 1e3, (dueMillis + pool.getDeadlineMs()) / 1e3);
         return targets.newest();
+    }
+
+    void withdrawAfter(long epoch) {
+        targets.withdrawAfter(epoch);
+        replaced.removeIf(former -> former.aim.epoch > epoch);
     }
 
     void advanceTo(PoolSettings pool, long millis) {
@@ -71,7 +74,7 @@ final class Corridor {
 
     /** The last target has run out, and no schedule is left. */
     boolean isWindingDown() {
-        return !scheduled
+        return targets.newestAim().scheduledWatts() == 0
                 && targets.isNewestAmended()
                 && nowMillis > Math.round(newest().dueSeconds * 1e3) + settings.getKeepTargetMs();
     }

@@ -144,6 +144,11 @@ final class PlainPlanner implements Planner {
         targets.headMap(epoch - REMEMBERED_EPOCHS).clear();
     }
 
+    @Override
+    public void withdrawAimsAfter(long epoch) {
+        targets.tailMap(epoch + 1).clear();
+    }
+
     private boolean answering(int slot, long nowMillis) {
         return nowMillis - heardMillis[slot] <= SILENCE_MILLIS;
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import tidewell.planner.Planner;
+import tidewell.protocol.Aim;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
@@ -35,7 +36,7 @@ sealed interface Cue {
     /** Of commands that were not seen to leave. */
     record Missed(Consumer<Planner> call) implements Cue {}
 
-    record Aimed(Consumer<Planner> call) implements Cue {}
+    record Aimed(long epoch, Aim aim, long dueMillis) implements Cue {}
 
     record GaveUpEarlierAims() implements Cue {}
 
@@ -47,7 +48,7 @@ sealed interface Cue {
             case Enrolled(var settings, var changed) -> planner.enrol(settings, changed);
             case Commanded(long stamp, var setpoints, long atMillis) -> planner.commanded(stamp, setpoints, atMillis);
             case Missed(var call) -> call.accept(planner);
-            case Aimed(var call) -> call.accept(planner);
+            case Aimed(long epoch, var aim, long dueMillis) -> planner.aim(epoch, aim, dueMillis);
             case GaveUpEarlierAims() -> planner.giveUpEarlierAims();
             case Passing(var call) -> call.accept(planner);
         }

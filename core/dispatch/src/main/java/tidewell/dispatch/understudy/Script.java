@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.PoolSettings;
@@ -52,6 +53,13 @@ final class Script {
             lines.addLast(line);
         }
         tick(line.atMillis());
+    }
+
+    /** They would take the place of committed ones among the few that are kept. */
+    void withdrawAimsAfter(long epoch) {
+        Predicate<Line> withdrawn = line -> line.cue() instanceof Cue.Aimed aimed && aimed.epoch() > epoch;
+        lines.removeIf(withdrawn);
+        earlierAims.removeIf(withdrawn);
     }
 
     void tick(long nowMillis) {

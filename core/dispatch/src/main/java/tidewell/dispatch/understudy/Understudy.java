@@ -195,7 +195,13 @@ public final class Understudy implements Planner {
 
     @Override
     public void aim(long epoch, Aim aim, long dueMillis) {
-        take(new Cue.Aimed(its -> its.aim(epoch, aim, dueMillis)));
+        take(new Cue.Aimed(epoch, aim, dueMillis));
+    }
+
+    @Override
+    public void withdrawAimsAfter(long epoch) {
+        script.withdrawAimsAfter(epoch);
+        take(new Cue.Passing(its -> its.withdrawAimsAfter(epoch)));
     }
 
     @Override

@@ -2,6 +2,7 @@ package tidewell.planner.control;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Aim;
@@ -34,12 +35,27 @@ public final class Targets {
         /** Of this and all before it. Once the deadline has been lowered, an earlier target may outlast a later one. */
         private double latestDeadlineSeconds = Double.NEGATIVE_INFINITY;
 
+        // How it came about, which holds again if a later one is withdrawn.
+        private boolean amended;
+        private double firstWatts;
+        private int lastSign = 1;
+        private @Nullable Aim aim;
+
         public Target(long epoch, double watts, double bandWatts, double dueSeconds, double deadlineSeconds) {
             this.epoch = epoch;
             this.watts = watts;
             this.bandWatts = bandWatts;
             this.dueSeconds = dueSeconds;
             this.deadlineSeconds = deadlineSeconds;
+        }
+
+        private Target withBand(double nextBandWatts) {
+            var next = new Target(epoch, watts, nextBandWatts, dueSeconds, deadlineSeconds);
+            next.amended = amended;
+            next.firstWatts = firstWatts;
+            next.lastSign = lastSign;
+            next.aim = aim;
+            return next;
         }
 
         /** Any load is against a target of zero. */
@@ -54,17 +70,24 @@ public final class Targets {
     }
 
     private final List<Target> targets = new ArrayList<>();
-    private boolean newestAmended;
-    private double firstWatts;
-    private int lastSign = 1;
     private long firstSoughtEpoch = AT_REST;
-
-    /** The newest target's aim, if it was added by one. */
-    private @Nullable Aim newestAim;
 
     public void add(long epoch, Aim aim, PoolSettings settings, double dueSeconds, double deadlineSeconds) {
         add(new Target(epoch, aim.watts(), bandWatts(aim, settings), dueSeconds, deadlineSeconds));
-        newestAim = aim;
+        newest().aim = aim;
+    }
+
+    /** As if no later epoch had been added. */
+    public void withdrawAfter(long epoch) {
+        targets.removeIf(known -> known.epoch > epoch);
+        if (!isEmpty() && newest().epoch == AT_REST) {
+            targets.clear();
+        }
+        firstSoughtEpoch = Math.min(firstSoughtEpoch, epoch);
+    }
+
+    public Aim newestAim() {
+        return isEmpty() ? Aim.REST : Objects.requireNonNullElse(newest().aim, Aim.REST);
     }
 
     private static double bandWatts(Aim aim, PoolSettings settings) {
@@ -73,23 +96,23 @@ public final class Targets {
 
     /** A target that stands past its deadline is kept to the band that the pool has now. */
     public void followBand(PoolSettings settings, double nowSeconds) {
-        if (newestAim == null || nowSeconds <= newest().deadlineSeconds) {
+        if (isEmpty() || newest().aim == null || nowSeconds <= newest().deadlineSeconds) {
             return;
         }
         Target standing = newest();
-        double bandWatts = bandWatts(newestAim, settings);
+        double bandWatts = bandWatts(newestAim(), settings);
         if (bandWatts != standing.bandWatts) {
             targets.removeLast();
-            append(new Target(
-                    standing.epoch, standing.watts, bandWatts, standing.dueSeconds, standing.deadlineSeconds));
+            append(standing.withBand(bandWatts));
         }
     }
 
     void add(Target target) {
-        newestAmended = targets.removeIf(known -> known.epoch >= target.epoch);
+        double firstWatts = firstWatts();
+        target.lastSign = target.watts == 0 ? lastSign() : target.watts > 0 ? 1 : -1;
+        target.amended = targets.removeIf(known -> known.epoch >= target.epoch);
         boolean raised = target.watts * firstWatts >= 0 && Math.abs(target.watts) > Math.abs(firstWatts);
-        firstWatts = newestAmended && !raised ? firstWatts : target.watts;
-        lastSign = target.watts == 0 ? lastSign : target.watts > 0 ? 1 : -1;
+        target.firstWatts = target.amended && !raised ? firstWatts : target.watts;
         if (targets.isEmpty()) {
             // Before its first target a pool is at rest, so the way up from there is inside the corridor.
             targets.add(new Target(AT_REST, 0, 0, Double.NEGATIVE_INFINITY, Double.NEGATIVE_INFINITY));
@@ -118,17 +141,17 @@ public final class Targets {
 
     /** Whether the newest aim replaced an earlier one of the same epoch. */
     public boolean isNewestAmended() {
-        return newestAmended;
+        return !isEmpty() && newest().amended;
     }
 
     /** The newest aim before it was lowered. A share can have been raised first. */
     public double firstWatts() {
-        return firstWatts;
+        return isEmpty() ? 0 : newest().firstWatts;
     }
 
     /** The direction of the last aim that was not zero. */
     public int lastSign() {
-        return lastSign;
+        return isEmpty() ? 1 : newest().lastSign;
     }
 
     public boolean isEmpty() {
@@ -209,12 +232,12 @@ public final class Targets {
 
     /** How far the newest target is from the one before. */
     double newestStepWatts() {
-        return newestAmended ? 0 : stepWatts(targets.size() - 1);
+        return isNewestAmended() ? 0 : stepWatts(targets.size() - 1);
     }
 
     /** The part of the newest step that is no ramp. */
     double jumpWatts() {
-        return newestAmended ? 0 : stepWatts(targets.size() - 1) - rampStepWatts();
+        return isNewestAmended() ? 0 : stepWatts(targets.size() - 1) - rampStepWatts();
     }
 
     /** How fast the target is ramping: by the lesser of its last two steps, if they agree. A jump is no ramp. */
