@@ -33,6 +33,10 @@ final class CommandWriter {
         return count;
     }
 
+    int capacity() {
+        return bytes.length;
+    }
+
     /** @param header an encoded {@link Commands} that has no command yet */
     void begin(ByteString header) {
         at = START + header.size();

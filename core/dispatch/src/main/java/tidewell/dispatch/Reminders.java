@@ -14,6 +14,10 @@ final class Reminders {
     private final BitSet asked = new BitSet();
     private long againFromMillis = Long.MIN_VALUE;
 
+    int keptBytes() {
+        return asked.size() / Byte.SIZE;
+    }
+
     /** @param needed for a report of the batch. It holds only for slots that the roster has */
     void send(UnitLink link, ScannedReports batch, IntPredicate needed, Roster roster, long nowMillis) {
         if (nowMillis >= againFromMillis) {

@@ -14,6 +14,8 @@ final class SharedSlots {
     /** A bridge suits hundreds of devices. Past this, all slots count as shared. */
     private static final int MAX_SLOTS = 4_096;
 
+    private static final int SLOT_BYTES = 80;
+
     private final Map<Integer, Long> heardMillisBySlot = new HashMap<>();
     private long tokenBase;
     private long watchedSinceMillis;
@@ -28,7 +30,13 @@ final class SharedSlots {
     }
 
     void heardFromBefore(int slot, long nowMillis) {
-        heardMillisBySlot.put(slot, nowMillis);
+        if (tokenBase > 0) {
+            heardMillisBySlot.put(slot, nowMillis);
+        }
+    }
+
+    int keptBytes() {
+        return SLOT_BYTES * heardMillisBySlot.size();
     }
 
     /** @param base 0 in a pool that was never restored */

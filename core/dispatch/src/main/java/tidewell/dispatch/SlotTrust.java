@@ -30,6 +30,7 @@ final class SlotTrust {
     /** Two of the units that its Hellos have named, which is enough to tell a single unit. */
     private final Set<String> named = HashSet.newHashSet(1);
 
+    private int namedBytes;
     private boolean believed;
 
     /** Only for a bridge. */
@@ -45,9 +46,15 @@ final class SlotTrust {
         this.link = link;
     }
 
+    /** Of what grows with the link's traffic. */
+    int keptBytes() {
+        return namedBytes + (shared == null ? 0 : shared.keptBytes()) + (reminders == null ? 0 : reminders.keptBytes());
+    }
+
     void welcomed(Hello hello, long layoutVersion, boolean rosterComplete) {
         answeredVersion = rosterComplete ? layoutVersion : UNANSWERED;
         hello.getUnitsList().stream().takeWhile(_ -> named.size() < 2).forEach(named::add);
+        namedBytes = Character.BYTES * named.stream().mapToInt(String::length).sum();
     }
 
     /** A single unit can mean only itself, whichever node told it its slot, and whatever it was told here before. */

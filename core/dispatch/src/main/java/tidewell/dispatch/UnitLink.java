@@ -40,4 +40,13 @@ public interface UnitLink {
 
     /** Closes the connection of a client that broke the protocol. */
     void reject(String reason);
+
+    /**
+     * Charges the client for what has grown with its traffic. False if it has no room for that, and is being closed.
+     *
+     * @param keptBytes all that this replica now keeps of that kind for the link
+     */
+    default boolean affords(int keptBytes) {
+        return true;
+    }
 }

@@ -156,6 +156,19 @@ class RestoredSlotsTest {
         assertThat(holder.planner.heard).hasSize(1);
     }
 
+    @Test
+    void theSlotsThatABridgeInventsAreChargedToIt() {
+        link.bridge = true;
+        link.roomBytes = 10_000;
+        long version = hello("u0");
+        for (int slot = 100; slot < 1_100; slot++) {
+            send(Reports.newBuilder().setSlotsVersion(OLD_VERSION), slot, 7);
+            send(Reports.newBuilder().setSlotsVersion(version), 0, 7);
+        }
+
+        assertThat(holder.planner.heard).hasSizeBetween(100, 130);
+    }
+
     /** Such a device would take the receipt for its own, and forget all that it holds. */
     @Test
     void noReceiptGoesOverABridgeWhileAnotherDeviceMayListenInItsSlot() {

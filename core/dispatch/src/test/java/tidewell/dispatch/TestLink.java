@@ -22,6 +22,7 @@ final class TestLink implements UnitLink {
     final List<String> greetedAgain = new ArrayList<>();
     long bootId = 7;
     boolean bridge;
+    int roomBytes = Integer.MAX_VALUE;
     private final Bench bench;
     private final Bench.Node node;
     private final String maker;
@@ -88,6 +89,11 @@ final class TestLink implements UnitLink {
     @Override
     public void greetAgain(Hello hello) {
         greetedAgain.addAll(hello.getUnitsList());
+    }
+
+    @Override
+    public boolean affords(int keptBytes) {
+        return keptBytes <= roomBytes;
     }
 
     @Override

@@ -14,6 +14,16 @@ public interface Host {
         return Allowance.of(client.role());
     }
 
+    /** Whether there is such a pool, as far as this node knows. */
+    default boolean has(String pool) {
+        return true;
+    }
+
+    /** The memory of the certificates that the client has shown, which its connection keeps. */
+    default int certificateBytes(Channel channel) {
+        return 0;
+    }
+
     /** A client has published for a pool for the first time. */
     Inlet open(Outlet outlet);
 

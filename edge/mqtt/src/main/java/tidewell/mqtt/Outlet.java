@@ -31,6 +31,11 @@ public interface Outlet {
      */
     boolean sendSoon(Downlink message);
 
+    /** Charges the client for more memory that is kept until it leaves. False if it has no room left, and is being closed. */
+    default boolean charge(long bytes) {
+        return true;
+    }
+
     /** Closes the connection of a client whose payload breaks the unit protocol, unless it is a bridge. */
     void reject(String reason);
 }

@@ -36,6 +36,9 @@ final class Packets extends ByteToMessageDecoder implements Buffers.Holder {
     private int maxPacketBytes = Allowance.MAX_CONNECT_BYTES;
     private @Nullable Session session;
     private long readMillis;
+    /** What is left of a packet that is passed over. */
+    private int skippedBytes;
+
     private boolean deaf;
     private boolean decoded;
 
@@ -102,6 +105,12 @@ final class Packets extends ByteToMessageDecoder implements Buffers.Holder {
             in.skipBytes(in.readableBytes());
             return;
         }
+        if (skippedBytes > 0) {
+            int bytes = Math.min(skippedBytes, in.readableBytes());
+            skippedBytes -= bytes;
+            in.skipBytes(bytes);
+            return;
+        }
         int bodyBytes = 0;
         for (int digits = 1; digits < in.readableBytes(); digits++) {
             int digit = in.getUnsignedByte(in.readerIndex() + digits);
@@ -120,7 +129,12 @@ final class Packets extends ByteToMessageDecoder implements Buffers.Holder {
         int start = in.readerIndex();
         int packetBytes = headerBytes + bodyBytes;
         if (packetBytes > maxPacketBytes) {
-            throw new TooLongFrameException("a packet has " + packetBytes + " bytes, and may have " + maxPacketBytes);
+            refuseTooLarge(
+                    in,
+                    headerBytes,
+                    bodyBytes,
+                    "a packet has " + packetBytes + " bytes, and may have " + maxPacketBytes);
+            return;
         }
         if (in.readableBytes() < packetBytes) {
             return;
@@ -135,7 +149,9 @@ final class Packets extends ByteToMessageDecoder implements Buffers.Holder {
         if (bodyBytes > MAX_DECODED_BYTES
                 && decodedBytes(in.getUnsignedByte(start), in.slice(start + headerBytes, bodyBytes))
                         > MAX_DECODED_BYTES) {
-            throw new TooLongFrameException("only a payload may have more than " + MAX_DECODED_BYTES + " bytes");
+            refuseTooLarge(
+                    in, headerBytes, bodyBytes, "only a payload may have more than " + MAX_DECODED_BYTES + " bytes");
+            return;
         }
         if (in.getByte(start) == SUBSCRIBE) {
             checkOptions(in.slice(start + headerBytes, bodyBytes));
@@ -146,6 +162,14 @@ final class Packets extends ByteToMessageDecoder implements Buffers.Holder {
         if (!decoded) {
             throw new CorruptedFrameException("a packet ends before its last field");
         }
+    }
+
+    private void refuseTooLarge(ByteBuf in, int headerBytes, int bodyBytes, String reason) {
+        if (session == null || in.getUnsignedByte(in.readerIndex()) >> 4 != PUBLISH || !session.dropsTooLarge(reason)) {
+            throw new TooLongFrameException(reason);
+        }
+        in.skipBytes(headerBytes);
+        skippedBytes = bodyBytes;
     }
 
     private static int decodedBytes(int firstByte, ByteBuf body) {

@@ -17,6 +17,7 @@ public final class Server {
     private static final WriteBufferWaterMark CONGESTION = new WriteBufferWaterMark(1 << 20, 4 << 20);
 
     private static final int HEAP_PER_BUFFER_BYTE = 16;
+    private static final int KEPT_PER_BUFFER_BYTE = 2;
 
     /** A client id is its identity's own, so that no client can push another's session out. */
     record ClientId(Identity identity, String id) {}
@@ -25,6 +26,7 @@ public final class Server {
     final LongSupplier clockMillis;
     final Map<ClientId, Session> sessions = new ConcurrentHashMap<>();
     final Buffers buffers;
+    final Accounts accounts;
     private final Map<EventLoop, Round> rounds = new ConcurrentHashMap<>();
 
     /** The clock must be monotonic. */
@@ -34,6 +36,7 @@ public final class Server {
 
     Server(Host host, LongSupplier clockMillis, long maxBufferBytes) {
         buffers = new Buffers(maxBufferBytes, clockMillis);
+        accounts = new Accounts(KEPT_PER_BUFFER_BYTE * maxBufferBytes);
         this.host = host;
         this.clockMillis = clockMillis;
     }

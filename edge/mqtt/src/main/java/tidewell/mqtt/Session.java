@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     /** A payload this small costs little, whatever is in it. */
     private static final int UNCUT_BYTES = 1 << 10;
 
+    /** A pool's two routes, its inlet and outlet, and its entry in a replica. */
+    private static final int POOL_BYTES = 1_500;
+
     private record Route(byte[] variableHeader, Inlet inlet, boolean hello) {
         boolean heads(byte[] body) {
             int length = variableHeader.length;
@@ -50,6 +54,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     private final Allowance allowance;
     private final long maxSilenceMillis;
     private final RateLimit rate;
+    private final Accounts.Account account;
     private final Map<String, Inlet> inletsByPool = HashMap.newHashMap(1);
     private final Map<String, Route> routesByTopic = HashMap.newHashMap(2);
     private @Nullable Route lastRoute;
@@ -69,6 +74,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
         this.writer = writer;
         this.client = client;
         this.allowance = allowance;
+        account = server.accounts.new Account(client.identity());
         maxSilenceMillis = keepAliveSeconds * 1_500L; // MQTT-3.1.2-22
         heardMillis = packets.readMillis();
         rate = new RateLimit(allowance.packetsPerSecond(), allowance.burstPackets(), heardMillis);
@@ -82,6 +88,24 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
                     () -> earlier.disconnect(Disconnect.SESSION_TAKEN_OVER, "the same client id has connected again"));
         }
         checkAlive(false);
+        charge((long) Character.BYTES * client.id().length() + server.host.certificateBytes(writer.channel()));
+    }
+
+    private boolean charge(long bytes) {
+        boolean fits = account.charge(bytes);
+        if (!fits) {
+            writer.onItsThread(() ->
+                    reject(Disconnect.QUOTA_EXCEEDED, "its connections have used up their share of the node's memory"));
+        }
+        return fits;
+    }
+
+    /** Says whether a PUBLISH that is too large is to be passed over. If not, it costs the connection. */
+    boolean dropsTooLarge(String reason) {
+        if (writer.bridge && heard()) {
+            rejectMessage(Disconnect.PACKET_TOO_LARGE, reason);
+        }
+        return writer.bridge;
     }
 
     private void checkAlive(boolean lastLook) {
@@ -148,10 +172,26 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
     }
 
     private void published(MqttPublishMessage message) {
-        lastRoute = routesByTopic.computeIfAbsent(message.variableHeader().topicName(), this::newRoute);
-        if (lastRoute != null) {
-            deliver(lastRoute, ByteBufUtil.getBytes(message.payload()), 0);
+        String name = message.variableHeader().topicName();
+        byte[] payload = ByteBufUtil.getBytes(message.payload());
+        Optional<Topic> stray = writer.bridge && !routesByTopic.containsKey(name)
+                ? Topic.parse(name).filter(topic -> !server.host.has(topic.pool()))
+                : Optional.empty();
+        if (stray.isPresent()) {
+            answerAndForget(stray.get(), payload);
+            return;
         }
+        lastRoute = routesByTopic.computeIfAbsent(name, this::newRoute);
+        if (lastRoute != null) {
+            deliver(lastRoute, payload, 0);
+        }
+    }
+
+    /** The names that one device invents must not use up the pools and the memory of its whole bridge. */
+    private void answerAndForget(Topic topic, byte[] payload) {
+        Inlet inlet = server.host.open(new PoolOutlet(topic.pool()));
+        deliver(new Route(new byte[0], inlet, topic.hello()), payload, 0);
+        inlet.closed();
     }
 
     private void deliver(Route route, byte[] bytes, int start) {
@@ -182,6 +222,9 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
         if (inletsByPool.size() == allowance.maxPools() && !inletsByPool.containsKey(topic.pool())) {
             rejectMessage(
                     Disconnect.QUOTA_EXCEEDED, "a connection may name at most " + allowance.maxPools() + " pools");
+            return null;
+        }
+        if (!inletsByPool.containsKey(topic.pool()) && !charge(POOL_BYTES)) {
             return null;
         }
         Inlet inlet = inletsByPool.computeIfAbsent(topic.pool(), pool -> server.host.open(new PoolOutlet(pool)));
@@ -266,6 +309,7 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
         }
         server.sessions.remove(client, this);
         inletsByPool.values().forEach(Inlet::closed);
+        account.close();
     }
 
     private final class PoolOutlet implements Outlet {
@@ -315,6 +359,11 @@ final class Session extends SimpleChannelInboundHandler<MqttMessage> {
         @Override
         public boolean sendSoon(Downlink message) {
             return !congested() && writer.publish(variableHeader, message, writer.outbox::sendSoon);
+        }
+
+        @Override
+        public boolean charge(long bytes) {
+            return Session.this.charge(bytes);
         }
 
         @Override

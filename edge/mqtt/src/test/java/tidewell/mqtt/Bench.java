@@ -30,6 +30,7 @@ final class Bench implements Host, Inlet {
     final List<String> complaints = new ArrayList<>();
     final List<Outlet> outlets = new ArrayList<>();
     final List<String> heard = new ArrayList<>();
+    Identity identity = new Identity(Role.UNIT, "u1", Set.of());
     int roundMillis;
     private long nowMillis = -5_000;
 
@@ -110,7 +111,12 @@ final class Bench implements Host, Inlet {
 
     @Override
     public Optional<Identity> identify(Channel connection) {
-        return Optional.of(new Identity(Role.UNIT, "u1", Set.of()));
+        return Optional.of(identity);
+    }
+
+    @Override
+    public boolean has(String pool) {
+        return pool.equals("p1");
     }
 
     @Override

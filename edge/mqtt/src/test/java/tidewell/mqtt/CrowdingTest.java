@@ -9,12 +9,16 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
+import tidewell.web.identity.Identity;
+import tidewell.web.identity.Role;
 
 /** What large and unfinished packets can cost. */
 class CrowdingTest {
@@ -36,6 +40,67 @@ class CrowdingTest {
         assertThat(host.heard).hasSize(50);
         assertThat(stalled).filteredOn(client -> client.channel.isOpen()).hasSizeBetween(1, 10);
         assertThat(host.complaints).isNotEmpty().allMatch(reason -> reason.contains("left a packet unfinished"));
+    }
+
+    @Test
+    void aMakersPoolsTakeHalfOfWhatIsKeptForClientsAtMostAndAreGivenBack() {
+        var host = new Bench();
+        var server = new Server(host, host::nowMillis, 1_500_000);
+        host.identity = maker("greedy");
+        List<Bench> greedy =
+                Stream.generate(() -> naming(client(server), 400)).limit(10).toList();
+
+        assertThat(host.outlets).hasSize(2 * 400 + Collections.frequency(host.heard, "closed"));
+        assertThat(host.complaints).hasSize(8).allMatch(reason -> reason.contains("share of the node's memory"));
+
+        host.complaints.clear();
+        host.identity = maker("other");
+        naming(client(server), 400);
+        greedy.forEach(client -> client.channel.finishAndReleaseAll());
+        host.identity = maker("greedy");
+        naming(client(server), 700);
+        assertThat(host.complaints).isEmpty();
+    }
+
+    @Test
+    void namesThatADeviceInventsLeaveItsBridgeItsPools() {
+        var host = new Bench();
+        Bench bridge = naming(bridge(host), 2 * Allowance.CLOUD.maxPools());
+
+        bridge.send(Bench.packet("30", Bench.REPORTS + "00abcd"));
+
+        assertThat(host.heard).endsWith("closed", "abcd");
+    }
+
+    @Test
+    void aMessageThatIsTooLargeLeavesItsBridgeUp() {
+        var host = new Bench();
+        Bench bridge = bridge(host);
+        String properties = ("26" + Bench.text("log") + Bench.text("x".repeat(60_000))).repeat(3);
+        String huge = Bench.packet("30", Bench.REPORTS + "00".repeat(Allowance.CLOUD.maxPacketBytes()));
+
+        bridge.send(Bench.packet("30", Bench.packet(Bench.REPORTS, properties)) + huge.substring(0, 100));
+        bridge.send(huge.substring(100) + Bench.packet("30", Bench.REPORTS + "00abcd"));
+
+        assertThat(host.heard).containsExactly("abcd");
+    }
+
+    private static Identity maker(String name) {
+        return new Identity(Role.MAKER, name, Set.of());
+    }
+
+    private static Bench bridge(Bench host) {
+        host.identity = maker("acme");
+        Bench bridge = client(new Server(host, host::nowMillis));
+        bridge.send(Bench.packet("82", "000100" + Bench.text("tidewell/v1/+/down") + "0c"));
+        return bridge;
+    }
+
+    private static Bench naming(Bench client, int pools) {
+        for (int pool = 0; pool < pools; pool++) {
+            client.send(Bench.packet("30", Bench.text("tidewell/v1/x" + pool + "/reports") + "00"));
+        }
+        return client;
     }
 
     private static Bench client(Server server) {

@@ -127,6 +127,13 @@ class LinkTlsTest {
         assertNative();
     }
 
+    @Test
+    void certificatesThatWouldTakeTheMemoryOfSeveralLinksAreRefused() {
+        var bulky = authority.credentials(new Identity(Role.MAKER, "m", Set.of("x".repeat(9_000))));
+
+        assertThatThrownBy(() -> link(bulky.clientEngine())).hasStackTraceContaining("8192 bytes in all");
+    }
+
     private SSLEngine showing(KeyManager[] keys) throws GeneralSecurityException {
         var context = SSLContext.getInstance("TLSv1.3");
         context.init(keys, node.trustManagers().getTrustManagers(), null);

@@ -34,6 +34,7 @@ public final class MqttServer implements Host {
     private static final int HANDSHAKES_BEHIND = 200;
     private static final int PLACES_PER_STRANGER = 4;
     private static final int HEAP_BYTES_PER_TLS_LINK = 9 << 10;
+    private static final int HEAP_PER_CERTIFICATE_BYTE = 3;
 
     /** One for its pool, some for pools that it has left with records to hand in, and some that have died unnoticed. */
     private static final int MAX_LINKS_OF_UNIT = 8;
@@ -127,6 +128,16 @@ public final class MqttServer implements Host {
     @Override
     public Optional<Identity> identify(Channel channel) {
         return sockets.identify(channel);
+    }
+
+    @Override
+    public int certificateBytes(Channel channel) {
+        return HEAP_PER_CERTIFICATE_BYTE * Sockets.certificateBytes(channel);
+    }
+
+    @Override
+    public boolean has(String pool) {
+        return Objects.requireNonNull(uplink).has(pool);
     }
 
     @Override

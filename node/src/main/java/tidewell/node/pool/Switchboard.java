@@ -47,6 +47,11 @@ public final class Switchboard implements Uplink {
     }
 
     @Override
+    public boolean has(String pool) {
+        return directory.get().pool(pool).isPresent() || pools.find(pool).isPresent();
+    }
+
+    @Override
     public void hello(ClientLink link, ByteString payload) {
         Routes routes = routes(link.pool());
         var greeted = new Inbox.Greeted(link, payload);

@@ -21,12 +21,15 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateEncodingException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import tidewell.web.Handshakes;
 import tidewell.web.Transport;
@@ -156,6 +159,23 @@ public final class Sockets implements AutoCloseable {
         return Optional.ofNullable(channel.pipeline().get(SslHandler.class))
                 .filter(tls -> tls.handshakeFuture().isSuccess())
                 .flatMap(tls -> admission(channel, tls, credentials).identity());
+    }
+
+    /** Of all that the other end has shown. */
+    public static int certificateBytes(Channel channel) {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        if (tls == null) {
+            return 0;
+        }
+        try {
+            int bytes = 0;
+            for (Certificate shown : tls.engine().getSession().getPeerCertificates()) {
+                bytes += shown.getEncoded().length;
+            }
+            return bytes;
+        } catch (SSLPeerUnverifiedException | CertificateEncodingException _) {
+            return 0;
+        }
     }
 
     private static Admission admission(Channel channel, SslHandler tls, Credentials own) {

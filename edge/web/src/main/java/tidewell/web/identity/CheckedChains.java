@@ -15,6 +15,9 @@ import javax.net.ssl.X509ExtendedTrustManager;
 final class CheckedChains extends X509ExtendedTrustManager {
     private static final int MAX_CHAINS = 200_000;
 
+    /** A connection keeps all that its client has shown, needed or not. */
+    private static final int MAX_CHAIN_BYTES = 8 << 10;
+
     private final X509ExtendedTrustManager checks;
     private final Set<Digest> passed = ConcurrentHashMap.newKeySet();
 
@@ -27,6 +30,13 @@ final class CheckedChains extends X509ExtendedTrustManager {
         Digest digest = Digest.of(chain);
         if (passed.contains(digest) && isCurrent(chain)) {
             return;
+        }
+        int bytes = 0;
+        for (X509Certificate certificate : chain) {
+            bytes += certificate.getEncoded().length;
+        }
+        if (bytes > MAX_CHAIN_BYTES) {
+            throw new CertificateException("a client's certificates may have " + MAX_CHAIN_BYTES + " bytes in all");
         }
         checks.checkClientTrusted(chain, kind, engine);
         if (passed.size() >= MAX_CHAINS) {
