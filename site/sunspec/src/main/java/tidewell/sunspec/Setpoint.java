@@ -98,7 +98,7 @@ final class Setpoint {
     }
 
     private double withinLimits(Controls known, double watts) {
-        return withinItsOwnLimits(known, delivery.connection().within(watts));
+        return withinItsOwnLimits(known, delivery.within(watts));
     }
 
     double withinItsOwnLimits(Controls known, double watts) {
