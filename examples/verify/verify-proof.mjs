@@ -9,6 +9,9 @@ import { createHash, createPublicKey, verify } from "node:crypto";
 import { readFileSync } from "node:fs";
 
 const STATES_DOUBT = 8;
+const AS_LAST_HEARD = 16;
+/** The commands whose record is only as a node last heard it, and gives way to the unit's own. */
+const lastHeard = new Set();
 
 /** @typedef {{link: string, segment_path: string[], unit_path: string[], salt: string, owner: string,
  *             commands: number[][], late: number[][], seed?: string, counters?: number[][]}} Leaf */
@@ -89,12 +92,23 @@ for (const leaf of proof.leaves) {
   );
   check(root(unit, leaf.unit_path) === link.units, `the rows are not those of segment ${link.number}`);
 
+  const counters = [...(leaf.counters ?? [])];
+  /** Counters are in the order of their records. @param {string} key */
+  const isAsLastHeard = (key) => counters[0]?.slice(0, 2).join() === key && ((counters.shift()?.[2] ?? 0) & AS_LAST_HEARD) > 0;
   for (const [epoch, revision, proposed, setpoint, , report, ...record] of leaf.commands) {
-    rows.set(`${epoch},${revision}`, [epoch, revision, proposed, setpoint, ...(report ? record : ["", ""])]);
+    const key = `${epoch},${revision}`;
+    rows.set(key, [epoch, revision, proposed, setpoint, ...(report ? record : ["", ""])]);
+    if (report && isAsLastHeard(key)) lastHeard.add(key);
   }
   for (const [epoch, revision, , ...record] of leaf.late) {
-    const row = rows.get(`${epoch},${revision}`);
-    if (row?.[4] === "") row.splice(4, 2, ...record);
+    const key = `${epoch},${revision}`;
+    const row = rows.get(key);
+    const standsIn = isAsLastHeard(key);
+    if (row && (row[4] === "" || (lastHeard.has(key) && record[1] >= Number(row[5])))) {
+      row.splice(4, 2, ...record);
+      if (standsIn) lastHeard.add(key);
+      else lastHeard.delete(key);
+    }
   }
 }
 

@@ -12,7 +12,7 @@ import tidewell.protocol.Stamp;
 
 /**
  * The makers that units had before. Such a cloud may still hold records of its time, which its successor knows nothing
- * of. So each time has a mark of its own, and later records do not pass for a receipt of those.
+ * of. So each time has a mark of its own, which tells whether a record is the first of its maker.
  *
  * <p>A log knows those times only for its own commands. For earlier ones, from before a split, a restore or a new slot,
  * each former maker has a mark under its name.

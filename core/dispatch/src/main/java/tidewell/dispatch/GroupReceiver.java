@@ -35,10 +35,7 @@ final class GroupReceiver {
                 }
             }
             case HERITAGE -> inheritance.take(message.getHeritage());
-            case RECEIPTS ->
-                leadership
-                        .records()
-                        .ifPresent(records -> records.stored(message.getReceipts(), message.getFormerMaker()));
+            case STORED -> leadership.records().ifPresent(records -> records.stored(message.getStored()));
             case KIND_NOT_SET -> {} // From a newer release.
         }
     }

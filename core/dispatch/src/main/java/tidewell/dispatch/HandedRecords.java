@@ -1,8 +1,11 @@
 package tidewell.dispatch;
 
+import java.util.ArrayList;
 import java.util.List;
 import tidewell.dispatch.wire.FormerMaker;
 import tidewell.dispatch.wire.FormerRecords;
+import tidewell.protocol.RecordRow;
+import tidewell.protocol.ReportRow;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
@@ -10,10 +13,15 @@ import tidewell.protocol.unit.Report;
 /**
  * What a log makes of the records that a former maker or another log hands it.
  *
- * @param storedThrough the stamp of the last of those that are stored with all before them, which is their receipt
+ * @param stored the stamps of those that are stored with all before them
  * @param next the records after those, as far as they move the same mark. The rest wait for their receipt
  */
-record HandedRecords(long storedThrough, FormerRecords next) {
+record HandedRecords(List<Long> stored, FormerRecords next) {
+    /** Their receipt, or none. */
+    long storedThrough() {
+        return stored.isEmpty() ? Stamp.NONE : stored.getLast();
+    }
+
     /**
      * @param maker who had them, or {@link FormerMakers#BY_STAMP}
      * @param hasLaterSlot that maker has the unit in a later slot, and so may bring any of its records
@@ -26,11 +34,14 @@ record HandedRecords(long storedThrough, FormerRecords next) {
             PoolState state,
             long restoredEpoch) {
         String present = state.roster().unit(slot).getMaker();
-        long storedThrough = Stamp.NONE;
+        var stored = new ArrayList<Long>();
         var next = FormerRecords.newBuilder();
         Report.Builder unstored = next.getReportBuilder().setSlot(slot);
-        for (DeliveryRecord record : records) {
-            long stamp = Stamp.of(record.getEpoch(), record.getRevision());
+        ReportRow listed =
+                ReportRow.of(Report.newBuilder().addAllRecords(records).build());
+        for (int i = 0; i < listed.getRecordsCount(); i++) {
+            RecordRow record = listed.getRecords(i);
+            long stamp = record.stamp();
             String makerThen = state.formerMakers()
                     .at(slot, stamp)
                     .map(FormerMaker::getMaker)
@@ -39,15 +50,15 @@ record HandedRecords(long storedThrough, FormerRecords next) {
             boolean mayBring = hasLaterSlot || maker.equals(makerThen) || maker.equals(present);
             String mark =
                     mayBring && !state.isBeforeOwnCommands(slot, stamp, restoredEpoch) ? FormerMakers.BY_STAMP : maker;
-            if (unstored.getRecordsCount() == 0 && stamp <= state.storedThrough(slot, stamp, mark)) {
-                storedThrough = stamp;
+            if (unstored.getRecordsCount() == 0 && state.records().has(slot, record)) {
+                stored.add(stamp);
             } else if (unstored.getRecordsCount() == 0 || mark.equals(next.getMaker())) {
                 next.setMaker(mark);
-                unstored.addRecords(record);
+                unstored.addRecords(records.get(i));
             } else {
                 break;
             }
         }
-        return new HandedRecords(storedThrough, next.build());
+        return new HandedRecords(stored, next.build());
     }
 }

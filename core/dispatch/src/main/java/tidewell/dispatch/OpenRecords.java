@@ -18,8 +18,8 @@ import tidewell.protocol.unit.DeliveryRecord;
  * among the unit's records until it is stored, as if the unit repeated it. Every replica keeps them, so a change of
  * leader loses none.
  *
- * <p>A stored record is final, and so is the fate of all before it. So one stands in only where the unit's list shows
- * that it has no closed one, or has one from a note that is older.
+ * <p>One stands in only where the unit's list shows that it has no closed one, or has one from a note that is older. If
+ * the closed one comes after all, it is stored too, and takes its place.
  */
 final class OpenRecords {
     /** By then a boot that lives has closed the record itself, so the other's report was no straggler. */

@@ -18,6 +18,7 @@ record Parts(
         Acceptance acceptance,
         Groups groups,
         Leases leases,
+        BootChanges boots,
         Relief relief,
         ShownSeconds seconds,
         LastZeros lastZeros,

@@ -46,6 +46,8 @@ final class PoolState {
     /** As the roster has it, where each look would wait for memory. */
     private final BitSet namingFormerMakers = new BitSet();
 
+    private final StoredRecords records = new StoredRecords();
+    private final IssuedCommands issued = new IssuedCommands();
     private final Reenrolments reenrolments = new Reenrolments();
     private final Retirements retirements = new Retirements();
     private final NavigableMap<Long, AcceptedTarget> recentBySeq = new TreeMap<>();
@@ -78,6 +80,8 @@ final class PoolState {
         retirements.apply(enrolment.getUnitsList(), roster.size(), lastStamp());
         heirs = Heirs.in(settings());
         storedThrough = Arrays.copyOf(storedThrough, roster.size());
+        records.grow(roster.size());
+        issued.grow(roster.size());
     }
 
     private void noteFormerMaker(Unit next) {
@@ -105,6 +109,7 @@ final class PoolState {
         }
         reenrolments.apply(allocation);
         retirements.apply(allocation);
+        issued.add(allocation);
         order = allocation.hasOrder() && !settings().hasShard() ? allocation.getOrder() : order;
         boolean newTarget = allocation.getRevision() == 0 && allocation.getKeptMs() == 0 && !allocation.hasOrder();
         if (newTarget && allocation.getSeq() <= last.getSeq()) {
@@ -146,13 +151,23 @@ final class PoolState {
         }
     }
 
+    /** A snapshot of 0.6.0 does not say which records are stored. So nor do its entries here, and all replicas agree. */
     void apply(Deliveries deliveries) {
         String maker = deliveries.getFormerMaker();
         for (int i = 0; i < deliveries.getSlotsCount(); i++) {
-            stored(deliveries.getSlots(i), deliveries.getStamps(i), maker);
+            int slot = deliveries.getSlots(i);
+            if (i < deliveries.getFollowsNewestCount()) {
+                records.add(deliveries, i, storedThrough[slot]);
+            }
+            issued.answered(slot);
+            stored(slot, deliveries.getStamps(i), maker);
         }
         for (int i = 0; i < deliveries.getInheritedSlotsCount(); i++) {
-            stored(deliveries.getInheritedSlots(i), deliveries.getInheritedStamps(i), maker);
+            int slot = deliveries.getInheritedSlots(i);
+            if (i < deliveries.getInheritedExtentsCount()) {
+                records.addAlone(slot, deliveries.getInheritedStamps(i), deliveries.getInheritedExtents(i));
+            }
+            stored(slot, deliveries.getInheritedStamps(i), maker);
         }
     }
 
@@ -321,7 +336,23 @@ final class PoolState {
         units.fetch(storedThrough, 1);
     }
 
-    /** The stamp of the unit's newest record in the log. All its earlier records are there too, but for {@link FormerMakers}'. */
+    StoredRecords records() {
+        return records;
+    }
+
+    /** How many more of the slot's records can be true. */
+    long recordBudget(int slot, long restoredEpoch) {
+        return issued.budget(slot, restoredEpoch > 0);
+    }
+
+    /** Whether only this log can have sent the slot a command with this stamp, and is known to have had no such revision. */
+    boolean isOfNoRevision(int slot, long stamp, long restoredEpoch) {
+        return issued.skipped(stamp)
+                && !isBeforeOwnCommands(slot, stamp, restoredEpoch)
+                && Stamp.epoch(stamp) <= heirs.lastEpochOf(slot);
+    }
+
+    /** The stamp of the unit's newest record in the log. Only {@link #records} can tell whether an earlier one is there. */
     long storedThrough(int slot) {
         return storedThrough[slot];
     }
@@ -374,6 +405,8 @@ final class PoolState {
                 .addAllRecent(recentBySeq.values())
                 .addAllReenrolments(reenrolments.all())
                 .addAllRetiredStamps(retirements.lastStamps())
+                .setStoredRuns(records.snapshot())
+                .setIssued(issued.snapshot())
                 .setLargestFenceMs(largestFenceMillis);
         if (order.getNumber() > 0) {
             head.setOrder(order);
@@ -410,6 +443,8 @@ final class PoolState {
         }
         largestFenceMillis = head.getLargestFenceMs();
         Arrays.setAll(storedThrough, head::getStoredThrough);
+        records.restore(head.getStoredRuns());
+        issued.restore(head.getIssued());
         return chunks.subList(end, chunks.size());
     }
 }

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.wire.FormerMaker;
 import tidewell.protocol.Counted;
+import tidewell.protocol.Ledger;
 import tidewell.protocol.RecordRow;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Stamp;
@@ -17,12 +18,23 @@ import tidewell.protocol.log.Deliveries;
 /**
  * Delivery records on their way into the log, for one term.
  *
- * <p>A report always starts at the unit's oldest unacknowledged record, and a term's entries commit in order. So one
- * mark for each unit, and one for each of its {@link FormerMakers}, is enough to store every record exactly once. What does not fit is left for the unit to repeat.
+ * <p>It takes each record that is neither stored nor on its way, in the order of its report. What does not fit, or passes
+ * the unit's budget, is left for the unit to repeat.
  */
 final class RecordQueue {
     private static final int LEAST_RECORDS_PER_ENTRY = 32_768;
     private static final int MAX_QUEUED_ENTRIES = 16;
+
+    /** Beyond its budget a unit may hand in one record in this time, so that no true one is shut out for good. */
+    private static final int OVERDRAFT_GAP_MILLIS = 10_000;
+
+    /** Who vouches for a list of records. */
+    enum Source {
+        /** The unit or its maker, under this slot. */
+        UNIT,
+        /** Another log or slot, which heard the unit in this one's place. Which devices it heard is not known here. */
+        HANDED
+    }
 
     private record Tenure(int slot, long until) {
         Tenure(FormerMaker former) {
@@ -30,14 +42,25 @@ final class RecordQueue {
         }
     }
 
+    /** An entry, with its place in the term's order. */
+    private record Queued(long number, Deliveries.Builder records) {}
+
     private final PoolState state;
+    private final Ledger ledger;
+    private final BootChanges boots;
+    private final RecordsUnderWay underWay = new RecordsUnderWay();
+    private final Map<Integer, Long> overdrawnMillis = new HashMap<>();
     private final Map<Tenure, Long> queuedOfFormer = new HashMap<>();
     private final Map<FormerMakers.Name, Long> queuedByName = new HashMap<>();
-    private final Deque<Deliveries.Builder> entries = new ArrayDeque<>();
+    private final Deque<Queued> entries = new ArrayDeque<>();
     private long[] queuedThrough = new long[0];
+    private long made;
+    private long proposed;
     private boolean offered;
 
-    RecordQueue(PoolState state) {
+    RecordQueue(PoolState state, Ledger ledger, BootChanges boots) {
+        this.ledger = ledger;
+        this.boots = boots;
         this.state = state;
     }
 
@@ -46,7 +69,7 @@ final class RecordQueue {
      *
      * @param maker a former one, or {@link FormerMakers#BY_STAMP}
      */
-    long mark(int slot, long stamp, String maker) {
+    private long mark(int slot, long stamp, String maker) {
         long stored = state.storedThrough(slot, stamp, maker);
         if (!maker.equals(FormerMakers.BY_STAMP)) {
             return Math.max(stored, queuedByName.getOrDefault(new FormerMakers.Name(slot, maker), Stamp.NONE));
@@ -72,70 +95,116 @@ final class RecordQueue {
         if (maker.equals(FormerMakers.BY_STAMP)) {
             var former = state.formerMakers().at(slot, stamp);
             if (former.isPresent()) {
-                queuedOfFormer.put(new Tenure(former.get()), stamp);
+                queuedOfFormer.merge(new Tenure(former.get()), stamp, Math::max);
             }
             queuedThrough[slot] = Math.max(queuedThrough[slot], stamp);
         } else {
-            queuedByName.put(new FormerMakers.Name(slot, maker), stamp);
+            queuedByName.merge(new FormerMakers.Name(slot, maker), stamp, Math::max);
         }
     }
 
-    /** The unit's records up to this stamp are stored in the log that this shard was split from, or under its former slot. */
-    void inherit(int slot, long stamp, String maker) {
-        Deliveries.Builder entry = stamp > mark(slot, stamp, maker) ? withRoom(maker) : null;
+    /** It is neither stored nor on its way. */
+    boolean isNew(int slot, RecordRow record) {
+        return !state.records().has(slot, record) && !underWay.has(slot, record.stamp());
+    }
+
+    /** The record is stored in the log that this shard was split from, or under its unit's former slot. */
+    void inherit(int slot, long stamp, int extent, String maker) {
+        boolean isNew = state.records().receipt(slot, stamp, extent) == Stamp.NONE && !underWay.has(slot, stamp);
+        Deliveries.Builder entry = isNew ? withRoom(slot, stamp, maker) : null;
         if (entry != null) {
-            entry.addInheritedSlots(slot).addInheritedStamps(stamp);
-            raiseMark(slot, stamp, maker);
+            entry.addInheritedSlots(slot).addInheritedStamps(stamp).addInheritedExtents(extent);
+            if (stamp > mark(slot, stamp, maker)) {
+                raiseMark(slot, stamp, maker);
+            }
         }
     }
 
     /** @param lastEpoch the unit's later commands are another log's */
-    void take(ReportRow report, long lastEpoch, String maker) {
+    void take(ReportRow report, long lastEpoch, String maker, Source source, long nowMillis) {
         int slot = report.getSlot();
         offered |= report.getRecordsCount() > 0;
         for (int i = 0; i < report.getRecordsCount(); i++) {
             RecordRow record = report.getRecords(i);
-            long stamp = record.stamp();
-            long mark = mark(slot, stamp, maker);
-            if (stamp <= mark) {
+            if (!isNew(slot, record)) {
                 continue;
             }
-            // A record of a command that was never issued would raise the mark over true ones.
-            Deliveries.Builder entry =
-                    stamp > state.lastStamp() || record.getEpoch() > lastEpoch ? null : withRoom(maker);
-            if (entry == null) {
-                break;
+            if (record.stamp() > state.lastStamp() || record.getEpoch() > lastEpoch) {
+                return;
             }
-            // A unit's first record in a log, or since its leap, proves nothing about earlier commands: their records
-            // may be lost.
-            entry.addSlots(slot)
-                    .addStamps(stamp)
-                    .addDeliveredW(record.getDeliveredW())
-                    .addInForceMs(record.getInForceMs())
-                    .addFirstSinceBoot(record.getFirstSinceBoot()
-                            || Stamp.epoch(mark) <= state.settings().getLeap());
-            Counted.of(record).addTo(entry);
-            raiseMark(slot, stamp, maker);
+            if (source == Source.UNIT && state.isOfNoRevision(slot, record.stamp(), ledger.epochBase())) {
+                ledger.refusedRecord(slot);
+            } else if (!mayHandIn(slot, nowMillis) || !add(slot, record, maker, source)) {
+                return;
+            }
         }
     }
 
-    /** Null if the queue is full. */
-    private Deliveries.@Nullable Builder withRoom(String maker) {
-        Deliveries.Builder last = entries.peekLast();
-        if (last != null && last.getFormerMaker().equals(maker) && last.getSlotsCount() < recordsPerEntry()) {
-            return last;
+    private boolean mayHandIn(int slot, long nowMillis) {
+        if (state.recordBudget(slot, ledger.epochBase()) > underWay.count(slot)) {
+            return true;
         }
-        for (Deliveries.Builder entry : entries.reversed()) {
-            if (entry.getFormerMaker().equals(maker) && entry.getSlotsCount() < recordsPerEntry()) {
-                return entry;
-            } else if (entry.getFormerMaker().equals(maker)) {
-                break;
-            }
+        ledger.refusedRecord(slot);
+        Long lastMillis = overdrawnMillis.get(slot);
+        if (lastMillis != null && nowMillis - lastMillis < OVERDRAFT_GAP_MILLIS) {
+            return false;
+        }
+        overdrawnMillis.put(slot, nowMillis);
+        return true;
+    }
+
+    private boolean add(int slot, RecordRow record, String maker, Source source) {
+        long stamp = record.stamp();
+        Deliveries.Builder entry = withRoom(slot, stamp, maker);
+        if (entry == null) {
+            return false;
+        }
+        long mark = mark(slot, stamp, maker);
+        // A unit's first record in a log, or since its leap, proves nothing about earlier commands: their records
+        // may be lost.
+        boolean first = record.getFirstSinceBoot()
+                || Stamp.epoch(Math.min(mark, stamp)) <= state.settings().getLeap();
+        entry.addSlots(slot)
+                .addStamps(stamp)
+                .addDeliveredW(record.getDeliveredW())
+                .addInForceMs(record.getInForceMs())
+                .addFirstSinceBoot(first)
+                .addFollowsNewest(!first
+                        && source == Source.UNIT
+                        && maker.equals(FormerMakers.BY_STAMP)
+                        && stamp > Math.max(queuedThrough[slot], state.storedThrough(slot))
+                        && boots.noneBetween(slot, mark, stamp));
+        Counted.of(record).addTo(entry);
+        raiseMark(slot, stamp, maker);
+        return true;
+    }
+
+    /** The entry that is to carry this record, which is then on its way. Null if there is no room. */
+    private Deliveries.@Nullable Builder withRoom(int slot, long stamp, String maker) {
+        Queued entry = underWay.hasRoom(slot) ? withRoom(maker) : null;
+        if (entry == null) {
+            return null;
+        }
+        underWay.add(slot, stamp, entry.number());
+        return entry.records();
+    }
+
+    private @Nullable Queued withRoom(String maker) {
+        Queued last = entries.peekLast();
+        if (last != null && !last.records().getFormerMaker().equals(maker)) {
+            last = entries.reversed().stream()
+                    .filter(entry -> entry.records().getFormerMaker().equals(maker))
+                    .findFirst()
+                    .orElse(null);
+        }
+        if (last != null
+                && last.records().getSlotsCount() + last.records().getInheritedSlotsCount() < recordsPerEntry()) {
+            return last;
         }
         if (entries.size() == MAX_QUEUED_ENTRIES) {
             return null;
         }
-        entries.add(Deliveries.newBuilder().setFormerMaker(maker));
+        entries.add(new Queued(++made, Deliveries.newBuilder().setFormerMaker(maker)));
         return entries.getLast();
     }
 
@@ -156,10 +225,11 @@ final class RecordQueue {
         return entries.size() > 1;
     }
 
-    /** Offers the oldest records to the log. They stay queued unless it takes them. */
+    /** Offers the oldest records to the log. They stay queued unless it takes them. All that it took before must be committed. */
     void drainOne(Predicate<Deliveries.Builder> log) {
-        if (!entries.isEmpty() && log.test(entries.getFirst())) {
-            entries.removeFirst();
+        underWay.committedThrough(proposed);
+        if (!entries.isEmpty() && log.test(entries.getFirst().records())) {
+            proposed = entries.removeFirst().number();
         }
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tidewell.dispatch.wire.GroupMessage;
 import tidewell.dispatch.wire.LateRecords;
 import tidewell.dispatch.wire.Reenrolment;
@@ -13,10 +14,9 @@ import tidewell.protocol.RecordRow;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
+import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.unit.DeliveryRecord;
-import tidewell.protocol.unit.Receipt;
-import tidewell.protocol.unit.Receipts;
 import tidewell.protocol.unit.Report;
 
 /**
@@ -58,35 +58,31 @@ final class RecordRouter {
     /** @param maker a former one, whose mark by name these records move, or {@link FormerMakers#BY_STAMP} */
     void take(ReportRow report, String maker) {
         StatedDoubt.putInRecords(state.roster().unit(report.getSlot()), report);
-        take(report, maker, new Origin(false, state.retirements().has(report.getSlot())));
+        take(report, maker, new Origin(false, state.retirements().has(report.getSlot())), RecordQueue.Source.UNIT);
     }
 
-    private void take(ReportRow report, String maker, Origin origin) {
+    private void take(ReportRow report, String maker, Origin origin, RecordQueue.Source source) {
         Shard own = Shards.slotsOf(state.settings());
         int poolSlot = Shards.poolSlot(own, report.getSlot());
-        if (poolSlot >= own.getInheritedSlots() || !hasRecordsOfParent(report, maker)) {
-            takeHere(report, maker, origin);
+        if (poolSlot >= own.getInheritedSlots() || !hasRecordsOfParent(report)) {
+            takeHere(report, maker, origin, source);
         } else if (own.getStage() == Shard.Stage.OWNING) {
             passOn(new Route(own.getParent(), maker, origin), poolSlot, report.toRecords());
         }
     }
 
-    private boolean hasRecordsOfParent(ReportRow report, String maker) {
+    private boolean hasRecordsOfParent(ReportRow report) {
         long afterEpoch = state.afterEpoch();
         for (int i = 0; i < report.getRecordsCount(); i++) {
             RecordRow record = report.getRecords(i);
-            if (record.getEpoch() <= afterEpoch && isNew(record.stamp(), report.getSlot(), maker)) {
+            if (record.getEpoch() <= afterEpoch && queue.isNew(report.getSlot(), record)) {
                 return true;
             }
         }
         return false;
     }
 
-    private boolean isNew(long stamp, int slot, String maker) {
-        return stamp > queue.mark(slot, stamp, maker);
-    }
-
-    private void takeHere(ReportRow report, String maker, Origin origin) {
+    private void takeHere(ReportRow report, String maker, Origin origin, RecordQueue.Source source) {
         int slot = report.getSlot();
         long restoredEpoch = parts.ledger().epochBase();
         // The log knows which maker had each of its own commands, and it was not one that has to be named.
@@ -94,11 +90,12 @@ final class RecordRouter {
                 state.heirs().lastEpochOf(slot), maker.equals(FormerMakers.BY_STAMP) ? Long.MAX_VALUE : restoredEpoch);
         Reenrolment reenrolment = state.reenrolments().of(slot).orElse(null);
         if (reenrolment == null) {
-            queue.take(report, lastEpoch, maker);
+            queue.take(report, lastEpoch, maker, source, parts.world().nowMillis());
             return;
         }
-        List<DeliveryRecord> unstored = report.toRecords().stream()
-                .filter(record -> isNew(stampOf(record), slot, maker))
+        List<DeliveryRecord> unstored = IntStream.range(0, report.getRecordsCount())
+                .filter(i -> queue.isNew(slot, report.getRecords(i)))
+                .mapToObj(i -> report.getRecords(i).toRecord())
                 .toList();
         if (unstored.isEmpty()) {
             return;
@@ -108,7 +105,7 @@ final class RecordRouter {
                     .takeWhile(record -> stampOf(record) < ownStamp)
                     .toList();
             if (former.isEmpty()) {
-                queue.take(report, lastEpoch, maker);
+                queue.take(report, lastEpoch, maker, source, parts.world().nowMillis());
             } else {
                 passBack(
                         slot,
@@ -137,15 +134,17 @@ final class RecordRouter {
         debtByFormerSlot.put(former, new Debt(slot, stampOf(records.getLast())));
         Shard own = Shards.slotsOf(state.settings());
         if (Shards.owns(own, former.slot())) {
-            storedUnderFormerSlot(
-                    former, takeHanded(Shards.localSlot(own, former.slot()), records, former.maker(), origin));
+            int formerSlot = Shards.localSlot(own, former.slot());
+            for (long stamp : takeHanded(formerSlot, records, former.maker(), origin)) {
+                storedUnderFormerSlot(former, stamp, state.records().extentAt(formerSlot, stamp));
+            }
         } else {
             passOn(new Route(OWNER, former.maker(), origin), former.slot(), records);
         }
     }
 
-    /** Returns the stamp of their receipt. */
-    private long takeHanded(int slot, List<DeliveryRecord> records, String maker, Origin origin) {
+    /** Returns the stamps of those that are stored. */
+    private List<Long> takeHanded(int slot, List<DeliveryRecord> records, String maker, Origin origin) {
         long restoredEpoch = parts.ledger().epochBase();
         // An heir hands on all records from before its time, since only this log knows when the slot ended.
         // What comes from a unit's present slot is of no later one.
@@ -154,14 +153,14 @@ final class RecordRouter {
                         record -> !origin.retiredSlot() || !state.isOfLaterSlot(slot, stampOf(record), restoredEpoch))
                 .toList();
         var handed = HandedRecords.sort(slot, own, maker, origin.hasLaterSlot(), state, restoredEpoch);
-        take(ReportRow.of(handed.next().getReport()), handed.next().getMaker(), origin);
-        return handed.storedThrough();
+        take(ReportRow.of(handed.next().getReport()), handed.next().getMaker(), origin, RecordQueue.Source.HANDED);
+        return handed.stored();
     }
 
-    private void storedUnderFormerSlot(FormerMakers.Name former, long stamp) {
+    private void storedUnderFormerSlot(FormerMakers.Name former, long stamp, int extent) {
         Debt debt = debtByFormerSlot.get(former);
-        if (debt != null) {
-            queue.inherit(debt.slot(), Math.min(stamp, debt.throughStamp()), former.maker());
+        if (debt != null && stamp <= debt.throughStamp()) {
+            queue.inherit(debt.slot(), stamp, extent, former.maker());
         }
     }
 
@@ -235,38 +234,39 @@ final class RecordRouter {
 
     private void store(LateRecords records) {
         Shard own = Shards.slotsOf(state.settings());
-        var receipts = Receipts.newBuilder();
+        var answer = Deliveries.newBuilder().setFormerMaker(records.getFormerMaker());
         for (Report report : records.getReportsList()) {
             int slot = Shards.localSlot(own, report.getSlot());
             if (state.roster().has(slot)) {
-                long stored = takeHanded(
+                List<Long> stored = takeHanded(
                         slot,
                         report.getRecordsList(),
                         records.getFormerMaker(),
                         new Origin(records.getHasLaterSlot(), records.getFromRetiredSlot()));
-                receipts.addReceiptsBuilder()
-                        .setSlot(report.getSlot())
-                        .setEpoch(Stamp.epoch(stored))
-                        .setRevision(Stamp.revision(stored));
+                stored.forEach(stamp -> answer.addInheritedSlots(report.getSlot())
+                        .addInheritedStamps(stamp)
+                        .addInheritedExtents(state.records().extentAt(slot, stamp)));
             }
         }
         parts.groups()
                 .send(
                         records.getLeaderNode(),
                         records.getShard(),
-                        GroupMessage.newBuilder().setReceipts(receipts).setFormerMaker(records.getFormerMaker()));
+                        GroupMessage.newBuilder().setStored(answer));
     }
 
     /** The other log's answer. */
-    void stored(Receipts receipts, String maker) {
+    void stored(Deliveries answer) {
         Shard own = Shards.slotsOf(state.settings());
-        for (Receipt receipt : receipts.getReceiptsList()) {
-            int slot = Shards.localSlot(own, receipt.getSlot());
-            long stamp = Stamp.of(receipt.getEpoch(), receipt.getRevision());
-            if (!Shards.owns(own, receipt.getSlot())) {
-                storedUnderFormerSlot(new FormerMakers.Name(receipt.getSlot(), maker), stamp);
+        String maker = answer.getFormerMaker();
+        for (int i = 0; i < answer.getInheritedSlotsCount(); i++) {
+            int poolSlot = answer.getInheritedSlots(i);
+            int slot = Shards.localSlot(own, poolSlot);
+            long stamp = answer.getInheritedStamps(i);
+            if (!Shards.owns(own, poolSlot)) {
+                storedUnderFormerSlot(new FormerMakers.Name(poolSlot, maker), stamp, answer.getInheritedExtents(i));
             } else if (state.roster().has(slot)) {
-                queue.inherit(slot, stamp, maker);
+                queue.inherit(slot, stamp, answer.getInheritedExtents(i), maker);
             }
         }
     }

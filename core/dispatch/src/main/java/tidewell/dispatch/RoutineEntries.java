@@ -30,7 +30,7 @@ final class RoutineEntries {
         peers = parts.peers();
         node = parts.world().node();
         clock = parts.world().clock();
-        this.records = new RecordQueue(state);
+        this.records = new RecordQueue(state, ledger, parts.boots());
         router = new RecordRouter(parts, records);
         recordsDueMillis = nowMillis;
         ledgerDueMillis = nowMillis;

@@ -30,6 +30,7 @@ import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
 import tidewell.protocol.unit.Spread;
+import tidewell.testkit.NoLedger;
 
 class ReportsTest {
     private final Bench bench = new Bench();
@@ -101,11 +102,15 @@ class ReportsTest {
                 .forEach(slot -> units.addUnits(Unit.newBuilder().setSlot(slot)));
         state.apply(units.build());
         state.apply(Allocation.newBuilder().setEpoch(1).build());
-        var queue = new RecordQueue(state);
+        var queue = queueOf(state);
         var report = Report.newBuilder().addRecords(DeliveryRecord.newBuilder().setEpoch(1));
         IntStream.range(0, 100_000)
-                .forEach(slot ->
-                        queue.take(ReportRow.of(report.setSlot(slot).build()), Long.MAX_VALUE, FormerMakers.BY_STAMP));
+                .forEach(slot -> queue.take(
+                        ReportRow.of(report.setSlot(slot).build()),
+                        Long.MAX_VALUE,
+                        FormerMakers.BY_STAMP,
+                        RecordQueue.Source.UNIT,
+                        0));
 
         var sizes = new ArrayList<Integer>();
         IntStream.range(0, 3).forEach(_ -> queue.drainOne(entry -> sizes.add(entry.getSlotsCount())));
@@ -122,7 +127,7 @@ class ReportsTest {
                 .addUnits(Unit.newBuilder())
                 .build());
         state.apply(Allocation.newBuilder().setEpoch(2_000).build());
-        var queue = new RecordQueue(state);
+        var queue = queueOf(state);
         for (int epoch : new int[] {1, 2, 1_001, 1_002}) {
             if (epoch == 1_001) {
                 state.apply(Enrolment.newBuilder()
@@ -132,7 +137,7 @@ class ReportsTest {
             }
             var report =
                     Report.newBuilder().addRecords(DeliveryRecord.newBuilder().setEpoch(epoch));
-            queue.take(ReportRow.of(report.build()), Long.MAX_VALUE, FormerMakers.BY_STAMP);
+            queue.take(ReportRow.of(report.build()), Long.MAX_VALUE, FormerMakers.BY_STAMP, RecordQueue.Source.UNIT, 0);
         }
 
         var firsts = new ArrayList<Boolean>();
@@ -390,6 +395,12 @@ class ReportsTest {
         bench.node(0).replica.closed(first);
         bench.run(200);
         assertThat(bench.node(2).plannerIfElected().closed).containsExactly(0);
+    }
+
+    private static RecordQueue queueOf(PoolState state) {
+        var boots = new BootChanges();
+        boots.grow(state.roster().size());
+        return new RecordQueue(state, new NoLedger(() -> 0), boots);
     }
 
     private List<Long> storedEpochs() {

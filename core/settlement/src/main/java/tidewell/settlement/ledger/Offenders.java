@@ -15,7 +15,9 @@ final class Offenders {
     private static final int MAX_NAMED = 10;
     private static final long REMEMBER_MILLIS = Duration.ofHours(1).toMillis();
 
-    private final SequencedMap<String, Long> lastMillis = new LinkedHashMap<>();
+    // When each unit last did so.
+    private final SequencedMap<String, Long> impossible = new LinkedHashMap<>();
+    private final SequencedMap<String, Long> refused = new LinkedHashMap<>();
 
     /** A record's own hold is not at hand here, so it is judged by the longest. */
     void check(Deliveries records, Roster roster, long nowMillis) {
@@ -31,27 +33,45 @@ final class Offenders {
                                     records.getDeliveredW(i),
                                     records.getInForceMs(i))
                             .isPresent()) {
-                note(roster.unit(slot).getName(), nowMillis);
+                note(impossible, roster.unit(slot).getName(), nowMillis);
             }
         }
     }
 
-    private synchronized void note(String unit, long nowMillis) {
+    void refused(String unit, long nowMillis) {
+        note(refused, unit, nowMillis);
+    }
+
+    private synchronized void note(SequencedMap<String, Long> lastMillis, String unit, long nowMillis) {
         lastMillis.putLast(unit, nowMillis);
         if (lastMillis.size() > MAX_NAMED) {
             lastMillis.pollFirstEntry();
         }
     }
 
-    synchronized Optional<Trouble> trouble(long nowMillis) {
+    Optional<Trouble> ofImpossible(long nowMillis) {
+        return names(impossible, nowMillis)
+                .map(
+                        units -> new Trouble(
+                                false,
+                                "impossible delivery records came within the last hour from " + units,
+                                "They are kept, and not paid. `tidewell query impossible` lists all. Check the meters, and the ratings in the fleet table."));
+    }
+
+    Optional<Trouble> ofRefused(long nowMillis) {
+        return names(refused, nowMillis)
+                .map(
+                        units -> new Trouble(
+                                false,
+                                "delivery records of commands that were never sent came within the last hour from "
+                                        + units,
+                                "They are not paid. Have the maker check the agent and its journal, or revoke the unit's certificate."));
+    }
+
+    private synchronized Optional<String> names(SequencedMap<String, Long> lastMillis, long nowMillis) {
         lastMillis.values().removeIf(millis -> nowMillis - millis > REMEMBER_MILLIS);
         return lastMillis.isEmpty()
                 ? Optional.empty()
-                : Optional.of(
-                        new Trouble(
-                                false,
-                                "impossible delivery records came within the last hour from "
-                                        + String.join(", ", new TreeSet<>(lastMillis.keySet())),
-                                "They are kept, and not paid. `tidewell query impossible` lists all. Check the meters, and the ratings in the fleet table."));
+                : Optional.of(String.join(", ", new TreeSet<>(lastMillis.keySet())));
     }
 }

@@ -14,6 +14,7 @@ import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Setpoints;
 import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.Draft;
+import tidewell.settlement.segment.LateBudget;
 import tidewell.settlement.segment.RecordLimits;
 import tidewell.settlement.segment.Revisions;
 import tidewell.settlement.segment.Segment;
@@ -238,6 +239,9 @@ final class SegmentBuilder {
     }
 
     private void keepLate(Deliveries records, int i) {
+        if (purpose == Purpose.QUERY) {
+            LateBudget.check(late.size());
+        }
         late.add(new Late(
                 records.getSlots(i),
                 records.getStamps(i),

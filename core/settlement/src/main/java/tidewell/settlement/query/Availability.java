@@ -119,7 +119,7 @@ public final class Availability {
             SegmentFile file =
                     needed.contains(number) ? period.open(number) : log.chain().open(number);
             if (!file.isStub()) {
-                var calls = file.evidence().getRollCallsList();
+                var calls = file.notes().getRollCallsList();
                 read(
                         new Source(calls, file::names, Spans.of(file.contents()), !file.withholdsOwners()),
                         selection,

@@ -3,23 +3,23 @@ package tidewell.settlement.query;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.DoubleConsumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import tidewell.input.InputException;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
-import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.settlement.ledger.Tail;
@@ -30,7 +30,6 @@ import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.Draft;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.Revisions;
-import tidewell.settlement.segment.Segment;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.wire.Revision;
 
@@ -39,7 +38,7 @@ public final class ChainScan {
     /** A segment whose evidence may concern the commands from this stamp on. */
     private record Reach(long stamp, long number) {}
 
-    /** An epoch is read in three passes, which must not each parse a backlog's evidence. */
+    /** An epoch is read in three passes, which must not each fetch and parse its segment. */
     private static final int MAX_OPEN_SEGMENTS = 8;
 
     private final SequencedMap<Long, SegmentFile> opened = new LinkedHashMap<>();
@@ -135,9 +134,9 @@ public final class ChainScan {
         }
         Draft unsealed = tail.map(entries -> entries.draft(range(entries))).orElse(null);
         var waiting = new ArrayDeque<>(reaches);
-        NavigableMap<Long, Part.Late> late = new TreeMap<>();
+        var late = new LateEvidence(selection, (from, through) -> revisionStamps(from, through, unsealed));
         if (unsealed != null) {
-            late.put(Long.MAX_VALUE, lateIn(unsealed));
+            late.take(Long.MAX_VALUE, unsealed);
         }
         for (long number = first; number <= last; number++) {
             SegmentFile file = open(number);
@@ -145,25 +144,32 @@ public final class ChainScan {
                     && waiting.getFirst().stamp() <= file.link().throughStamp()) {
                 long later = waiting.removeFirst().number();
                 if (later > number) {
-                    late.put(later, lateIn(open(later)));
+                    late.take(later, open(later));
                 }
             }
-            if (!late.containsKey(number)) {
-                late.put(number, lateIn(file));
-            }
-            visitor.visit(new Part(file, List.copyOf(late.values()), selection));
-            late.remove(number);
+            late.take(number, file);
+            visitor.visit(new Part(file, late.all(), selection));
+            late.drop(number);
             done(number);
         }
         if (unsealed != null && selectsUnsealed) {
-            visitor.visit(new Part(unsealed, List.of(lateIn(unsealed)), selection));
+            visitor.visit(new Part(unsealed, late.all(), selection));
         }
     }
 
-    private Part.Late lateIn(Segment segment) throws IOException {
-        Deliveries records = segment.evidence().getRecords();
-        boolean matters = selection.heedsLeaps() && records.getSlotsCount() > 0;
-        return new Part.Late(records, matters ? segment.contents().getSettings().getLeap() : 0);
+    /** Rising: those of the selected segments that may have one between the two stamps, and the unsealed ones. */
+    private long[] revisionStamps(long fromStamp, long throughStamp, @Nullable Draft unsealed) throws IOException {
+        var stamps = LongStream.builder();
+        for (long number = first; number <= last; number++) {
+            Link link = chain.link(number);
+            if (link.throughStamp() >= fromStamp && link.afterStamp() < throughStamp) {
+                Arrays.stream(open(number).revisions().stamps()).forEach(stamps);
+            }
+        }
+        if (unsealed != null) {
+            Arrays.stream(unsealed.revisions().stamps()).forEach(stamps);
+        }
+        return stamps.build().toArray();
     }
 
     private void done(long number) {
@@ -300,7 +306,7 @@ public final class ChainScan {
     /** As exports before the fifth edition have them: only those that are stored with the selected revisions. */
     void notices(Visitor<Notice> visitor) throws IOException {
         for (long number : segments()) {
-            notices(open(number).evidence().getNoticesList(), visitor);
+            notices(open(number).notes().getNoticesList(), visitor);
         }
         notices(tail.map(entries -> entries.notices(range(entries))).orElse(List.of()), visitor);
     }

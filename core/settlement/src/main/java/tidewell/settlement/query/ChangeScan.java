@@ -9,7 +9,7 @@ import tidewell.input.InputException;
 import tidewell.protocol.log.Change;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.wire.Changes;
-import tidewell.settlement.wire.Evidence;
+import tidewell.settlement.wire.EvidenceNotes;
 
 /** The changes that a pool's log took in a period. Each lies between the revisions of the segments on either side of its own. */
 record ChangeScan(LogRecord record, Selection selection) {
@@ -19,7 +19,8 @@ record ChangeScan(LogRecord record, Selection selection) {
     /** Oldest first. */
     void visit(Scan.Visitor<Change> visitor) throws IOException {
         for (long number : segments()) {
-            Evidence evidence = ChainScan.withRows(record.chain().open(number)).evidence();
+            EvidenceNotes evidence =
+                    ChainScan.withRows(record.chain().open(number)).notes();
             if (evidence.getChanges().isEmpty() && !evidence.getChangesHash().isEmpty()) {
                 throw new InputException(
                         "this copy leaves out the owners, and the changes with them: ask a node, or read a backup");

@@ -83,7 +83,7 @@ public final class NoticeScan {
         for (var segment : latestMicros.entrySet()) {
             SegmentFile file = record.chain().open(segment.getKey());
             if (!file.isStub() || file.link().lastMicros() + LONG_BEFORE_MICROS >= selection.fromMicros()) {
-                visit(ChainScan.withRows(file).evidence().getNoticesList(), segment.getValue(), visitor);
+                visit(ChainScan.withRows(file).notes().getNoticesList(), segment.getValue(), visitor);
             }
         }
         if (record.tail().isPresent()) {

@@ -46,7 +46,7 @@ public final class Unmatched {
 
     /** A record that is not beside its command in a block is always in some segment's evidence. */
     void visit(Segment segment, Scan.Visitor<Row> visitor) throws IOException {
-        Deliveries records = segment.evidence().getRecords();
+        Deliveries records = segment.lateRecords();
         Map<Long, List<Integer>> byStretch = IntStream.range(0, records.getSlotsCount())
                 .filter(i -> isSearched(records.getStamps(i)))
                 .boxed()

@@ -1,6 +1,7 @@
 package tidewell.settlement.segment;
 
 import java.io.IOException;
+import tidewell.protocol.log.Deliveries;
 import tidewell.settlement.wire.Contents;
 import tidewell.settlement.wire.Evidence;
 import tidewell.settlement.wire.Names;
@@ -25,6 +26,11 @@ public interface Segment {
     Revisions revisions() throws IOException;
 
     Evidence evidence() throws IOException;
+
+    /** The evidence's records, by slot. There can be millions, so a file does not keep them for its next reader. */
+    default Deliveries lateRecords() throws IOException {
+        return evidence().getRecords();
+    }
 
     int blocks();
 

@@ -3,6 +3,7 @@ package tidewell.settlement.segment;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -17,8 +18,10 @@ import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tidewell.input.InputException;
+import tidewell.protocol.log.Deliveries;
 import tidewell.settlement.wire.Contents;
 import tidewell.settlement.wire.Evidence;
+import tidewell.settlement.wire.EvidenceNotes;
 import tidewell.settlement.wire.Names;
 import tidewell.settlement.wire.Withholding;
 
@@ -145,6 +148,19 @@ public final class SegmentFile implements Segment {
             evidence = section(EVIDENCE, bytes -> Evidence.parseFrom(Compression.unpack(bytes)));
         }
         return evidence;
+    }
+
+    @Override
+    public Deliveries lateRecords() throws IOException {
+        return section(EVIDENCE, bytes -> Evidence.parseFrom(Compression.unpack(bytes)))
+                .getRecords();
+    }
+
+    /** The evidence without its records, which are not decoded. */
+    public EvidenceNotes notes() throws IOException {
+        return section(
+                EVIDENCE,
+                bytes -> DiscardUnknownFieldsParser.wrap(EvidenceNotes.parser()).parseFrom(Compression.unpack(bytes)));
     }
 
     @Override

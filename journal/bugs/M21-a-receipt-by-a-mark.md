@@ -1,0 +1,18 @@
+# M21: Records that came after a spare controller's got a receipt, and were not stored
+
+Found by: a tester of pay. The node world had shown its second form (seed 100276).
+
+**Showed.** Eight controllers were swapped for spares, and later put back. Twelve of their records got a receipt and were in no table.
+Also, once an open record had stood in for one that seemed lost, the closed one got a receipt and was dropped.
+
+**Cause.** A slot had one mark, its newest stored stamp. Any record below it passed for a repeat, and every command carried that mark as a receipt, whichever device it went to.
+
+**Fix.** The log's state has [runs of stored records](../decisions/runs-of-records.md) (`StoredRecords`). A record outside them is stored, also by way of a former maker, slot or shard.
+A receipt answers the list of the boot that it goes to (`DueReceipts`). A record that is as last heard gives way to the unit's own (`Slice`).
+
+**Test.** `AReceiptMeansStoredTest`, `LateRecordsTest`.
+
+**Cost.** One byte for each record in the log. Up to about 100 bytes a unit in a snapshot, and 1,500 for one that only reboots. A command carries a receipt only if its unit has reported since the one before.
+A record that is in hand during the upgrade, or whose run has been forgotten, is logged a second time. Tables have it once.
+
+**Left.** If a controller comes back with no reboot, its next record still makes the spare's commands `refused` until the spare hands in their records.
