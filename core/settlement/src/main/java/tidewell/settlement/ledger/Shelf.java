@@ -19,6 +19,7 @@ import tidewell.protocol.Clock;
 import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.segment.Hash;
 import tidewell.settlement.segment.Link;
+import tidewell.settlement.segment.Revisions;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentFolder;
 
@@ -248,14 +249,18 @@ final class Shelf {
         return file.isStub() && !file.link().isUndated() && !expired(file.link());
     }
 
-    /** One without a time goes with the first that has one. */
+    /**
+     * A link has only the times of revisions. Its changes and notices may be as new as the next revision, and its last
+     * target, order and settings stand until then. So it goes with the first segment that ends later, by more than clocks
+     * differ.
+     */
     private boolean isPastRetention(Link link) throws IOException {
-        Optional<Link> dated = Optional.of(link);
-        while (dated.isPresent() && dated.get().isUndated()) {
-            long next = dated.get().number() + 1;
-            dated = next <= head.number() ? index.get(next) : Optional.empty();
+        Optional<Link> later = Optional.of(link).filter(this::expired);
+        while (later.isPresent() && later.get().lastMicros() <= link.lastMicros() + Revisions.CLOCK_STEP_MICROS) {
+            long next = later.get().number() + 1;
+            later = next <= head.number() ? index.get(next) : Optional.empty();
         }
-        return dated.isPresent() && expired(dated.get()) && outlived(dated.get());
+        return later.isPresent() && expired(later.get()) && outlived(later.get());
     }
 
     /**

@@ -32,6 +32,7 @@ import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.Revisions;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.wire.Revision;
+import tidewell.settlement.wire.Terms;
 
 /** A selection of one log's record, read segment by segment. Its memory does not grow with the number of rows. */
 public final class ChainScan {
@@ -275,6 +276,37 @@ public final class ChainScan {
         if (tail.isPresent()) {
             visitor.visit(tail.get().settings());
         }
+    }
+
+    /** All that the record has, from the last revision before the selection to the first after it. False if some are past retention. */
+    boolean settingsSinceLastRevision(Visitor<PoolSettings> visitor) throws IOException {
+        long head = chain.head().number();
+        long number = lowestConsulted;
+        while (number > 1
+                && chain.link(number).throughStamp() == chain.link(number).afterStamp()) {
+            number--;
+        }
+        boolean whole = true;
+        for (; number <= Math.min(head, Math.max(lowestConsulted, last) + 1); number++) {
+            SegmentFile file = chain.open(number);
+            if (file.isStub()) {
+                whole &= file.link().isUndated();
+            } else {
+                settings(file.contents().getEarlierTermsList(), file.contents().getSettings(), visitor);
+            }
+        }
+        if (tail.isPresent()) {
+            settings(tail.get().earlierTerms(), tail.get().settings(), visitor);
+        }
+        return whole;
+    }
+
+    private static void settings(List<Terms> earlier, PoolSettings newest, Visitor<PoolSettings> visitor)
+            throws IOException {
+        for (Terms terms : earlier) {
+            visitor.visit(terms.getSettings());
+        }
+        visitor.visit(newest);
     }
 
     long lastProposedMicros() {

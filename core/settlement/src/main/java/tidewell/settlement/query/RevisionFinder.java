@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tidewell.protocol.Seconds;
 import tidewell.protocol.log.Allocation;
 import tidewell.settlement.ledger.Tail;
 import tidewell.settlement.segment.Chain;
@@ -13,6 +14,9 @@ import tidewell.settlement.wire.Revision;
 
 /** Finds a log's revisions and segments by their time, in a number of reads that does not grow with the fleet. */
 public final class RevisionFinder {
+    /** A revision has seconds from so long before it, and its commands have ended sooner than that after it. */
+    public static final long REACH_MICROS = Seconds.LONGEST_WAIT * Times.SECOND_MICROS;
+
     private final Chain chain;
     private final List<Revision> unsealed;
     private @Nullable SegmentFile lastOpened;
@@ -48,6 +52,26 @@ public final class RevisionFinder {
             }
         }
         return last;
+    }
+
+    /** Whether {@link #lastBefore} could give only its time. */
+    public static boolean isPastRetention(Allocation revision) {
+        return revision.getEpoch() == 0;
+    }
+
+    /** When the last revision was made of a target that may still stand at this time, or else that time. */
+    public long standingSince(long micros) throws IOException {
+        return lastBefore(micros)
+                .filter(last -> !isPastRetention(last) && reaches(last, micros))
+                .map(Allocation::getProposedUs)
+                .orElse(micros);
+    }
+
+    public static boolean reaches(Allocation revision, long micros) {
+        return Math.max(
+                        revision.getProposedUs() + REACH_MICROS,
+                        revision.getPhase().getUntilUs())
+                > micros;
     }
 
     private static Optional<Allocation> lastBefore(long micros, List<Revision> revisions) {

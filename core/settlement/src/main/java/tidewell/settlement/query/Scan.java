@@ -125,6 +125,17 @@ public final class Scan {
         scanOf(record.own().name()).settings(visitor);
     }
 
+    /** The same with all that may have stood in the selection, however long the pool had rested. False if some are past retention. */
+    public boolean poolSettingsSinceLastRevision(Visitor<PoolSettings> visitor) throws IOException {
+        return scanOf(record.own().name()).settingsSinceLastRevision(visitor);
+    }
+
+    /** The period, from as far back as the target that stands at its start. */
+    public Scan withStandingTarget() throws IOException {
+        long fromMicros = new RevisionFinder(record.own()).standingSince(selection.fromMicros());
+        return new Scan(record, Selection.period(fromMicros, selection.toMicros()));
+    }
+
     /** When the pool's newest revision was proposed, selected or not. */
     public long lastProposedMicros() throws IOException {
         return scanOf(record.own().name()).lastProposedMicros();

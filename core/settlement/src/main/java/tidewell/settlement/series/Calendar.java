@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import tidewell.protocol.Seconds;
 import tidewell.protocol.log.Allocation;
 import tidewell.settlement.query.ChainScan;
 import tidewell.settlement.query.LogRecord;
@@ -19,9 +18,6 @@ import tidewell.settlement.wire.PagePlace;
 
 /** Which times a pool's own log knows anything of, and where their pages are. */
 final class Calendar {
-    /** A revision has seconds from so long before it, and its commands have ended sooner than that after it. */
-    private static final long REACH_MICROS = Seconds.LONGEST_WAIT * SECOND_MICROS;
-
     private final RevisionFinder revisions;
 
     Calendar(LogRecord own) {
@@ -39,25 +35,9 @@ final class Calendar {
     /** Whether the record may know anything of the quarter-hour that begins then. */
     boolean touches(long fromSecond) throws IOException {
         return revisions
-                .lastBefore((fromSecond + Quarters.SECONDS) * SECOND_MICROS + REACH_MICROS)
-                .filter(last -> reaches(last, fromSecond * SECOND_MICROS))
+                .lastBefore((fromSecond + Quarters.SECONDS) * SECOND_MICROS + RevisionFinder.REACH_MICROS)
+                .filter(last -> RevisionFinder.reaches(last, fromSecond * SECOND_MICROS))
                 .isPresent();
-    }
-
-    /** When the last revision was made of a target that may still stand at this time, or else that time. */
-    long standingSince(long micros) throws IOException {
-        return revisions
-                .lastBefore(micros)
-                .filter(last -> reaches(last, micros))
-                .map(Allocation::getProposedUs)
-                .orElse(micros);
-    }
-
-    private static boolean reaches(Allocation revision, long micros) {
-        return Math.max(
-                        revision.getProposedUs() + REACH_MICROS,
-                        revision.getPhase().getUntilUs())
-                > micros;
     }
 
     /** Where the pages of the day before this time are, by their first second. */

@@ -12,6 +12,7 @@ import tidewell.protocol.Trials;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Second;
 import tidewell.protocol.log.Trial;
+import tidewell.settlement.query.RevisionFinder;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Scanner;
 import tidewell.settlement.query.Selection;
@@ -54,9 +55,10 @@ final class Reckoning {
     }
 
     /** @param settled whether to read the units' rows, which takes time by the size of the fleet */
-    Stretch ofPool(Calendar calendar, boolean settled) throws IOException {
-        Scan revisions = scanner.scan(
-                Selection.period(Math.min(period.fromMicros(), calendar.standingSince(fromMicros)), period.toMicros()));
+    Stretch ofPool(boolean settled) throws IOException {
+        long standingMicros = new RevisionFinder(scanner.scan(period).own()).standingSince(fromMicros);
+        Scan revisions =
+                scanner.scan(Selection.period(Math.min(period.fromMicros(), standingMicros), period.toMicros()));
         revisions.poolRevisions(revision -> {
             revised(revision.getAllocation().getProposedUs() / SECOND_MICROS);
             take(revision.getAllocation(), Optional::of);

@@ -99,9 +99,7 @@ public final class Series {
             return new Stretch(fromSecond, seconds);
         }
         var reckoning = new Reckoning(scanner, fromSecond, seconds / Quarters.SECONDS);
-        return tested
-                ? reckoning.ofTrials(readsRows == ReadsRows.ALWAYS)
-                : reckoning.ofPool(calendar, source == Source.ROWS);
+        return tested ? reckoning.ofTrials(readsRows == ReadsRows.ALWAYS) : reckoning.ofPool(source == Source.ROWS);
     }
 
     private Source source(long fromSecond, Map<Long, PagePlace> places) throws IOException {

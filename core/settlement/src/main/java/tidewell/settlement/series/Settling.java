@@ -62,7 +62,7 @@ public final class Settling {
             PagePlace place = places.get(from);
             if (place == null ? calendar.touches(from) : place.hasAgainS() && place.getAgainS() <= nowSecond) {
                 var reckoning = new Reckoning(record, from, 1).on(threads);
-                Page.Builder page = reckoning.ofPool(calendar, true).page();
+                Page.Builder page = reckoning.ofPool(true).page();
                 if (reckoning.unheardShare() > UNHEARD_SHARE) {
                     page.setAgainS(from + Quarters.SECONDS + AGE_RATIO * (newest - from + RIPE_SECONDS));
                 }

@@ -8,6 +8,7 @@ import tidewell.input.TableWriter;
 /** The best figure, and the least and the most that the truth can be. All are NaN if there is no such figure. */
 record Bounds(double low, double best, double high) {
     static final Bounds ZERO = new Bounds(0, 0, 0);
+    static final Bounds UNKNOWN = new Bounds(Double.NaN, Double.NaN, Double.NaN);
 
     Bounds {
         low = Math.min(low, best);

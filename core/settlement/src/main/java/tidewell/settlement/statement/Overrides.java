@@ -16,6 +16,9 @@ final class Overrides {
     private final NavigableMap<Long, Order> fromMicros = new TreeMap<>();
     private final long recordEndsMicros;
 
+    /** Until this time the order is that of a revision which is past retention. */
+    private long knownFromMicros = Long.MIN_VALUE;
+
     Overrides(Scan period) throws IOException {
         fromMicros.put(Long.MIN_VALUE, Order.getDefaultInstance());
         // A stopped pool logs nothing, so its order may be days old.
@@ -27,6 +30,9 @@ final class Overrides {
     }
 
     private void add(Allocation revision) {
+        knownFromMicros = RevisionFinder.isPastRetention(revision)
+                ? Long.MAX_VALUE
+                : Math.min(knownFromMicros, revision.getProposedUs());
         Order order = revision.getOrder();
         if (order.getNumber() != fromMicros.lastEntry().getValue().getNumber()) {
             long micros = revision.hasOrder() ? order.getGivenUs() : revision.getDueUs();
@@ -34,8 +40,11 @@ final class Overrides {
         }
     }
 
-    /** Of the quarter-hour that begins then. NaN if one still stood where the record ends, which does not say for how long. */
+    /** Of the quarter-hour that begins then. NaN if one still stood where the record ends, which does not say for how long, or if retention has taken it. */
     double seconds(Order.Kind kind, long quarterMicros) {
+        if (quarterMicros < knownFromMicros) {
+            return Double.NaN;
+        }
         var middles = LongStream.range(0, Quarters.SECONDS)
                 .map(second -> quarterMicros + second * SECOND_MICROS + SECOND_MICROS / 2)
                 .filter(micros -> stands(kind, micros))

@@ -135,7 +135,7 @@ public final class PoolStatement {
                             scores.germanKwh(quarter))
                     .flatMap(List::stream)
                     .toList();
-            Bounds offSchedule = offScheduleKwh(quarter);
+            Bounds offSchedule = day.knowsSchedule(quarter) ? offScheduleKwh(quarter) : Bounds.UNKNOWN;
             table.text(pool).whole(ofDay + 1L).text(quarters.label(ofDay));
             requested.get(quarter).write(table);
             delivered(quarter).write(table);
@@ -148,9 +148,13 @@ public final class PoolStatement {
             writeMeanKw(quarter, Award::upWatts, table);
             writeMeanKw(quarter, Award::downWatts, table);
             day.metered.get(quarter).write(table);
-            scheduled
-                    .energy(quarter * Quarters.SECONDS, (quarter + 1) * Quarters.SECONDS)
-                    .write(table);
+            if (day.knowsSchedule(quarter)) {
+                scheduled
+                        .energy(quarter * Quarters.SECONDS, (quarter + 1) * Quarters.SECONDS)
+                        .write(table);
+            } else {
+                table.number(Double.NaN).number(Double.NaN);
+            }
             table.number(offSchedule.best());
             table.number(Energy.kwh((double) day.modelled[quarter])).whole(day.doubtfulCounters[quarter]);
             Stream.of(

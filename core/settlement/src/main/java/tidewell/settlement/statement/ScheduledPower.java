@@ -32,6 +32,7 @@ final class ScheduledPower {
 
     private Allocation last = Allocation.getDefaultInstance();
     private long fromMicros;
+    private long knownFromMicros = Long.MIN_VALUE;
 
     /** Takes the revisions of the pool's own log, in order. */
     void add(Allocation revision) {
@@ -72,14 +73,20 @@ final class ScheduledPower {
         return stretches;
     }
 
+    /** The end of the last time that has no revision, and is before the first step of all the settings given. */
+    long knownFromMicros() {
+        return knownFromMicros;
+    }
+
     /** A load never changes the past, but later settings may have forgotten it. */
-    private static long tradedWatts(List<PoolSettings> newestFirst, long millis) {
+    private long tradedWatts(List<PoolSettings> newestFirst, long millis) {
         for (PoolSettings settings : newestFirst) {
             if (settings.getSchedule().getEnergy().getFromS(0) * 1_000
                     <= millis - EnergySchedule.rampMillis(settings) / 2) {
                 return EnergySchedule.wattsAt(settings, millis);
             }
         }
+        knownFromMicros = millis * 1_000;
         return EnergySchedule.wattsAt(newestFirst.getLast(), millis);
     }
 
