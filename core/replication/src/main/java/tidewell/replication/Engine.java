@@ -224,7 +224,8 @@ final class Engine implements RaftNodeExecutor, Transport {
 
     boolean propose(ByteString entry) {
         long lastIndex = last().index();
-        if (lastIndex - state.commitIndex() >= MAX_UNCOMMITTED_ENTRIES
+        if (entry.size() > Messages.MAX_ENTRY_BYTES
+                || lastIndex - state.commitIndex() >= MAX_UNCOMMITTED_ENTRIES
                 || uncommittedBytes() >= group.limits().bytes()
                 || store.backlogBytes() >= MAX_BACKLOG_BYTES) {
             return false;

@@ -28,6 +28,9 @@ final class Messages {
     /** An append stops at the entry that takes it past this size. */
     private static final int BATCH_BYTES = 4 << 20;
 
+    /** With the rest of its append, a larger one would not fit a message between nodes. */
+    static final int MAX_ENTRY_BYTES = 56 << 20;
+
     private Messages() {}
 
     /** @param lastIndex the sender's, which tells a leader how far back a mismatch lies */

@@ -45,7 +45,7 @@ public record CutRule(long lagMillis, long maxAgeMillis, long logBytes) {
         }
         boolean due = ripeBytes > 0
                 && (urgent
-                        || ripeBytes >= fullBytes
+                        || ripeBytes + Margins.bytesThrough(tail.earlierTerms(), throughStamp) >= fullBytes
                         || nowMillis - entries.getFirst().seenMillis() >= maxAgeMillis);
         return due ? OptionalLong.of(throughStamp) : OptionalLong.empty();
     }

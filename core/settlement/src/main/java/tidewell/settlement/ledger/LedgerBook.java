@@ -183,7 +183,7 @@ final class LedgerBook {
     }
 
     long unsealedBytes() {
-        return unsealedBytes + margins.rollCallBytes();
+        return unsealedBytes + margins.bytes();
     }
 
     /** For how long this replica has had its oldest unsealed entry. */

@@ -1,6 +1,7 @@
 package tidewell.settlement.ledger;
 
 import com.google.protobuf.ByteString;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import tidewell.protocol.Stamp;
@@ -17,6 +18,9 @@ record Margins(List<LoggedRollCall> rollCalls, List<Terms> earlierTerms) {
     /** Bounds the size of a cut. One comes at least every five minutes while the pool has targets. */
     static final int MAX_ROLL_CALLS_IN_A_CUT = 7;
 
+    /** So do these. Each change between two revisions keeps the whole settings, which may have half a megabyte of grid limits. */
+    private static final long MAX_TERMS_BYTES_IN_A_CUT = 8 << 20;
+
     Margins with(LoggedRollCall call, long lastStamp) {
         return rollCalls.stream().anyMatch(known -> known.getMinute() == call.getMinute()) || !hasRoomAfter(lastStamp)
                 ? this
@@ -32,10 +36,7 @@ record Margins(List<LoggedRollCall> rollCalls, List<Terms> earlierTerms) {
         if (earlierTerms.isEmpty() || earlierTerms.getLast().getThroughStamp() != ended.getThroughStamp()) {
             return new Margins(rollCalls, append(earlierTerms, ended));
         }
-        Terms joined = earlierTerms.getLast().toBuilder()
-                .addAllReratedSlots(ended.getReratedSlotsList())
-                .addAllFormerSpanW(ended.getFormerSpanWList())
-                .build();
+        Terms joined = firstWithAllRatings(List.of(earlierTerms.getLast(), ended));
         return new Margins(rollCalls, append(earlierTerms.subList(0, earlierTerms.size() - 1), joined));
     }
 
@@ -46,8 +47,23 @@ record Margins(List<LoggedRollCall> rollCalls, List<Terms> earlierTerms) {
                 < MAX_ROLL_CALLS_IN_A_CUT;
     }
 
-    /** The last stamp that one cut can take with its roll calls. */
+    /** The last stamp that one cut can take with its roll calls and terms. */
     long furthestCut() {
+        return Math.min(furthestForRollCalls(), furthestForTerms());
+    }
+
+    private long furthestForTerms() {
+        long bytes = 0;
+        for (Terms terms : earlierTerms) {
+            bytes += terms.getSerializedSize();
+            if (bytes >= MAX_TERMS_BYTES_IN_A_CUT) {
+                return terms.getThroughStamp();
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private long furthestForRollCalls() {
         if (rollCalls.size() <= MAX_ROLL_CALLS_IN_A_CUT) {
             return Long.MAX_VALUE;
         }
@@ -66,13 +82,44 @@ record Margins(List<LoggedRollCall> rollCalls, List<Terms> earlierTerms) {
                 .toList();
     }
 
-    /** With those that hold now, since the settings may change again before a cut is in the log. */
+    /**
+     * Those of the revisions up to a cut, with those that hold now, since the settings may change again before it is in
+     * the log. Of later terms only the ratings are needed, since a segment has the newest.
+     *
+     * @param now through the cut's stamp
+     */
     List<Terms> termsAnd(Terms now) {
-        return append(earlierTerms, now);
+        List<Terms> ended = earlierTerms.stream()
+                .takeWhile(terms -> terms.getThroughStamp() < now.getThroughStamp())
+                .toList();
+        List<Terms> later = earlierTerms.subList(ended.size(), earlierTerms.size());
+        return append(later.isEmpty() ? ended : append(ended, firstWithAllRatings(later)), now);
     }
 
-    long rollCallBytes() {
-        return rollCalls.stream().mapToLong(call -> call.getCall().size()).sum();
+    private static Terms firstWithAllRatings(List<Terms> all) {
+        var first = all.getFirst().toBuilder().clearReratedSlots().clearFormerSpanW();
+        var rerated = new BitSet();
+        for (Terms terms : all) {
+            for (int i = 0; i < terms.getReratedSlotsCount(); i++) {
+                if (!rerated.get(terms.getReratedSlots(i))) {
+                    rerated.set(terms.getReratedSlots(i));
+                    first.addReratedSlots(terms.getReratedSlots(i)).addFormerSpanW(terms.getFormerSpanW(i));
+                }
+            }
+        }
+        return first.build();
+    }
+
+    long bytes() {
+        return rollCalls.stream().mapToLong(call -> call.getCall().size()).sum()
+                + bytesThrough(earlierTerms, Long.MAX_VALUE);
+    }
+
+    static long bytesThrough(List<Terms> all, long stamp) {
+        return all.stream()
+                .filter(terms -> terms.getThroughStamp() <= stamp)
+                .mapToLong(Terms::getSerializedSize)
+                .sum();
     }
 
     Margins cutThrough(long stamp) {

@@ -43,6 +43,7 @@ final class Requests {
     private final List<PoolSettings> settingsSeen = new ArrayList<>();
 
     private final Map<Long, Latest> byEpoch = new HashMap<>();
+    private PoolSettings lastSettings = PoolSettings.getDefaultInstance();
     private long epoch;
     private long untilMicros;
     private long lastNoticeMicros;
@@ -53,10 +54,11 @@ final class Requests {
     void add(Allocation logged, PoolSettings settings) {
         // Each is read by itself, since the one before it may not be among them.
         Allocation revision = Timeline.complete(logged, settings, Allocation.getDefaultInstance());
-        boolean changed = settingsSeen.isEmpty() || !settings.equals(settingsSeen.getLast());
+        boolean changed = settingsSeen.isEmpty() || !settings.equals(lastSettings);
         if (changed) {
-            settingsSeen.add(settings);
+            settingsSeen.add(toKeep(settings));
         }
+        lastSettings = settings;
         // A revision may have been planned just before the settings that it follows in the log.
         changed |= revision.getPhase().getUntilUs() != untilMicros;
         untilMicros = revision.getPhase().getUntilUs();
@@ -74,6 +76,11 @@ final class Requests {
                         ? OptionalLong.empty()
                         : OptionalLong.of(revision.getDueUs() - Timeline.keptMicros(revision));
         byEpoch.put(epoch, new Latest(revision.getProposedUs(), all.size() - 1, since));
+    }
+
+    /** A day can have thousands of settings, and their grid limits would fill the memory. */
+    static PoolSettings toKeep(PoolSettings settings) {
+        return settings.toBuilder().clearLimits().clearTrial().build();
     }
 
     /** After all revisions. A target that cannot be followed gets none, but later settings say when its keep changed. */
