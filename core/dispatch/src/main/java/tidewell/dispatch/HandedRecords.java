@@ -48,9 +48,12 @@ record HandedRecords(List<Long> stored, FormerRecords next) {
                     .orElse(present);
             // Only the log that sent a command knows whose it was, so the name goes with a record until there.
             boolean mayBring = hasLaterSlot || maker.equals(makerThen) || maker.equals(present);
-            String mark =
-                    mayBring && !state.isBeforeOwnCommands(slot, stamp, restoredEpoch) ? FormerMakers.BY_STAMP : maker;
-            if (unstored.getRecordsCount() == 0 && state.records().has(slot, record)) {
+            boolean ofThisLog = !state.isBeforeOwnCommands(slot, stamp, restoredEpoch);
+            String mark = mayBring && ofThisLog ? FormerMakers.BY_STAMP : maker;
+            boolean ofAnotherMaker = ofThisLog && !mark.equals(FormerMakers.BY_STAMP);
+            if (unstored.getRecordsCount() == 0
+                    && !ofAnotherMaker
+                    && state.records().has(slot, record)) {
                 stored.add(stamp);
             } else if (unstored.getRecordsCount() == 0 || mark.equals(next.getMaker())) {
                 next.setMaker(mark);

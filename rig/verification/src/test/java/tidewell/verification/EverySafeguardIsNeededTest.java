@@ -90,7 +90,7 @@ class EverySafeguardIsNeededTest {
                 inShards(
                         "passing records back",
                         "dispatch.RecordRouter",
-                        "!hasRecordsOfParent(report, maker)",
+                        "!hasRecordsOfParent(report)",
                         "true",
                         Check.RECORDED),
                 commitBeforeSend(Check.RECORDED),

@@ -95,7 +95,7 @@ class UndoneFixesTest {
                 undo(
                                 "R16-refused-after-a-restore",
                                 Check.RECORDED,
-                                "settlement.query.ChainScan",
+                                "settlement.query.LateEvidence",
                                 "selection.heedsLeaps() && records",
                                 "false && records")
                         .and("settlement.ledger.Tail", "head.number() > 0 && headPosition == 0", "false"),
