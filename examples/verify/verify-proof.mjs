@@ -3,7 +3,7 @@
 //
 //   node verify-proof.mjs PROOF.json CHECKPOINT.txt
 //
-// CHECKPOINT.txt is any checkpoint of the pool that you trust: the proof's own must be signed by the same key.
+// CHECKPOINT.txt is the checkpoint that you kept. The proof must have been made against that very one.
 // @ts-check
 import { createHash, createPublicKey, verify } from "node:crypto";
 import { readFileSync } from "node:fs";
@@ -56,17 +56,30 @@ function root(leaf, path) {
   return hash.toString("hex");
 }
 
+/** Line ends may have changed on the way. @type {(text: string, name: string) => Record<string, string>} */
+function signedFields(text, name) {
+  const [signed, signature] = text.trim().replace(/\r\n?/g, "\n").split(/(?<=\n)signature /);
+  const read = fields(signed);
+  check(/^tidewell-checkpoint 1\n.*\nkey MCowBQYDK2VwAyEA[\w+/]{43}=\n$/s.test(signed), `${name} is not a checkpoint`);
+  const key = createPublicKey({ key: Buffer.from(read.key, "base64"), format: "der", type: "spki" });
+  check(verify(null, Buffer.from(signed), key, Buffer.from(signature, "base64")), `${name} is altered`);
+  return read;
+}
+
 check(process.argv.length === 4, "usage: node verify-proof.mjs PROOF.json CHECKPOINT.txt");
 /** @type {{format: string, checkpoint: string, unit: string, leaves: Leaf[]}} */
 const proof = JSON.parse(readFileSync(process.argv[2], "utf8"));
-const trusted = fields(readFileSync(process.argv[3], "utf8"));
 check(proof.format === "tidewell-proof 1", "this is not a proof in format 1");
 
-const [signed, signature] = proof.checkpoint.split(/(?<=\n)signature /);
-const checkpoint = fields(signed);
-const key = createPublicKey({ key: Buffer.from(trusted.key, "base64"), format: "der", type: "spki" });
-check(verify(null, Buffer.from(signed), key, Buffer.from(signature, "base64")), "the trusted key did not sign this");
-check(checkpoint.segments !== trusted.segments || checkpoint.tree === trusted.tree, "the pool signed two histories");
+const checkpoint = signedFields(readFileSync(process.argv[3], "utf8"), process.argv[3]);
+const claimed = signedFields(proof.checkpoint, "the proof's checkpoint");
+check(claimed.pool === checkpoint.pool, `the proof is of pool ${claimed.pool}, and your checkpoint of ${checkpoint.pool}`);
+check(
+  claimed.segments === checkpoint.segments,
+  `the proof is against ${claimed.segments} segments, so your checkpoint of ${checkpoint.segments} does not vouch for it. ` +
+    `Ask for one that is made with your file as --checkpoint, or with --as-of ${checkpoint.segments}`,
+);
+check(claimed.tree === checkpoint.tree, "the pool signed two histories");
 
 /** @type {Map<string, (number | string)[]>} */
 const rows = new Map();

@@ -236,6 +236,7 @@ class AuditTest {
     void anOutsideScriptVerifiesAProofThatShowsNoOtherUnit() throws IOException, InterruptedException {
         pool.drain();
         Path proof = root.resolve("proof.json");
+        succeed("checkpoint", "--pool=p01", "--out", checkpoint);
         succeed("prove", "--pool=p01", "--unit=u20", "--out", proof);
         String json = Files.readString(proof);
         assertThat(json).doesNotContain("owner0", "owner1", "\"u1");
@@ -256,6 +257,22 @@ class AuditTest {
             Files.writeString(proof, forged);
             assertThat(script(proof).text()).startsWith("FAILED");
         }
+    }
+
+    @Test
+    void aProofPassesOnlyByTheCheckpointThatItWasMadeAgainst() throws IOException, InterruptedException {
+        pool.run(20);
+        Path proof = root.resolve("proof.json");
+        succeed("prove", "--pool=p01", "--unit=u20", "--out", proof);
+        assertThat(script(proof).text()).startsWith("FAILED").contains("does not vouch for it", "--as-of");
+
+        succeed("prove", "--pool=p01", "--unit=u20", "--checkpoint", checkpoint, "--out", proof);
+        String kept = Files.readString(checkpoint);
+        Files.writeString(checkpoint, "\uFEFF" + kept.replace("\n", "\r\n"));
+        assertThat(script(proof).status()).isZero();
+
+        Files.writeString(checkpoint, kept.replaceFirst("head \\w+", "head " + "0".repeat(64)));
+        assertThat(script(proof).text()).startsWith("FAILED").contains("kept.txt is altered");
     }
 
     @Test

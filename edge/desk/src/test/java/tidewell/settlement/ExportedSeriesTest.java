@@ -10,10 +10,14 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.log.Second;
 import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.query.LogRecord;
 import tidewell.settlement.query.PoolRecord;
+import tidewell.settlement.segment.SegmentFile;
+import tidewell.settlement.segment.SegmentFolder;
 import tidewell.settlement.series.Settling;
 
 /** A pool works for some seconds of each hour from 08:00 on, and each page is sealed an hour after its rows. */
@@ -54,6 +58,60 @@ class ExportedSeriesTest {
 
         Files.writeString(series, Files.readString(series).replace("4.321", "4.999"));
         assertThat(Desk.offline("verify", export).text()).containsPattern("FAILED .*series.csv");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noSegmentOfItsEvidenceCanBeTakenOutOrCutDown(boolean leavingAStub) throws IOException {
+        export("--from=2027-01-15T12:00Z", "--to=2027-01-15T12:01Z");
+        Path series = export.resolve("series.csv");
+        String settled = Files.readString(series);
+        String blanked = settled.replaceAll("(?m)^(20.*)(,[^,\n]*){3}(,[a-z_]*)$", "$1,,,$3");
+        assertThat(blanked).isNotEqualTo(settled);
+        var evidence = new SegmentFolder(export.resolve("evidence"));
+
+        for (long number = 1; number <= evidence.highest(); number++) {
+            Path file = evidence.file(number);
+            if (Files.exists(file)) {
+                byte[] whole = Files.readAllBytes(file);
+                byte[] stub = SegmentFile.stub(evidence.open(number).link());
+                Files.delete(file);
+                if (leavingAStub) {
+                    Files.write(file, stub);
+                }
+                for (String table : List.of(blanked, settled)) {
+                    Files.writeString(series, table);
+                    assertThat(Desk.offline("verify", export).text())
+                            .as("without segment %d", number)
+                            .containsPattern(leavingAStub ? "FAILED|UNVOUCHED" : "FAILED");
+                }
+                Files.deleteIfExists(file);
+                Files.write(file, whole);
+            }
+        }
+    }
+
+    @Test
+    void aTableIsOkOnlyIfTheKeptCheckpointVouchesForIt() throws IOException {
+        Path kept = export.resolveSibling("kept.txt");
+        try (var desk = new Desk(books.replicas)) {
+            desk.run("checkpoint", "--pool=p01", "--out", kept);
+        }
+        books.command(2L * HOURS + 1, HOURS * 3_600_000L, 5_000, 5_000);
+        export("--from=2027-01-15T16:00Z");
+
+        assertThat(Desk.offline("verify", export, "--checkpoint", kept).text())
+                .contains("UNVOUCHED settlement.csv", "ok notices.csv");
+        assertThat(Desk.offline("verify", export, "--checkpoint", export.resolve("evidence/checkpoint.txt"))
+                        .text())
+                .contains("ok settlement.csv")
+                .doesNotContain("UNVOUCHED");
+    }
+
+    @Test
+    void aPeriodThatBeginsJustBeforeAQuarterHourHasItsSeries() throws IOException {
+        export("--from=2027-01-15T12:14:55Z", "--to=2027-01-15T12:15:05Z");
+        assertThat(Files.readAllLines(export.resolve("series.csv"))).hasSize(11);
     }
 
     @Test

@@ -22,7 +22,7 @@ public enum Edition {
     public static final Edition CURRENT = SEVENTH;
 
     /** Whether it has what that one added. */
-    boolean includes(Edition other) {
+    public boolean includes(Edition other) {
         return compareTo(other) >= 0;
     }
 

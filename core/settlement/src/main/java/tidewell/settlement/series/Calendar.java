@@ -11,6 +11,7 @@ import tidewell.settlement.query.ChainScan;
 import tidewell.settlement.query.LogRecord;
 import tidewell.settlement.query.RevisionFinder;
 import tidewell.settlement.segment.DamageException;
+import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.statement.Quarters;
 import tidewell.settlement.wire.Page;
@@ -40,13 +41,21 @@ final class Calendar {
                 .isPresent();
     }
 
-    /** Where the pages of the day before this time are, by their first second. */
-    Map<Long, PagePlace> placesBefore(long second) throws IOException {
-        Optional<SegmentFile> file = revisions.segmentAfter((second + Settling.FILED_WITHIN_SECONDS) * SECOND_MICROS);
-        return file.isEmpty() || file.get().isStub()
-                ? Map.of()
-                : file.get().contents().getPagePlacesList().stream()
-                        .collect(Collectors.toMap(PagePlace::getFromS, place -> place));
+    /** Where the pages of up to a day are, by their first second. It refuses if a segment that lacks its rows may have told. */
+    Map<Long, PagePlace> places(long fromSecond, long toSecond) throws IOException {
+        Optional<SegmentFile> file = revisions.segmentAfter((toSecond + Settling.FILED_WITHIN_SECONDS) * SECOND_MICROS);
+        if (file.isEmpty() || (file.get().isStub() && !mayTellOf(file.get().link(), fromSecond, toSecond))) {
+            return Map.of();
+        }
+        return ChainScan.withRows(file.get()).contents().getPagePlacesList().stream()
+                .collect(Collectors.toMap(PagePlace::getFromS, place -> place));
+    }
+
+    private boolean mayTellOf(Link segment, long fromSecond, long toSecond) throws IOException {
+        return segment.lastMicros() + RevisionFinder.REACH_MICROS > fromSecond * SECOND_MICROS
+                && revisions
+                        .lastBefore(toSecond * SECOND_MICROS + RevisionFinder.REACH_MICROS)
+                        .isPresent();
     }
 
     Page page(PagePlace place) throws IOException {

@@ -77,7 +77,7 @@ public final class Series {
     /** All is read before any is written, so a day that lacks a segment is refused with its cause, and not broken off. */
     private void write(long fromSecond, long toSecond, SeriesTable table) throws IOException {
         Map<Long, PagePlace> places =
-                readsRows == ReadsRows.ALWAYS || tested ? Map.of() : calendar.placesBefore(toSecond);
+                readsRows == ReadsRows.ALWAYS || tested ? Map.of() : calendar.places(fromSecond, toSecond);
         var stretches = new ArrayList<Stretch>();
         for (long from = fromSecond; from < toSecond; ) {
             PagePlace place = places.get(from);

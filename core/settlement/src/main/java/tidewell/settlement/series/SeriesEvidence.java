@@ -1,5 +1,7 @@
 package tidewell.settlement.series;
 
+import static tidewell.settlement.query.Times.SECOND_MICROS;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.NavigableSet;
@@ -26,9 +28,18 @@ public final class SeriesEvidence implements Chain {
 
     public static SeriesEvidence of(Chain chain, Selection period) throws IOException {
         var evidence = new SeriesEvidence(chain);
+        // Steps that are longer than the table's must not begin in a later quarter-hour.
+        long fromMicros = period.fromMicros() == Long.MIN_VALUE
+                ? Long.MIN_VALUE
+                : Math.floorDiv(Math.ceilDiv(period.fromMicros(), SECOND_MICROS), LONGEST_STEP_SECONDS)
+                        * LONGEST_STEP_SECONDS
+                        * SECOND_MICROS;
         try {
             new Series(selection -> new Scan(evidence, Optional.empty(), selection), false, Series.ReadsRows.NEVER)
-                    .write(period, LONGEST_STEP_SECONDS, OutputStream.nullOutputStream());
+                    .write(
+                            Selection.period(fromMicros, period.toMicros()),
+                            LONGEST_STEP_SECONDS,
+                            OutputStream.nullOutputStream());
         } catch (InputException _) {
             // The period is too long, or reaches past retention. With what was noted, the export comes to the same
             // refusal.

@@ -7,12 +7,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.DoubleConsumer;
+import java.util.stream.Stream;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
 import tidewell.settlement.export.Edition;
+import tidewell.settlement.export.ExportEvidence;
 import tidewell.settlement.proof.AuditFailure;
 import tidewell.settlement.query.PoolRecord;
 import tidewell.settlement.query.Scanner;
+import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.web.Json;
 import tools.jackson.core.JacksonException;
@@ -45,7 +48,32 @@ record Manifest(int format, Map<String, String> question, List<Document> documen
     }
 
     void write(Path export, Document document, DoubleConsumer progress, OutputStream out) throws IOException {
-        PoolRecord record = StoredRecord.open(evidence(export), Question.EVERYTHING);
+        write(StoredRecord.open(evidence(export), Question.EVERYTHING), document, progress, out);
+    }
+
+    /** Of the pool's own log. No table passes over a shard's segment that it lacks. */
+    ExportEvidence needs(Chain chain) throws IOException {
+        var needed = new ExportEvidence(chain, new Question(question).selection());
+        if (Edition.numbered(format).includes(Edition.FIFTH)) {
+            needed.addNotices();
+        }
+        if (documents.contains(Document.SERIES)) {
+            needed.addSeries();
+        }
+        return needed;
+    }
+
+    /** A table that it leaves out must not pass for a checked one. */
+    Manifest withTablesIn(Path export) {
+        return new Manifest(
+                format,
+                question,
+                Stream.of(Document.values())
+                        .filter(table -> documents.contains(table) || Files.exists(export.resolve(table.path())))
+                        .toList());
+    }
+
+    void write(PoolRecord record, Document document, DoubleConsumer progress, OutputStream out) throws IOException {
         Scanner scanner = selection -> record.scan(selection).reportingTo(progress);
         document.write(scanner, new Question(question).with("sealed_only", true), Edition.numbered(format), out);
     }

@@ -6,7 +6,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tidewell.input.InputException;
 import tidewell.settlement.Question;
+import tidewell.settlement.proof.Checkpoint;
 import tidewell.web.NodeClient;
 
 /** {@code tidewell prove}. */
@@ -18,10 +20,13 @@ public final class ProveCommand extends ClusterCommand {
     @Option(names = "--unit", required = true, paramLabel = "NAME", description = "The unit.")
     private String unit;
 
+    @Option(names = "--checkpoint", paramLabel = "FILE", description = "The checkpoint that the owner will check by.")
+    private @Nullable Path kept;
+
     @Option(
             names = "--as-of",
             paramLabel = "SEGMENT",
-            description = "Prove against the checkpoint of this many segments (default: a new one).")
+            description = "In its place, its number of segments (default: a new checkpoint).")
     private @Nullable Long asOf;
 
     @Option(names = "--out", paramLabel = "FILE", description = "Where to write the JSON (default: standard output).")
@@ -32,8 +37,20 @@ public final class ProveCommand extends ClusterCommand {
 
     @Override
     void run(NodeClient client) throws IOException {
+        Long segments = kept == null ? asOf : Long.valueOf(segmentsOf(kept));
         Question question =
-                period.question().with("unit", unit).with("as_of", asOf).with("seal", asOf == null);
+                period.question().with("unit", unit).with("as_of", segments).with("seal", segments == null);
         Outputs.file(out, stream -> new RemotePool(client, pool).copy("proof.json", question, stream));
+    }
+
+    private long segmentsOf(Path file) throws IOException {
+        if (asOf != null) {
+            throw new InputException("give either --checkpoint or --as-of");
+        }
+        Checkpoint checkpoint = Checkpoint.read(file);
+        if (!checkpoint.pool().equals(pool)) {
+            throw new InputException(file + " is a checkpoint of pool " + checkpoint.pool() + ": give one of " + pool);
+        }
+        return checkpoint.segments();
     }
 }

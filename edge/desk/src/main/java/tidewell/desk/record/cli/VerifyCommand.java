@@ -25,7 +25,6 @@ import tidewell.settlement.Document;
 import tidewell.settlement.proof.AuditFailure;
 import tidewell.settlement.proof.ChainAudit;
 import tidewell.settlement.proof.Checkpoint;
-import tidewell.settlement.proof.FileAudit;
 import tidewell.settlement.proof.PoolAudit;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFolder;
@@ -95,7 +94,7 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
             audits.put(folder, () -> {
                 Manifest manifest = Manifest.read(folder);
                 var results = PoolAudit.check(Manifest.evidence(folder), trusted, new ChainAudit.Scope.Excerpt());
-                checkTables(manifest, out);
+                new TableAudit(folder, manifest, spec.commandLine().getErr()).check(trusted, out);
                 return results;
             });
         } else if (Backup.isIn(folder)) {
@@ -165,19 +164,6 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
                     folder + " holds no segments: name an export, a backup, or a node's archive folder");
         }
         return pools;
-    }
-
-    private void checkTables(Manifest manifest, PrintWriter out) throws IOException {
-        for (Document document : Document.values()) {
-            Path file = folder.resolve(document.path());
-            // A table that the manifest leaves out must not pass for a checked one.
-            if (manifest.documents().contains(document) || Files.exists(file)) {
-                var progress = new Progress(spec.commandLine().getErr(), "checking " + document.path());
-                FileAudit.check(file, stream -> manifest.write(folder, document, progress, stream));
-                out.println("ok " + document.path() + ": exactly the rows of "
-                        + (manifest.question().isEmpty() ? "the whole record" : manifest.question()));
-            }
-        }
     }
 
     private static void report(ChainAudit.Result result, PrintWriter out) {

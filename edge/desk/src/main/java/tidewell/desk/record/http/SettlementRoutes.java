@@ -8,7 +8,6 @@ import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -18,19 +17,16 @@ import tidewell.protocol.Shards;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
 import tidewell.settlement.export.CsvExport;
+import tidewell.settlement.export.ExportEvidence;
 import tidewell.settlement.export.SegmentBundle;
 import tidewell.settlement.ledger.PoolLedger;
 import tidewell.settlement.proof.Checkpoint;
 import tidewell.settlement.proof.UnitProof;
 import tidewell.settlement.proof.WithoutOwners;
-import tidewell.settlement.query.ChainScan;
-import tidewell.settlement.query.LogRecord;
-import tidewell.settlement.query.NoticeScan;
 import tidewell.settlement.query.PoolRecord;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.segment.SegmentFile;
-import tidewell.settlement.series.SeriesEvidence;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
 import tidewell.web.Request;
@@ -245,29 +241,20 @@ public final class SettlementRoutes {
             SegmentBundle.write(chain, after.get() + 1, _ -> true, copier, out);
             return;
         }
-        var scan = new ChainScan(LogRecord.sealed(chain), question.selection());
-        NavigableSet<Long> needed = scan.segments();
-        long first = scan.lowestConsulted();
+        var needed = new ExportEvidence(chain, question.selection());
         if (name.equals(asked.record().pool())) {
-            var notices = new NoticeScan(LogRecord.sealed(chain), question.selection());
-            needed.addAll(notices.segments());
-            first = Math.min(first, notices.lowestConsulted());
+            needed.addNotices();
             if (question.selectsAllOfAPeriod()) {
-                var series = SeriesEvidence.of(chain, question.selection());
-                needed.addAll(series.segments());
-                first = Math.min(first, series.lowestLink());
+                needed.addSeries();
+            }
+            if (asked.record().hasShardHeads() && chain.head().number() > 0) {
+                needed.addHead();
             }
         }
-        if (name.equals(asked.record().pool())
-                && asked.record().hasShardHeads()
-                && chain.head().number() > 0) {
-            // It says how far the shards' chains belong to the record.
-            needed.add(chain.head().number());
-        }
         if (question.text("links").isPresent()) {
-            SegmentBundle.writePacked(chain, first, needed, copier, out);
+            SegmentBundle.writePacked(chain, needed.firstLink(), needed.segments(), copier, out);
         } else {
-            SegmentBundle.write(chain, first, needed::contains, copier, out);
+            SegmentBundle.write(chain, needed.firstLink(), needed.segments()::contains, copier, out);
         }
     }
 }
