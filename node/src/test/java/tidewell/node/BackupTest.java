@@ -191,6 +191,45 @@ class BackupTest extends BackupFixture {
         succeed(new BackupCommand(), backup());
     }
 
+    @Test
+    void aBackupWithoutTheCatalogKeepsWhatOnlyThatKnew() throws Exception {
+        Path catalog = NodeConfig.read(cluster.config(0)).data().resolve("catalog");
+        apply("units", "unit,group,owner\na-1,first,Ada\na-2,second,Ada\n");
+        apply("units", "unit,owner\na-1,Bo\na-2,Bo\n");
+        apply("pools", "pool,keep_target_ms,offtake_positive\na,20000,true\n");
+        succeed(new BackupCommand(), backup());
+        SavedPool saved = fleet().getPools(0);
+        cluster.stop(0);
+        copy(catalog, folder.resolve("old"));
+        cluster.start(0);
+        apply("units", "unit,owner\na-2,Cy\n");
+        apply("pools", "pool,keep_target_ms\na,30000\n");
+        target("a");
+        cluster.stop(0);
+        Folders.delete(catalog);
+        copy(folder.resolve("old"), catalog);
+        cluster.start(0);
+        Eventually.holds(
+                "it is noticed", () -> cluster.get(0, "/v1/fleet").body().contains("the catalog has lost"));
+
+        assertThat(fail(new BackupCommand(), backup())).contains("own roster is saved");
+        loseEverything();
+        succeed(new RestoreCommand(), backup());
+
+        SavedPool back = fleet().getPools(0);
+        assertThat(UnitRow.parseFrom(back.getSlots(1))).isEqualTo(UnitRow.parseFrom(saved.getSlots(1)));
+        UnitRow sold = UnitRow.parseFrom(back.getSlots(2));
+        assertThat(sold.getLabelsMap()).containsEntry("group", "second");
+        assertThat(sold.getUnit().getOwner()).isEqualTo("Cy");
+        assertThat(sold.getUnit().getFormerOwnersList()).extracting("owner").endsWith("Ada", "Bo");
+        assertThat(sold.getSale())
+                .isNotEqualTo(UnitRow.parseFrom(saved.getSlots(2)).getSale());
+        assertThat(back.getSettings().getKeepTargetMs()).isEqualTo(30_000);
+        assertThat(back.getSinceUsMap())
+                .containsOnlyKeys("offtake_positive")
+                .containsValue(saved.getSinceUsOrThrow("offtake_positive"));
+    }
+
     private static void copy(Path from, Path to) throws IOException {
         try (var paths = Files.walk(from)) {
             for (Path path : paths.toList()) {

@@ -2,12 +2,15 @@ package tidewell.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.desk.fleet.PoolsCommand;
+import tidewell.desk.record.cli.BackupCommand;
 import tidewell.desk.record.cli.PrequalifyCommand;
+import tidewell.desk.record.cli.RestoreCommand;
 
 /** The control room's commands, against a real node. */
 @Timeout(120)
@@ -48,6 +51,29 @@ class OrdersTest extends BackupFixture {
                                 .contains(",under its operator,", "on manual at -12.5 kW until", "by telephone"),
                         line -> assertThat(line).contains(",stopped,\"smoke, in hall 2\","),
                         line -> assertThat(line).contains(",stopped,under its operator,,"));
+    }
+
+    @Test
+    void aManualTargetComesBackFromABackupAsAStop() throws Exception {
+        succeed(new PoolsCommand(), "manual", "a", "--kw", "61.5", "--until", "1h", "--reason", "by telephone");
+        succeed(new BackupCommand(), backup());
+        succeed(new PoolsCommand(), "stop", "a", "--reason", "fire");
+        loseEverything();
+        Instant lost = Instant.now();
+
+        String said = succeed(new RestoreCommand(), backup());
+
+        Eventually.holds(
+                "it is stopped", () -> succeed(new PoolsCommand(), "order", "a").contains("is stopped"));
+        assertThat(said).contains("was on manual at 61.5 kW", "comes back stopped", "pools resume a");
+        assertThat(read("/v1/pools/a/revisions.csv?from=" + lost)
+                        .lines()
+                        .skip(1)
+                        .map(row -> row.split(",", -1)[4]))
+                .as("target_kw")
+                .containsOnly("0");
+        succeed(new PoolsCommand(), "resume", "a");
+        target("a");
     }
 
     @Test

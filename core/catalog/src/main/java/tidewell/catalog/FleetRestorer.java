@@ -195,6 +195,7 @@ final class FleetRestorer {
                         saved.getSettings().getReadingChanges()))
                 .clearRecordedLogs()
                 .addAllRecordedLogs(present.getRecordedLogsList());
+        endTrial(settings, saved.getOrigin().getSavedUs() / 1_000_000);
         // No command of the old logs is in force, so a split ends here. All their epochs lie below the leap.
         settings.getShardsBuilderList().stream()
                 .filter(shard -> shard.getStage() != Shard.Stage.OWNING)
@@ -215,6 +216,16 @@ final class FleetRestorer {
                 .setWantedShards(Math.max(pool.getWantedShards(), saved.getWantedShards()))
                 .setDefinitionVersion(draft.version())
                 .setSplitVersion(draft.version());
+    }
+
+    /** It may have been stopped since, and nobody is watching it now. Its record ends with the backup in any case. */
+    private void endTrial(PoolSettings.Builder settings, long savedSecond) {
+        if (settings.getTrial().getUntilS() > savedSecond) {
+            settings.getTrialBuilder().setUntilS(savedSecond).setStopped(true);
+            tally.warn(
+                    "pool %s had a test running when the backup was taken. It is ended: run `tidewell prequalify` again if it is still needed"
+                            .formatted(settings.getName()));
+        }
     }
 
     private void placeShards() {

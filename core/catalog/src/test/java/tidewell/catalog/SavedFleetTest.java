@@ -23,6 +23,7 @@ import tidewell.catalog.wire.UnitQuery;
 import tidewell.catalog.wire.UnitRow;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Taking;
+import tidewell.protocol.log.Trial;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
@@ -69,6 +70,24 @@ class SavedFleetTest {
         restore(fleet);
 
         assertThat(save(() -> {}).getPoolsList()).isEqualTo(fleet.getPoolsList());
+    }
+
+    @Test
+    void aTestThatWasRunningEndsWhereTheBackupDoes() throws InterruptedException {
+        var fleet = save(() -> {}).toBuilder();
+        Trial running =
+                Trial.newBuilder().setUnits(1).setFromS(1_000).setUntilS(9_000).build();
+        Trial over = running.toBuilder().setUntilS(1_500).build();
+        fleet.getPoolsBuilder(0).getSettingsBuilder().setTrial(running);
+        fleet.getPoolsBuilder(1).getSettingsBuilder().setTrial(over);
+        fleet.getPoolsBuilderList().forEach(pool -> pool.getOriginBuilder().setSavedUs(2_000_000_000L));
+
+        restore(fleet.build());
+
+        assertThat(save(() -> {}).getPoolsList())
+                .extracting(pool -> pool.getSettings().getTrial())
+                .containsExactly(
+                        running.toBuilder().setUntilS(2_000).setStopped(true).build(), over);
     }
 
     @Test

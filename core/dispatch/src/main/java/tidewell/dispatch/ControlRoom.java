@@ -111,6 +111,15 @@ final class ControlRoom {
                     .setReason("the manual target's time is over")
                     .build());
         }
+        if (state.last().getEpoch() == 0) {
+            // The order that ended it may be lost with all else since the backup.
+            return Optional.of(Order.newBuilder()
+                    .setKind(Order.Kind.STOP)
+                    .setAfter(order.getNumber())
+                    .setBy("tidewell")
+                    .setReason("a restore does not take up a manual target")
+                    .build());
+        }
         TargetInForce target = parts.target();
         return Optional.of(order)
                 .filter(_ -> !target.isFollowed(nowMillis)

@@ -162,18 +162,22 @@ public final class BackupCommand extends ClusterCommand {
         Backup before = backup.pool(remote.name());
         var after = new Backup(before.folder(), before.entry().withRecord(logs));
         Optional<SavedPool> saved = backup.savedFleet(remote.name());
+        long segments = after.entry().extent(remote.name()).segments();
         PoolSettings logged = saved.isPresent() && logs.equals(before.entry().logs())
                 ? saved.get().getSettings()
-                : FleetTables.logged(
-                        before.folder(), after.entry().extent(remote.name()).segments());
+                : FleetTables.logged(before.folder(), segments);
         // A pool has no roster in the middle of a split. The units that were saved before may do for its record.
         SavedPool fleet = attempts.of(remote.name(), () -> roster(remote, listed, logged))
+                // The listing is of a catalog that may be old. Only a pool with no record has nothing better.
+                .map(pool -> segments == 0
+                        ? pool
+                        : pool.toBuilder().setSettings(logged).build())
                 .or(() -> saved.map(
                         earlier -> earlier.toBuilder().setSettings(logged).build()))
                 .orElseThrow(() -> new InputException("it has no roster"));
         after.checkSlots(fleet);
         backup.putFleet(
-                saved.isPresent() ? FleetTables.overlay(fleet, saved.get()) : fleet,
+                saved.isPresent() ? RosterOverlay.of(fleet, saved.get()) : fleet,
                 before.entry().savedUs(),
                 WITHOUT_CATALOG);
     }

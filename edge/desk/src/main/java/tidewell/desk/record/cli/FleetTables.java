@@ -18,7 +18,6 @@ import tidewell.input.Labels;
 import tidewell.input.Numbers;
 import tidewell.input.Table;
 import tidewell.input.TableWriter;
-import tidewell.protocol.Makers;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
@@ -82,31 +81,6 @@ final class FleetTables {
                 "the list of pools", new StringReader(text.toString()), List.of("pool"), row -> settings(row, saved));
         Table.read("the roster", roster, List.of("unit"), row -> unit(row, saved));
         return saved.build();
-    }
-
-    /** A roster, with what only the catalog knew of its units when the pool was saved before. */
-    static SavedPool overlay(SavedPool roster, SavedPool earlier) throws IOException {
-        var pool = roster.toBuilder();
-        for (int number = 0; number < Math.min(roster.getSlotsCount(), earlier.getSlotsCount()); number++) {
-            Unit unit = SavedSlot.parseFrom(roster.getSlots(number)).getUnit();
-            Unit then = SavedSlot.parseFrom(earlier.getSlots(number)).getUnit();
-            if (!unit.getName().equals(then.getName())) {
-                return roster;
-            }
-            var known = unit.toBuilder()
-                    .clearFormerMakers()
-                    .addAllFormerMakers(Makers.handOver(then, unit.getMaker()).getFormerMakersList());
-            if (then.hasFormerSlot()) {
-                known.setFormerSlot(then.getFormerSlot());
-            }
-            // A retired slot stays as it is, and its row says where the unit is going.
-            pool.setSlots(
-                    number,
-                    then.getStanding() == Unit.Standing.RETIRED
-                            ? earlier.getSlots(number)
-                            : SavedSlot.newBuilder().setUnit(known).build().toByteString());
-        }
-        return pool.build();
     }
 
     /** What the pool's newest segment says, of so many. */

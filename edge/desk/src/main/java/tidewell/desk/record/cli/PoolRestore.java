@@ -16,13 +16,16 @@ import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 import tidewell.desk.record.http.LogState;
 import tidewell.input.InputException;
+import tidewell.protocol.Orders;
 import tidewell.protocol.Shards;
+import tidewell.protocol.log.Order;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.settlement.Leap;
 import tidewell.settlement.Question;
 import tidewell.settlement.proof.ChainAudit;
 import tidewell.settlement.proof.Extent;
 import tidewell.settlement.query.Times;
+import tidewell.settlement.segment.Chain;
 import tools.jackson.databind.JsonNode;
 
 /** What a restore does for one pool. Only a log that is blank is written to, or one that lacks segments of this same backup. */
@@ -173,7 +176,26 @@ final class PoolRestore {
                             .formatted(String.join(", ", behind)));
         }
         return "pool " + pool() + ": " + backup.entry().extent(pool()).segments() + " segments, "
-                + fleet.getSlotsCount() + " units";
+                + fleet.getSlotsCount() + " units" + (waiting.contains(Shards.NONE) ? savedOrder() : "");
+    }
+
+    private String savedOrder() throws IOException {
+        long segments = extent(Shards.NONE).segments();
+        Order order = segments == 0
+                ? Order.getDefaultInstance()
+                : Chain.in(backup.folder())
+                        .asOf(segments)
+                        .lastRevision()
+                        .getAllocation()
+                        .getOrder();
+        if (!Orders.overrides(order)) {
+            return "";
+        }
+        return ". It was %s. %s comes back stopped, and takes no target before `tidewell pools resume %s`"
+                .formatted(
+                        Orders.words(order),
+                        order.getKind() == Order.Kind.STOP ? "So it" : "Unless that time is over, it",
+                        pool());
     }
 
     private void send(int number, Function<String, DoubleConsumer> progress) throws IOException {

@@ -1,0 +1,101 @@
+package tidewell.desk.record.cli;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import tidewell.protocol.Makers;
+import tidewell.protocol.log.FormerOwner;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.saved.SavedPool;
+import tidewell.protocol.saved.SavedPoolOrBuilder;
+import tidewell.protocol.saved.SavedSlot;
+
+/** Brings a saved pool up to date from its roster. All that a roster does not tell stays as the catalog last gave it. */
+final class RosterOverlay {
+    /** A roster gives the time of a sale in whole seconds. */
+    private static final long SECOND_MICROS = 1_000_000;
+
+    private RosterOverlay() {}
+
+    /** Gives the roster alone if it has other units, which a backup then refuses. */
+    static SavedPool of(SavedPool roster, SavedPool earlier) throws IOException {
+        var pool = earlier.toBuilder().clearSettings().clearSlots().mergeFrom(roster);
+        for (String column : earlier.getSinceUsMap().keySet()) {
+            if (!value(earlier, column).equals(value(pool, column))) {
+                pool.removeSinceUs(column);
+            }
+        }
+        for (int number = 0; number < Math.min(roster.getSlotsCount(), earlier.getSlotsCount()); number++) {
+            Unit listed = SavedSlot.parseFrom(roster.getSlots(number)).getUnit();
+            SavedSlot saved = SavedSlot.parseFrom(earlier.getSlots(number));
+            if (!listed.getName().equals(saved.getUnit().getName())) {
+                return roster;
+            }
+            // A retired slot stays as it is, and its row says where the unit is going.
+            pool.setSlots(
+                    number,
+                    saved.getUnit().getStanding() == Unit.Standing.RETIRED
+                            ? earlier.getSlots(number)
+                            : updated(saved, listed).toByteString());
+        }
+        return pool.build();
+    }
+
+    private static Object value(SavedPoolOrBuilder pool, String column) {
+        return column.equals("common_address")
+                ? pool.getCommonAddress()
+                : pool.getSettings().getField(PoolSettings.getDescriptor().findFieldByName(column));
+    }
+
+    private static SavedSlot updated(SavedSlot saved, Unit listed) {
+        var slot = saved.toBuilder().setUnit(Makers.handOver(saved.getUnit(), listed.getMaker()));
+        Unit.Builder unit = slot.getUnitBuilder()
+                .setMaker(listed.getMaker())
+                .setDirect(listed.getDirect())
+                .setDischargeW(listed.getDischargeW())
+                .setChargeW(listed.getChargeW())
+                .setCapacityWh(listed.getCapacityWh())
+                .setOwner(listed.getOwner())
+                .setArea(listed.getArea())
+                .setStanding(listed.getStanding())
+                .setMeterLagMs(listed.getMeterLagMs())
+                .setCommandGapMs(listed.getCommandGapMs())
+                .setMeterErrorPermille(listed.getMeterErrorPermille());
+        if (wasSold(saved.getUnit(), listed)) {
+            slot.clearSale();
+            unit.clearFormerOwners();
+            for (FormerOwner last : listed.getFormerOwnersList()) {
+                unit.addAllFormerOwners(endingWith(last, saved.getUnit().getFormerOwnersList()));
+            }
+        }
+        return slot.build();
+    }
+
+    private static boolean wasSold(Unit saved, Unit listed) {
+        List<FormerOwner> last = saved.getFormerOwnersList().reversed().stream()
+                .limit(1)
+                .map(RosterOverlay::asListed)
+                .toList();
+        return !saved.getOwner().equals(listed.getOwner()) || !last.containsAll(listed.getFormerOwnersList());
+    }
+
+    /** A roster has only the last former owner. A sale that was planned for later than that has been called off. */
+    private static List<FormerOwner> endingWith(FormerOwner last, List<FormerOwner> saved) {
+        var owners = new ArrayList<>(saved.stream()
+                .takeWhile(former -> asListed(former).getUntilUs() <= last.getUntilUs()
+                        && !asListed(former).equals(last))
+                .toList());
+        long afterMicros = owners.isEmpty() ? 0 : owners.getLast().getUntilUs() + 1;
+        owners.add(last.toBuilder()
+                .setUntilUs(Math.max(afterMicros, last.getUntilUs()))
+                .build());
+        return owners;
+    }
+
+    private static FormerOwner asListed(FormerOwner former) {
+        return former.toBuilder()
+                .setUntilUs(former.getUntilUs() / SECOND_MICROS * SECOND_MICROS)
+                .build();
+    }
+}
