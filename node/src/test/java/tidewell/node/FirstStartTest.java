@@ -73,7 +73,7 @@ class FirstStartTest {
             assertThat(start.get()).isTrue();
 
             cluster.start(0);
-            assertThat(label).content().as("0.5.0 refuses any other than 1").contains("format: 2");
+            assertThat(label).content().as("0.6.0 refuses any above 2").contains("format: 3");
         }
     }
 

@@ -53,6 +53,7 @@ final class Desk implements Logs, AutoCloseable {
     private final HttpClient client = NodeClient.httpClient(null);
     private final WebServer server;
     volatile boolean catalogIsUp = true;
+    volatile String release = "0.7.0";
     volatile Runnable beforeAnswer = () -> {};
 
     /** The catalog has lost all slots after so many. */
@@ -83,6 +84,7 @@ final class Desk implements Logs, AutoCloseable {
                 Access.READ,
                 List.of("stale"),
                 _ -> Response.json(Map.of("pools", List.of(Map.of("pool", Replicas.POOL)))));
+        router.get("/v1/status", Access.READ, _ -> Response.json(Map.of("version", release)));
         router.get("/v1/fleet", Access.READ, _ -> Response.bytes("application/octet-stream", fleet().toByteArray()));
         router.get("/v1/revocations", Access.READ, _ -> Response.json(Map.of("serials", List.of())));
         server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), node)

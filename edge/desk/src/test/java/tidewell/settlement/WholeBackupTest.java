@@ -30,6 +30,7 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.protocol.saved.SavedSlot;
 import tidewell.settlement.query.Selection;
+import tidewell.settlement.segment.Hash;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentFolder;
@@ -74,6 +75,24 @@ class WholeBackupTest {
         expect(0, verify(), "segments are stubs");
         segments.cutToStub(segments.open(1).link());
         expect(1, verify(), "segment 1 is missing its rows");
+    }
+
+    @Test
+    void aFolderStaysReadableForTheReleaseThatTheNodesRun() throws IOException {
+        Path file = backup.resolve("_backup.json");
+        ObjectNode list =
+                ((ObjectNode) Json.MAPPER.readTree(file)).put("format", 2).without("checksum");
+        String earlier = list.put(
+                        "checksum", Hash.of(Json.MAPPER.writeValueAsBytes(list)).toString())
+                .toString();
+        Files.writeString(file, earlier);
+
+        desk.release = "0.6.0";
+        expect(2, desk.run("backup", backup), "the nodes run an earlier release");
+        assertThat(file).hasContent(earlier);
+
+        desk.release = "0.10.0";
+        expect(0, desk.run("backup", backup), "pool p01");
     }
 
     @Test

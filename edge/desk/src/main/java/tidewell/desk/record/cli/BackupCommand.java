@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tidewell.input.Durable;
@@ -61,6 +62,7 @@ public final class BackupCommand extends ClusterCommand {
                     Files.delete(folder.resolve("lock"));
                 }
             }
+            keepTheWayBack(client);
             BackupFolder backup = BackupFolder.open(folder);
             // They would not list what they add, so a folder in that file's place keeps them out.
             Durable.createFolder(folder.resolve("lock"));
@@ -69,6 +71,15 @@ public final class BackupCommand extends ClusterCommand {
             throw new InputException(folder + ": " + problem.getMessage() + ", so name a new folder", problem);
         }
         attempts.problems().forEach((pool, problem) -> fail("pool " + pool + ": " + problem));
+    }
+
+    private void keepTheWayBack(NodeClient client) throws IOException {
+        Supplier<String> release =
+                () -> client.get("/v1/status", JsonNode.class).path("version").asString("0.1.0");
+        if (BackupList.read(folder).filter(list -> list.wouldShutOut(release)).isPresent()) {
+            throw new InputException("the nodes run an earlier release, which could no longer restore " + folder
+                    + ". Nothing was changed: use that release's `tidewell backup` until they are upgraded");
+        }
     }
 
     private FolderLock lock(Path place) throws IOException {
@@ -168,8 +179,8 @@ public final class BackupCommand extends ClusterCommand {
                 : FleetTables.logged(before.folder(), segments);
         // A pool has no roster in the middle of a split. The units that were saved before may do for its record.
         SavedPool fleet = attempts.of(remote.name(), () -> roster(remote, listed, logged))
-                // The listing is of a catalog that may be old. Only a pool with no record has nothing better.
-                .map(pool -> segments == 0
+                // The listing is of a catalog that may be old. Only a pool with no sealed settings has nothing better.
+                .map(pool -> segments == 0 || logged.getSoldW() == 0
                         ? pool
                         : pool.toBuilder().setSettings(logged).build())
                 .or(() -> saved.map(

@@ -1,6 +1,7 @@
 package tidewell.desk.record.cli;
 
 import java.io.IOException;
+import java.lang.module.ModuleDescriptor.Version;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidewell.input.Durable;
 import tidewell.input.Names;
@@ -33,8 +35,10 @@ record BackupList(int format, boolean updating, SortedMap<String, Entry> pools, 
     /** No pool's name starts so. */
     static final String FILE = "_backup.json";
 
-    /** In 2, the fleet may have the times of changes and the slots that were given anew. */
-    private static final int FORMAT = 2;
+    /** In 2, the fleet may have the times of changes and the slots that were given anew. In 3, a revocation may name its issuer. */
+    private static final int FORMAT = 3;
+
+    private static final Version FIRST_RELEASE_OF_FORMAT = Version.parse("0.7.0");
 
     private static final String CHECKSUM = "checksum";
     private static final String FLEET = "fleet-";
@@ -126,6 +130,11 @@ record BackupList(int format, boolean updating, SortedMap<String, Entry> pools, 
                 && entry.copies != null
                 && entry.logs.values().stream()
                         .allMatch(log -> log != null && log.head() != null && log.stubs() != null);
+    }
+
+    /** Whether writing it again would keep that release from restoring it. The release is asked for only if that may be. */
+    boolean wouldShutOut(Supplier<String> release) {
+        return format < FORMAT && Version.parse(release.get()).compareTo(FIRST_RELEASE_OF_FORMAT) < 0;
     }
 
     void write(Path root) throws IOException {

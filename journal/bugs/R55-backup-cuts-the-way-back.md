@@ -1,0 +1,11 @@
+# R55: A new release's `backup` made its folder unreadable for the nodes' release (fixed)
+
+Found by: a tester of the operator's tools, on real processes.
+
+**Showed.** The backup's machine was upgraded first, and its routine backup ran. The nodes' own release then refused to restore that folder, which was the way back.
+
+**Cause.** A backup writes its list in the newest format as it opens the folder. The runbook also put the backup before an upgrade into the routine folder, which the next run brings up to date.
+
+**Fix.** A folder of an earlier format is left as it is while the nodes run a release that could not read the new one. The runbook names a folder of its own.
+
+**Test.** `WholeBackupTest.aFolderStaysReadableForTheReleaseThatTheNodesRun`.
