@@ -70,6 +70,26 @@ class BackupTest extends BackupFixture {
     }
 
     @Test
+    void norByThatOfAPoolWithNoRecordWhenTheRestoreEndsMidway() throws Exception {
+        apply("pools", "pool,sold_kw\nfresh,100\n");
+        succeed(new BackupCommand(), backup());
+        loseEverything();
+        Path today = Files.writeString(folder.resolve("today.csv"), "pool,offtake_positive,replicas\nfresh,true,5\n");
+
+        assertThat(run(new RestoreCommand(), backup(), "--pools", today).status())
+                .isNotZero();
+        Eventually.holds("it waits", () -> read("/v1/pools/fresh/restoration").contains("\"lost\":true"));
+
+        succeed(
+                new RestoreCommand(),
+                backup(),
+                "--pools",
+                Files.writeString(today, "pool,offtake_positive\nfresh,true\n"));
+        long epoch = cluster.accepted(0, "fresh", 9, 5);
+        assertThat(read("/v1/pools/fresh/revisions.csv")).contains("fresh," + epoch + ",0,9,-5,");
+    }
+
+    @Test
     void aMoveAndASplitThatWereUnderWayAreFinished() throws Exception {
         apply("pools", "pool,shards\nb,2\n");
         Eventually.holds(

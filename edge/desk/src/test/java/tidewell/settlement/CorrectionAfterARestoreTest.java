@@ -126,6 +126,34 @@ class CorrectionAfterARestoreTest {
     }
 
     @Test
+    void norOneThatLacksTargetsWhichNoUnitWasCommandedFor() throws IOException {
+        Books dark = record(2, 2, false);
+        for (int epoch = 3; epoch <= 20; epoch++) {
+            dark.revise(Books.epoch(epoch, epoch * 2_000L).setTargetW(50_000));
+        }
+        issue(dark);
+
+        assertThat(issue(record(2, 2, false)).text()).contains("stands");
+    }
+
+    @Test
+    void oneDaysFailureStopsNoOtherAndLeavesNoSumWithoutIt() throws IOException {
+        Path blocked = Files.createDirectories(root.resolve("out/p01")).resolve("2027-01-02_UTC");
+        Files.writeString(blocked, "not a folder");
+        try (var desk = new Desk(record(2, 2, false).replicas)) {
+            desk.run("backup", root.resolve("backup"));
+        }
+
+        Desk.Run run = Desk.offline(
+                "statement", "--month=2027-01", "--archive", root.resolve("backup"), "--out", root.resolve("out"));
+
+        assertThat(run.status()).isEqualTo(2);
+        assertThat(run.text()).contains("pool p01: 2027-01-02:", "has no sums");
+        assertThat(root.resolve("out/p01/2027-01-15_UTC/statement")).exists();
+        assertThat(root.resolve("out/p01/2027-01_UTC")).doesNotExist();
+    }
+
+    @Test
     void aMonthSumsTheStatementThatStands() throws IOException {
         issue(record(4, 4, false));
 

@@ -4,14 +4,16 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.LongStream;
 import tidewell.input.TableWriter;
+import tidewell.protocol.Orders;
 import tidewell.protocol.log.Allocation;
 import tidewell.settlement.segment.Block;
 import tidewell.settlement.wire.Revision;
 
 /**
  * What a statement rests on, in little room. Each revision that has commands has a row with their digest, and each
- * command without a record has a row with its unit. The digest shows a loss; the seals are what shows a forgery.
+ * command without a record has a row with its unit. Each of the pool's own revisions has one with the digest of what it asked for. The digest shows a loss; the seals are what shows a forgery.
  */
 public final class GroundsTable {
     private final TableWriter table;
@@ -38,7 +40,22 @@ public final class GroundsTable {
         var grounds = new GroundsTable(TableWriter.to(out, "epoch,revision,proposed_us,digest,unit_without_record"));
         scan.slices(grounds::begin);
         grounds.writeDigests();
+        // A stopped pool logs nothing, so its order may be days old.
+        new RevisionFinder(scan.own())
+                .lastBefore(scan.selection().fromMicros())
+                .filter(before -> Orders.overrides(before.getOrder()))
+                .ifPresent(grounds::writeRequest);
+        scan.poolRevisions(revision -> grounds.writeRequest(revision.getAllocation()));
         grounds.table.flush();
+    }
+
+    private void writeRequest(Allocation revision) {
+        long digest = LongStream.of(
+                        revision.getTargetW(),
+                        revision.getScheduledW(),
+                        revision.getOrder().getNumber())
+                .reduce(0, (sum, value) -> scrambled(sum + value));
+        beginRow(revision).text(HexFormat.of().toHexDigits(digest)).empty().endRow();
     }
 
     private Scan.Visitor<Slice> begin(Part part) throws IOException {
@@ -83,7 +100,10 @@ public final class GroundsTable {
     }
 
     private TableWriter beginRow(int revision) {
-        Allocation allocation = open.revisions.get(revision).getAllocation();
+        return beginRow(open.revisions.get(revision).getAllocation());
+    }
+
+    private TableWriter beginRow(Allocation allocation) {
         return table.whole(allocation.getEpoch())
                 .whole(allocation.getRevision())
                 .whole(allocation.getProposedUs());

@@ -65,6 +65,11 @@ final class PoolRestore {
         return remote.name();
     }
 
+    /** Even with no record to wait for, it then takes no target before {@link #upload}. */
+    void holdBack() {
+        waiting.add(Shards.NONE);
+    }
+
     /** Without this, the pool is made and stays lost. */
     PoolRestore checkRecord() throws IOException {
         for (ChainAudit.Result log : backup.checkRecord(List.of())) {

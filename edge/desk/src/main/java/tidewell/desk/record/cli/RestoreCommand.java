@@ -95,6 +95,7 @@ public final class RestoreCommand extends ClusterCommand {
             restore.ifPresent(restores::add);
             restore.ifPresent(each -> attempts.of(backup.pool(), each::checkRecord));
         }
+        pools.ifPresent(_ -> restores.forEach(PoolRestore::holdBack));
         refound(client);
         Set<Integer> trusting = Revocations.spread(
                 client, BackupList.read(root).map(BackupList::revoked).orElseGet(TreeSet::new));

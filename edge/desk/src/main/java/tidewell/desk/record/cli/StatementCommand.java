@@ -118,22 +118,32 @@ public final class StatementCommand implements Subcommand, Callable<Integer> {
     private void issue(RecordSource records, String pool, RecordSource.Basis basis, List<Quarters> days)
             throws IOException {
         var issued = new TreeMap<LocalDate, Path>();
+        var lacking = new ArrayList<LocalDate>();
         for (Quarters each : days) {
             var issues = Issues.of(out, pool, each.day(), each.zone());
             if (month == null
                     || issues.exist()
                     || Times.instant(each.fromMicros()).isBefore(basis.completeUntil())) {
-                issue(
-                        issues,
-                        basis,
-                        each,
-                        true,
-                        (table, asOf, stream) ->
-                                records.write(pool, table, question(each.day()).with("as_of", asOf), stream));
-                issued.put(each.day(), issues.latest());
+                attempts.of(pool + ": " + each.day(), () -> {
+                    issue(
+                            issues,
+                            basis,
+                            each,
+                            true,
+                            (table, asOf, stream) -> records.write(
+                                    pool, table, question(each.day()).with("as_of", asOf), stream));
+                    return issues;
+                });
+                if (issues.exist()) {
+                    issued.put(each.day(), issues.latest());
+                } else {
+                    lacking.add(each.day());
+                }
             }
         }
-        if (month != null) {
+        if (month != null && !lacking.isEmpty()) {
+            attempts.fail(pool + ": " + month, "it has no sums, since these days have no statement: " + lacking);
+        } else if (month != null) {
             issue(
                     Issues.of(out, pool, month, days.getLast().zone()),
                     basis,
