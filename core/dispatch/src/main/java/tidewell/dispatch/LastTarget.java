@@ -6,7 +6,7 @@ package tidewell.dispatch;
  * @param seq to count on from. It is {@link #NO_SEQ} before the first, and where the last leaves no room, since the pool then takes any
  * @param followed the pool is steering to all of it
  * @param setpointId see {@link Offer}
- * @param loggedForMillis it has been in the log for at least this long. A repeat of a setpoint does not count anew
+ * @param loggedForMillis it, or the newest order after it, has been in the log for at least this long. A repeat of a setpoint does not count anew
  */
 public record LastTarget(
         long seq, long watts, long ageMillis, boolean followed, long setpointId, long loggedForMillis) {

@@ -46,7 +46,7 @@ final class StatusReader {
         long epochAgeMillis = nowMillis - target.dueMillis().orElse(nowMillis - wallAgeMillis);
         Order order = ControlRoom.order(parts);
         boolean overridden = Orders.overrides(order);
-        boolean hadTarget = state.hasHadTarget() || overridden;
+        boolean hadTarget = state.hasHadTarget() || order.getNumber() > 0;
         return Optional.of(new PoolStatus(
                 state.settings(),
                 parts.planner().shards().enrolmentVersion(version),

@@ -84,6 +84,26 @@ class ControlRoomTest {
     }
 
     @Test
+    void aSetpointMustBeNewerThanTheResumeAndNotJustTheStop() {
+        bench.answer(0, 1, 50_000);
+        give(order(Order.Kind.STOP));
+        bench.run(20_000);
+
+        give(order(Order.Kind.RESUME));
+
+        assertThat(bench.lastTarget(2).loggedForMillis()).isBetween(0L, 600L);
+    }
+
+    @Test
+    void aResumeAsksForATargetAlsoIfThePoolHasHadNone() {
+        give(manual(10_000, 600));
+        give(order(Order.Kind.RESUME));
+        bench.run(20_000);
+
+        assertThat(bench.node(2).status().conditions()).contains(Condition.OPERATOR_SILENT);
+    }
+
+    @Test
     void aStopLoadsNoUnitWhateverThePlannerWantsUntilItIsResumed() {
         bench.answer(0, 1, 50_000);
         bench.node(0).planner.heldWatts = 1_000;

@@ -41,6 +41,9 @@ final class FakePlant implements Plant {
     final List<Bench> benches = new ArrayList<>();
 
     long nowMillis = -77_000;
+    /** When the control room gave back a pool that has had no target. */
+    long resumedMillis = Integer.MIN_VALUE;
+
     private volatile long acceptedMillis;
     private volatile long loggedMillis;
 
@@ -86,7 +89,7 @@ final class FakePlant implements Plant {
     @Override
     public CompletableFuture<Optional<LastTarget>> lastTarget(String pool) {
         var last = accepted.isEmpty()
-                ? new LastTarget(LastTarget.NO_SEQ, 0, 0, false, 0, 0)
+                ? new LastTarget(LastTarget.NO_SEQ, 0, 0, false, 0, nowMillis - resumedMillis)
                 : new LastTarget(
                         lastSeq(),
                         accepted.getLast().targetWatts(),

@@ -61,6 +61,37 @@ class SetpointTest {
     }
 
     @Test
+    void oneThatWasLostUnseenIsNotOfferedAnewOnceItsMasterHasLeft() {
+        var bench = Bench.started(plant);
+        plant.commit = CompletableFuture.completedFuture(false);
+        bench.send(Bench.setpoint(1, 5));
+        bench.run(200);
+        bench.send(Frame.Control.STOP_ACT);
+        bench.run(200);
+
+        plant.commit = CompletableFuture.completedFuture(true);
+        bench.run(5_000);
+
+        assertThat(acceptedWatts()).isEmpty();
+    }
+
+    @Test
+    void oneFromBeforeAResumeIsRefusedThoughThePoolHasHadNoTarget() {
+        var slow = Bench.started(plant);
+        slow.delay();
+        slow.send(Bench.setpoint(1, 100));
+        slow.run(1_000);
+        plant.resumedMillis = plant.nowMillis;
+        slow.run(1_000);
+
+        slow.deliver();
+        slow.run(3_000);
+
+        assertThat(acceptedWatts()).isEmpty();
+        assertThat(slow.causes(Asdu.SETPOINT)).endsWith(REFUSED);
+    }
+
+    @Test
     void oneThatTookEffectUnseenIsConfirmedOnceThatIsKnown() {
         var bench = Bench.started(plant);
         plant.losesAnswers = true;
