@@ -54,6 +54,7 @@ final class Desk implements Logs, AutoCloseable {
     private final WebServer server;
     volatile boolean catalogIsUp = true;
     volatile String release = "0.7.0";
+    volatile boolean poolIsUp = true;
     volatile Runnable beforeAnswer = () -> {};
 
     /** The catalog has lost all slots after so many. */
@@ -93,6 +94,10 @@ final class Desk implements Logs, AutoCloseable {
 
     @Override
     public Optional<PoolLedger> here(String log) {
+        return ledgerOf(log).filter(_ -> poolIsUp);
+    }
+
+    private Optional<PoolLedger> ledgerOf(String log) {
         beforeAnswer.run();
         return groups.stream().filter(group -> group.log.equals(log)).findAny().map(group -> group.ledger(2));
     }
@@ -122,7 +127,12 @@ final class Desk implements Logs, AutoCloseable {
         if (!catalogIsUp) {
             throw HttpException.notFound("the catalog has no leader");
         }
-        var tail = here(Replicas.POOL).orElseThrow().view().join().orElseThrow().tail();
+        var tail = ledgerOf(Replicas.POOL)
+                .orElseThrow()
+                .view()
+                .join()
+                .orElseThrow()
+                .tail();
         var pool = SavedPool.newBuilder().setSettings(tail.settings());
         var units = new TreeMap<Integer, Unit>();
         Stream.concat(Stream.of(this), otherNodes.stream())

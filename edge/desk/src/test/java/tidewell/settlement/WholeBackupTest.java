@@ -78,6 +78,19 @@ class WholeBackupTest {
     }
 
     @Test
+    void aPoolWhoseHistoryCannotBeComparedKeepsItsSavedFleet() throws IOException {
+        String units = Files.readString(backup.resolve("p01/units.csv"));
+        desk.poolIsUp = false;
+        desk.unlogged =
+                List.of(Unit.newBuilder().setName("u0").setMaker("another").build());
+
+        expect(1, desk.run("backup", backup), "FAILED pool p01");
+
+        assertThat(backup.resolve("p01/units.csv")).hasContent(units);
+        expect(0, verify(), "ok pool p01");
+    }
+
+    @Test
     void aFolderStaysReadableForTheReleaseThatTheNodesRun() throws IOException {
         Path file = backup.resolve("_backup.json");
         ObjectNode list =

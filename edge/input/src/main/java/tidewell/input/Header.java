@@ -2,6 +2,7 @@ package tidewell.input;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ record Header(long line, char separator, List<String> names) {
     /** Reads up to the end of the first line that names every required column. */
     static Header find(String source, Reader text, List<String> required) throws IOException {
         Header nearest = new Header(0, ',', List.of());
+        var title = new ArrayList<String>();
         for (int number = 1; number <= MAX_TITLE_LINES + 1; number++) {
             String line = readLine(source, text);
             if (line == null) {
@@ -24,6 +26,7 @@ record Header(long line, char separator, List<String> names) {
             for (char separator : SEPARATORS) {
                 Header candidate = new Header(number, separator, split(line, separator));
                 if (candidate.missing(required).isEmpty()) {
+                    candidate.refuseRowsIn(source, title);
                     return candidate;
                 }
                 int lacksMore = candidate.missing(required).size()
@@ -32,6 +35,7 @@ record Header(long line, char separator, List<String> names) {
                     nearest = candidate;
                 }
             }
+            title.add(line);
         }
         String wanted = String.join(",", required);
         throw new InputException(
@@ -40,6 +44,21 @@ record Header(long line, char separator, List<String> names) {
                         : source + " line " + nearest.line + ": the header lacks the column "
                                 + String.join(", ", nearest.missing(required)) + ". It needs: " + wanted
                                 + ", and has: " + TextFiles.quote(String.join(",", nearest.names)));
+    }
+
+    /** Sorting a whole file puts its header among the rows. A line that fills most columns is no title. */
+    private void refuseRowsIn(String source, List<String> title) {
+        for (int i = 0; i < title.size(); i++) {
+            String text = title.get(i);
+            long cells = new Header(i + 1, separator, split(text, separator)).filled();
+            boolean isRow =
+                    cells == filled() || (2 * cells > filled() && text.chars().anyMatch(Character::isDigit));
+            if (cells > 1 && isRow && !text.startsWith("#")) {
+                throw new InputException(
+                        "%s line %d: this looks like a row, but stands above the header in line %d. Move it below, or begin it with # if it is a title."
+                                .formatted(source, i + 1, line));
+            }
+        }
     }
 
     private List<String> missing(List<String> required) {

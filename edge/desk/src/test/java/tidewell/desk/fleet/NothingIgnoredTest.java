@@ -29,6 +29,23 @@ class NothingIgnoredTest extends DeskFixture {
     }
 
     @Test
+    void rowsThatWereSortedAboveTheHeaderAreNoTitle() throws IOException {
+        assertThat(run("pools", "apply", file("north,900\npool,sold_kw\nsouth,800\n")))
+                .contains("refused", "line 1", "above the header");
+        assertThat(run("pools", "apply", file("Our pools in 2027,\npool,sold_kw\nnorth,900\n")))
+                .doesNotContain("refused");
+    }
+
+    @Test
+    void aSaleWhoseTimeLacksItsHeadingDoesNotBeginNow() throws IOException {
+        run("units", "apply", file("," + UNITS + "\n0,a,north,acme,cloud,5,5,10\n"));
+
+        assertThat(run("units", "apply", file("unit,owner,\na,Bob,2027-01-08T00:00Z\n")))
+                .contains("refused", "no heading");
+        assertThat(run("units", "show", "a")).contains("acme").doesNotContain("Bob");
+    }
+
+    @Test
     void thousandsOfSoldPowerAreNotTakenForDecimals() throws IOException {
         assertThat(run("pools", "apply", file("pool;sold_kw\nnorth;20,000\n"))).contains("decimals or thousands");
     }

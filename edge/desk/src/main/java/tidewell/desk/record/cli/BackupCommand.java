@@ -97,6 +97,10 @@ public final class BackupCommand extends ClusterCommand {
         for (int i = 0; i < pools.size(); i++) {
             JsonNode listed = pools.get(i);
             var remote = new RemotePool(client, name(listed));
+            if (!backup.pool(remote.name()).entry().logs().isEmpty()) {
+                // Until its history has been compared, it may be another cluster's pool of this name.
+                unchecked.add(remote.name());
+            }
             checkpoints
                     .get(i)
                     .ifPresent(checkpoint -> attempts.of(

@@ -1,0 +1,13 @@
+# R61: Rows above the header, and cells with no heading, were passed over (fixed)
+
+Found by: a tester of the operator's tools, on real processes.
+
+**Showed.** After `sort awards.csv`, one pool's award stood above the header, and was not loaded. A sale whose time lacked its heading took effect at once. Both exited with 0.
+
+**Cause.** Any 50 lines counted as a title. Only schedules and limits refused a cell with no heading.
+
+**Fix.** A line above the header that fills all its columns, or most of them and has a digit, is refused. Tables of pools and units refuse a cell with no heading, except in the first column. A table of one column has nothing that tells a row from a title.
+
+**Cost.** A title that fills that many cells must begin with `#`, and a column of remarks needs a heading.
+
+**Test.** `NothingIgnoredTest.rowsThatWereSortedAboveTheHeaderAreNoTitle` and `aSaleWhoseTimeLacksItsHeadingDoesNotBeginNow`.
