@@ -88,17 +88,33 @@ final class Intake {
     /** Answers any other. */
     private boolean isNewTarget(Attempt attempt) {
         if (attempt.seq() > state.newestSeq().orElse(-1)) {
-            return controlRoom.admits(attempt);
+            return controlRoom.admits(attempt) && !repeatsWhatHasEnded(attempt);
         }
         answerOld(asLogged(attempt));
         return false;
     }
 
-    /** The repeat of a held setpoint is no newer than any request. */
-    private boolean mustLeap(Attempt setpoint) {
-        long lastId = state.accepted(state.last().getSeq())
+    /** Refuses such a one. Its station saw the setpoint followed, but the repeat may have been long on its way. */
+    private boolean repeatsWhatHasEnded(Attempt attempt) {
+        boolean ended = attempt.isSetpoint()
+                && attempt.setpointId() == lastSetpointId()
+                && (state.last().hasOrder()
+                        || !parts.target().isFollowed(parts.world().nowMillis()));
+        if (ended) {
+            attempt.refuse(Answer.Cause.CONFLICT, "the setpoint that it repeats is no longer followed");
+        }
+        return ended;
+    }
+
+    private long lastSetpointId() {
+        return state.accepted(state.last().getSeq())
                 .map(AcceptedTarget::getSetpointId)
                 .orElse(Offer.UNKNOWN_ORIGIN);
+    }
+
+    /** The repeat of a held setpoint is no newer than any request. */
+    private boolean mustLeap(Attempt setpoint) {
+        long lastId = lastSetpointId();
         boolean told = setpoint.seq() - LEAP < toldSeq && setpoint.seq() < MAX_SEQ_AT_A_JUMP;
         return lastId <= Offer.UNKNOWN_ORIGIN || (told && setpoint.setpointId() != lastId);
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -36,7 +37,6 @@ final class OpenTargets {
     /** Twice the targets that the settings allow within one deadline. */
     private static final int MAX_OPEN = 4_096;
 
-    private static final int MAX_LOGGED = 64;
     /** A process that has just started has this long to learn the clock that dates an entry. */
     private static final int DATING_MILLIS = 250;
 
@@ -122,9 +122,9 @@ final class OpenTargets {
         Allocation allocation = Timeline.complete(entry, state.settings(), state.last());
         long epoch = allocation.getEpoch();
         // A replica that catches up gets targets near their deadline or past it. Later entries say which are settled.
-        if (allocation.getOpenEpochsCount() < MAX_LOGGED) {
-            byEpoch.headMap(epoch, allocation.getRevision() > 0).keySet().retainAll(allocation.getOpenEpochsList());
-        }
+        byEpoch.headMap(epoch, allocation.getRevision() > 0)
+                .keySet()
+                .retainAll(Set.copyOf(allocation.getOpenEpochsList()));
         if (allocation.getRevision() > 0) {
             revised(allocation, nowMillis);
         } else {
@@ -266,10 +266,8 @@ final class OpenTargets {
                         outlet.unlogged().stream().map(Notice::getEpoch))
                 .reduce(state.last().getEpoch() + 1, Math::min);
         revision.clearOpenEpochs()
-                .addAllOpenEpochs(open.stream()
-                        .sorted(Comparator.reverseOrder())
-                        .limit(MAX_LOGGED)
-                        .toList())
+                .addAllOpenEpochs(
+                        open.stream().sorted(Comparator.reverseOrder()).toList())
                 .setToldBelowEpoch(firstUntold);
     }
 

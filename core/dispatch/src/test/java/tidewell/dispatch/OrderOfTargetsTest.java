@@ -66,6 +66,16 @@ class OrderOfTargetsTest {
     }
 
     @Test
+    void aLateRepeatDoesNotBringBackAHeldSetpointThatHasRunOut() {
+        assertThat(setpoint(0, 30_000, 71)).isEqualTo(new Answer.Accepted(1));
+        long repeat = bench.lastTarget(1).seq() + 1;
+        bench.run(Bench.POOL.getKeepTargetMs());
+
+        assertThat(setpoint(repeat, 30_000, 71)).isInstanceOf(Answer.Refused.class);
+        assertThat(setpoint(repeat, 30_000, 72)).isEqualTo(new Answer.Accepted(2));
+    }
+
+    @Test
     void targetsThatWereStuckOverHttpDoNotReplaceASetpoint() {
         bench.answer(0, 7, 5_000);
         assertThat(setpoint(8, -3_000, 71)).isEqualTo(new Answer.Accepted(2));
