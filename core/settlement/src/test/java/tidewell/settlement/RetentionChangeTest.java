@@ -1,5 +1,6 @@
 package tidewell.settlement;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -30,6 +31,20 @@ class RetentionChangeTest {
         replicas.replaceDisk(1);
         replicas.pass(15_000);
         assertThat(replicas.ledger(1).whole()).isTrue();
+    }
+
+    /** A folder in its way stands for a disk that has no room for a second index. */
+    @Test
+    void aLoweredRetentionNeedsNoNewFile() throws IOException {
+        var replicas = new Replicas(root, NothingIsLostTest.SHORT);
+        new FlakyPool(replicas, 3, 1).run(250);
+        Files.createDirectories(replicas.folder(0).path().resolve("links.former/full"));
+
+        replicas.retention = Duration.ofMinutes(5);
+        replicas.restart(0);
+        replicas.pass(10_000);
+
+        assertThat(replicas.folder(0).open(1).isStub()).isTrue();
     }
 
     @Test

@@ -52,15 +52,35 @@ final class LinkIndex {
         return Optional.of(Link.read(pool, page.slice(offset, LINK_BYTES)));
     }
 
-    /** Copies the links up to this one from another index, if that has them all and ends them with this hash. */
-    boolean adopt(LinkIndex other, long number, Hash hash) throws IOException {
-        if (!other.get(number).map(Link::hash).equals(Optional.of(hash))) {
+    private boolean hasAllThrough(long number, Hash hash) throws IOException {
+        if (!get(number).map(Link::hash).equals(Optional.of(hash))) {
             return false;
         }
         for (long earlier = 1; earlier < number; earlier++) {
-            if (other.get(earlier).isEmpty()) {
+            if (get(earlier).isEmpty()) {
                 return false;
             }
+        }
+        return true;
+    }
+
+    /** If it has all links before this one, it drops what may be of another chain. That needs no free space. */
+    boolean keepLeadingTo(Link head) throws IOException {
+        if (!hasAllThrough(head.number() - 1, head.previous())) {
+            return false;
+        }
+        long end = head.number() + (get(head.number()).equals(Optional.of(head)) ? 1 : 0);
+        pageNumber = -1;
+        try (var out = new RandomAccessFile(file.toFile(), "rw")) {
+            out.setLength(end * RECORD_BYTES);
+        }
+        return true;
+    }
+
+    /** Copies the links up to this one from another index, if that has them all and ends them with this hash. */
+    boolean adopt(LinkIndex other, long number, Hash hash) throws IOException {
+        if (!other.hasAllThrough(number, hash)) {
+            return false;
         }
         pageNumber = -1;
         try (var from = FileChannel.open(other.file);

@@ -81,7 +81,10 @@ final class Shelf {
             return;
         }
         if (head.number() == 0) {
-            if (Files.exists(indexFile(folder))) {
+            // In place if it can be, since retention goes by it and the disk may be full.
+            if (index.keepLeadingTo(newHead)) {
+                wantMissing(newHead.number() - 1);
+            } else if (Files.exists(indexFile(folder))) {
                 Files.move(indexFile(folder), formerFile(), StandardCopyOption.REPLACE_EXISTING);
                 former = new LinkIndex(formerFile(), head.pool());
             }
@@ -152,14 +155,16 @@ final class Shelf {
         former = null;
         Files.deleteIfExists(formerFile());
         if (adopted) {
-            BitSet present = folder.present();
-            for (int missing = present.nextClearBit(1);
-                    missing <= number;
-                    missing = present.nextClearBit(missing + 1)) {
-                wanted.put((long) missing, index.get(missing).orElseThrow().hash());
-            }
+            wantMissing(number);
         }
         return adopted;
+    }
+
+    private void wantMissing(long through) throws IOException {
+        BitSet present = folder.present();
+        for (int missing = present.nextClearBit(1); missing <= through; missing = present.nextClearBit(missing + 1)) {
+            wanted.put((long) missing, index.get(missing).orElseThrow().hash());
+        }
     }
 
     private Path formerFile() {
@@ -258,7 +263,7 @@ final class Shelf {
         Optional<Link> later = Optional.of(link).filter(this::expired);
         while (later.isPresent() && later.get().lastMicros() <= link.lastMicros() + Revisions.CLOCK_STEP_MICROS) {
             long next = later.get().number() + 1;
-            later = next <= head.number() ? index.get(next) : Optional.empty();
+            later = next < head.number() ? index.get(next) : Optional.of(head).filter(_ -> next == head.number());
         }
         return later.isPresent() && expired(later.get()) && outlived(later.get());
     }
