@@ -121,6 +121,7 @@ final class LedgerBook {
             commonFormat = Math.max(commonFormat, step.getCommonFormat());
         } else if (step.hasRestoration() && isBlank()) {
             restoration = step.getRestoration();
+            dropChanges(restoration.getSealedChangesList());
             headSeal = Seal.newBuilder()
                     .setLink(restoration.getLink())
                     .addAllShards(restoration.getShardsList())
@@ -138,11 +139,20 @@ final class LedgerBook {
                 margins = margins.sealedThrough(head.throughStamp());
                 entries.removeIf(entry -> entry.place().getPosition() < headPosition
                         && entry.place().getHorizonStamp() <= head.throughStamp());
-                unsealedBytes = entries.stream()
-                        .mapToLong(entry -> entry.bytes().size())
-                        .sum();
+                countBytes();
             }
         }
+    }
+
+    private void dropChanges(List<Long> versions) {
+        List<Unsealed> left = entries.stream().flatMap(entry -> entry.withoutChanges(versions).stream()).toList();
+        entries.clear();
+        entries.addAll(left);
+        countBytes();
+    }
+
+    private void countBytes() {
+        unsealedBytes = entries.stream().mapToLong(entry -> entry.bytes().size()).sum();
     }
 
     /** The pool has no record of its own yet, so it can take over that of a backup. */

@@ -1,5 +1,8 @@
 package tidewell.settlement.ledger;
 
+import tidewell.protocol.log.Enrolment;
+import java.util.Optional;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.BitSet;
@@ -71,6 +74,21 @@ final class Unsealed {
         return isAllocation() && !place.hasTokenBase()
                 ? new Unsealed(place.toBuilder().setTokenBase(base).build(), bytes, seenMillis, gist)
                 : this;
+    }
+
+    /** Empty if it had nothing else. */
+    Optional<Unsealed> withoutChanges(List<Long> versions) {
+        if (!gist().head().hasEnrolment()) {
+            return Optional.of(this);
+        }
+        var left = Enrolment.newBuilder();
+        gist().head().getEnrolment().getChangesList().stream()
+                .filter(change -> !versions.contains(change.getVersion()))
+                .forEach(left::addChanges);
+        ByteString encoded = Entry.newBuilder().setEnrolment(left).build().toByteString();
+        return left.getChangesCount() == 0
+                ? Optional.empty()
+                : Optional.of(new Unsealed(place.toBuilder().setLength(encoded.size()).build(), encoded, seenMillis, null));
     }
 
     boolean isAllocation() {

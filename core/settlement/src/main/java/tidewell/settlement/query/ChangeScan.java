@@ -32,7 +32,7 @@ record ChangeScan(LogRecord record, Selection selection) {
         }
     }
 
-    private Deque<Long> segments() throws IOException {
+    Deque<Long> segments() throws IOException {
         var numbers = new ArrayDeque<Long>();
         long nextRevisionMicros = Long.MAX_VALUE - MARGIN_MICROS;
         for (long number = record.chain().head().number();

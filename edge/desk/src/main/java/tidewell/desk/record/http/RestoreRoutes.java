@@ -1,5 +1,7 @@
 package tidewell.desk.record.http;
 
+import tidewell.settlement.query.SealedChanges;
+import tidewell.protocol.log.Change;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -121,7 +123,7 @@ final class RestoreRoutes {
             Restoration wanted;
             try {
                 wanted = restoration(
-                        (number == 0 ? before : Chain.in(before.folder())).asOf(number), request.queryLong("leap", 0));
+                        (number == 0 ? before : Chain.in(before.folder())).asOf(number), request.queryLong("leap", 0), before.tail().changes(Long.MAX_VALUE));
             } catch (DamageException damage) {
                 throw new InputException(damage.getMessage() + " on this node: upload the segments first", damage);
             }
@@ -136,7 +138,7 @@ final class RestoreRoutes {
     }
 
     /** {@code asked} is the leap of all the pool's logs, or 0 to have one worked out for this log alone. */
-    private static Restoration restoration(Chain chain, long asked) throws IOException {
+    private static Restoration restoration(Chain chain, long asked, List<Change> taken) throws IOException {
         var reached = Leap.Reached.in(chain);
         long leap = asked == 0 ? Leap.after(reached, Instant.now()) : asked;
         if (leap <= reached.count() || leap > Stamp.epoch(Long.MAX_VALUE) / 2) {
@@ -152,6 +154,7 @@ final class RestoreRoutes {
                 .setLink(chain.head().text())
                 .addAllShards(head.getShardsList())
                 .addAllPagePlaces(head.getPagePlacesList())
+                .addAllSealedChanges(SealedChanges.among(taken, chain))
                 .setTokenBase(leap)
                 .setEpochBase(leap)
                 .build();
