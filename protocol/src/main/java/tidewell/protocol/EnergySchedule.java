@@ -20,7 +20,12 @@ public final class EnergySchedule {
 
     /** The power to deliver. Each step is a straight ramp with its time in the middle, which keeps the energy. */
     public static long wattsAt(PoolSettings pool, long millis) {
-        int halfMillis = Math.max(1, rampMillis(pool) / 2);
+        return wattsAt(pool, millis, rampMillis(pool));
+    }
+
+    /** The same with another ramp than the pool's. */
+    public static long wattsAt(PoolSettings pool, long millis, int rampMillis) {
+        int halfMillis = Math.max(1, rampMillis / 2);
         return Math.round(meanWatts(pool, millis - halfMillis, millis + halfMillis));
     }
 

@@ -103,6 +103,44 @@ class LongRestTest {
                         .containsEntry("off_schedule_kwh", ""));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-20, -1})
+    void aNewRampDoesNotAlterThePast(int stoppedHour) {
+        var books = new Books(root, soldForAnHour(0), "Ada");
+        stop(books, stoppedHour * HOUR);
+        books.replicas.sealAll();
+        books.enrol(soldForAnHour(0).toBuilder().setScheduleRampMs(600_000).build());
+        books.revise(Books.epoch(2, 3 * HOUR));
+
+        assertThat(books.sum(Document.STATEMENT, "scheduled_up_kwh", "quarter", Books.FIRST_QUARTER + 3))
+                .isCloseTo(12.5, within(1e-3));
+        assertThat(books.sum(Document.STATEMENT, "scheduled_up_kwh", "quarter", Books.FIRST_QUARTER + 4))
+                .isZero();
+    }
+
+    @Test
+    void aTargetThatCancelsTheScheduleIsDeliveredWhileTheUnitsIdle() {
+        var books = new Books(
+                root, soldForAnHour(0).toBuilder().setKeepTargetMs(900_000).build(), "Ada");
+        var phase = Phase.newBuilder()
+                .setSinceUs(Books.micros(0))
+                .setUntilUs(Books.micros(900_000))
+                .setFollowedW(-50_000)
+                .setBandW(1_500)
+                .setDeadlineMs(4_000);
+        for (int revision = 0; revision < 5; revision++) {
+            books.revise(Books.epoch(1, 0)
+                    .setRevision(revision)
+                    .setProposedUs(Books.micros(revision * 15_000L))
+                    .setTargetW(-50_000)
+                    .setScheduledW(50_000)
+                    .setPhase(phase));
+        }
+        books.revise(Books.epoch(2, 72_000));
+
+        assertThat(books.sum(Document.STATEMENT, "delivered_down_kwh")).isCloseTo(1, within(1e-3));
+    }
+
     private Books tradedDuringAStop(boolean sealedBeforeTheRest) {
         var books = new Books(root, soldForAnHour(0), "Ada");
         stop(books, -20 * HOUR);

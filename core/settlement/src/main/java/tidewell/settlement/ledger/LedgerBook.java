@@ -145,14 +145,17 @@ final class LedgerBook {
     }
 
     private void dropChanges(List<Long> versions) {
-        List<Unsealed> left = entries.stream().flatMap(entry -> entry.withoutChanges(versions).stream()).toList();
+        List<Unsealed> left = entries.stream()
+                .flatMap(entry -> entry.withoutChanges(versions).stream())
+                .toList();
         entries.clear();
         entries.addAll(left);
         countBytes();
     }
 
     private void countBytes() {
-        unsealedBytes = entries.stream().mapToLong(entry -> entry.bytes().size()).sum();
+        unsealedBytes =
+                entries.stream().mapToLong(entry -> entry.bytes().size()).sum();
     }
 
     /** The pool has no record of its own yet, so it can take over that of a backup. */

@@ -1,14 +1,14 @@
 package tidewell.settlement.ledger;
 
-import tidewell.protocol.log.Enrolment;
-import java.util.Optional;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Deliveries;
+import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
 import tidewell.settlement.wire.UnsealedEntry;
 
@@ -88,7 +88,8 @@ final class Unsealed {
         ByteString encoded = Entry.newBuilder().setEnrolment(left).build().toByteString();
         return left.getChangesCount() == 0
                 ? Optional.empty()
-                : Optional.of(new Unsealed(place.toBuilder().setLength(encoded.size()).build(), encoded, seenMillis, null));
+                : Optional.of(
+                        new Unsealed(place.toBuilder().setLength(encoded.size()).build(), encoded, seenMillis, null));
     }
 
     boolean isAllocation() {

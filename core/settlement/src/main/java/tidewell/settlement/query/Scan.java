@@ -130,6 +130,18 @@ public final class Scan {
         return scanOf(record.own().name()).settingsSinceLastRevision(visitor);
     }
 
+    /** The pool's last revision before the period, with its settings, unless it is past retention. */
+    public void lastPoolRevisionBefore(BiConsumer<Allocation, PoolSettings> visitor) throws IOException {
+        Optional<Allocation> last = new RevisionFinder(record.own()).lastBefore(selection.fromMicros());
+        if (last.isPresent() && !RevisionFinder.isPastRetention(last.get())) {
+            new Scan(
+                            record,
+                            Selection.period(
+                                    last.get().getProposedUs(), last.get().getProposedUs() + 1))
+                    .poolRevisionsAndSettings(visitor);
+        }
+    }
+
     /** The period, from as far back as the target that stands at its start. */
     public Scan withStandingTarget() throws IOException {
         long fromMicros = new RevisionFinder(record.own()).standingSince(selection.fromMicros());

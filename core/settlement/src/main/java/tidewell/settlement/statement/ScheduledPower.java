@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Phase;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.settlement.segment.Revisions;
 
@@ -16,6 +17,9 @@ import tidewell.settlement.segment.Revisions;
 final class ScheduledPower {
     /** No setpoint outlasts its revision by more, so a pool that has made none since has stopped dispatching. */
     static final long LONGEST_HOLD_MICROS = Commanding.LONGEST_HOLD_MILLIS * 1_000L;
+
+    /** A pool whose units have no load only checks on them, every 15 s. */
+    private static final long LONGEST_IDLE_MICROS = 20_000_000;
 
     private static final long STEP_MICROS = 1_000_000;
 
@@ -30,6 +34,9 @@ final class ScheduledPower {
     /** The end of each time that is accounted for, by its start. None overlap. */
     private final NavigableMap<Long, Long> covered = new TreeMap<>();
 
+    /** The ramp of the revisions from each time on. */
+    private final NavigableMap<Long, Integer> rampMillis = new TreeMap<>();
+
     private Allocation last = Allocation.getDefaultInstance();
     private long fromMicros;
     private long knownFromMicros = Long.MIN_VALUE;
@@ -39,7 +46,8 @@ final class ScheduledPower {
         long sinceLastMicros = revision.getProposedUs() - last.getProposedUs();
         boolean newEpoch = revision.getEpoch() > last.getEpoch();
         long beginsMicros = newEpoch && revision.getRevision() == 0 ? revision.getDueUs() : revision.getProposedUs();
-        if (sinceLastMicros < -Revisions.CLOCK_STEP_MICROS || sinceLastMicros > LONGEST_HOLD_MICROS) {
+        if (sinceLastMicros < -Revisions.CLOCK_STEP_MICROS
+                || sinceLastMicros > (isCancelled(last) ? LONGEST_IDLE_MICROS : LONGEST_HOLD_MICROS)) {
             stop(sinceLastMicros < 0 ? Long.MAX_VALUE : beginsMicros);
             fromMicros = beginsMicros;
         } else if (newEpoch) {
@@ -47,6 +55,21 @@ final class ScheduledPower {
             fromMicros = Math.max(fromMicros, beginsMicros);
         }
         last = revision;
+    }
+
+    /** Its target takes all of the schedule back, to within the band, so no unit needs a load. */
+    private static boolean isCancelled(Allocation revision) {
+        Phase phase = revision.getPhase();
+        return phase.getFollowedW() != 0
+                && Math.abs(phase.getFollowedW() + revision.getScheduledW()) <= phase.getBandW();
+    }
+
+    /** A time without revisions keeps the ramp of the last before it, since a later change must not alter the past. */
+    void keepRamp(Allocation revision, PoolSettings itsSettings) {
+        var before = rampMillis.floorEntry(revision.getProposedUs());
+        if (before == null || before.getValue() != EnergySchedule.rampMillis(itsSettings)) {
+            rampMillis.put(revision.getProposedUs(), EnergySchedule.rampMillis(itsSettings));
+        }
     }
 
     /**
@@ -81,13 +104,17 @@ final class ScheduledPower {
     /** A load never changes the past, but later settings may have forgotten it. */
     private long tradedWatts(List<PoolSettings> newestFirst, long millis) {
         for (PoolSettings settings : newestFirst) {
-            if (settings.getSchedule().getEnergy().getFromS(0) * 1_000
-                    <= millis - EnergySchedule.rampMillis(settings) / 2) {
-                return EnergySchedule.wattsAt(settings, millis);
+            if (settings.getSchedule().getEnergy().getFromS(0) * 1_000 <= millis - rampMillisAt(millis, settings) / 2) {
+                return EnergySchedule.wattsAt(settings, millis, rampMillisAt(millis, settings));
             }
         }
         knownFromMicros = millis * 1_000;
-        return EnergySchedule.wattsAt(newestFirst.getLast(), millis);
+        return EnergySchedule.wattsAt(newestFirst.getLast(), millis, rampMillisAt(millis, newestFirst.getLast()));
+    }
+
+    private int rampMillisAt(long millis, PoolSettings otherwise) {
+        var then = rampMillis.floorEntry(millis * 1_000);
+        return then == null ? EnergySchedule.rampMillis(otherwise) : then.getValue();
     }
 
     private void stop(long resumedMicros) {
