@@ -1,5 +1,9 @@
 package tidewell.node;
 
+import tidewell.catalog.wire.UnitRow;
+import tidewell.catalog.wire.PoolRow;
+import java.util.function.Consumer;
+import java.util.HashSet;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.util.List;
@@ -71,6 +75,28 @@ final class ClusterLogs implements Logs, AutoCloseable {
 
     @Override
     public void labels(String pool, BiConsumer<String, Map<String, String>> eachSlot) {
+        var left = new HashSet<String>();
+        slots(pool, row -> {
+            String unit = row.getUnit().getName();
+            eachSlot.accept(unit, UnitRows.labels(row));
+            if (row.getSuperseded()) {
+                left.add(unit);
+            } else {
+                left.remove(unit);
+            }
+        });
+        for (PoolRow other : catalog.directory().poolRows().stream().filter(Directory::isPool).toList()) {
+            if (!left.isEmpty() && !other.getSettings().getName().equals(pool)) {
+                slots(other.getSettings().getName(), row -> {
+                    if (!row.getSuperseded() && left.remove(row.getUnit().getName())) {
+                        eachSlot.accept(row.getUnit().getName(), UnitRows.labels(row));
+                    }
+                });
+            }
+        }
+    }
+
+    private void slots(String pool, Consumer<UnitRow> reader) {
         var query = UnitQuery.newBuilder().setPool(pool);
         Outcome page;
         do {
@@ -82,7 +108,7 @@ final class ClusterLogs implements Logs, AutoCloseable {
             }
             page.getUnitsList()
                     .forEach(found ->
-                            eachSlot.accept(found.getRow().getUnit().getName(), UnitRows.labels(found.getRow())));
+                            reader.accept(found.getRow()));
             query.setFromSlot(page.getNextSlot());
         } while (page.hasNextSlot());
     }

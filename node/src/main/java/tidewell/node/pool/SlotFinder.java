@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -28,6 +29,7 @@ import tidewell.protocol.Shards;
  */
 final class SlotFinder {
     private static final int MAX_NAMES_A_ROUND = 2_048;
+    private static final int MAX_NAMES_A_PIECE = MAX_NAMES_A_ROUND / 2;
     private static final Duration GATHERING = Duration.ofMillis(100);
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
@@ -59,6 +61,8 @@ final class SlotFinder {
     private final Machine machine;
     private final Function<String, List<Placement>> shardsOf;
     private final Map<String, Round> gathering = new HashMap<>();
+    /** The pools whose round has a piece of a larger Hello. */
+    private final Set<String> withAPiece = new HashSet<>();
     /** By pool: how many rounds were not complete. A replica can be in reach and yet be cut off from its leader. */
     private final Map<String, Integer> turns = new ConcurrentHashMap<>();
 
@@ -75,23 +79,30 @@ final class SlotFinder {
         });
     }
 
-    /** The asker is called on another thread, or never. */
-    synchronized void find(String pool, List<String> names, Consumer<Found> asker) {
-        // One cloud's names must not crowd out the units that can ask only for themselves.
-        if (names.size() > MAX_NAMES_A_ROUND / 2) {
+    /**
+     * The asker is called on another thread with the names that were looked up, or never. Of very many it is a piece by
+     * chance, so a client that goes on asking learns of all.
+     */
+    synchronized void find(String pool, List<String> all, BiConsumer<List<String>, Found> asker) {
+        int pieces = Math.ceilDiv(all.size(), MAX_NAMES_A_PIECE);
+        // Clouds' names must not crowd out the units that can ask only for themselves.
+        if (pieces > 1 && !withAPiece.add(pool)) {
             return;
         }
+        int from = pieces > 1 ? machine.random().nextInt(pieces) * MAX_NAMES_A_PIECE : 0;
+        List<String> names = List.copyOf(all.subList(from, Math.min(all.size(), from + MAX_NAMES_A_PIECE)));
         Round round = gathering.computeIfAbsent(pool, _ -> {
             machine.after(GATHERING, Background.task("finding slots", () -> ask(pool)));
             return new Round(new ArrayList<>(), new ArrayList<>());
         });
         if (round.names().size() + names.size() <= MAX_NAMES_A_ROUND) {
             round.names().addAll(names);
-            round.askers().add(asker);
+            round.askers().add(found -> asker.accept(names, found));
         }
     }
 
     private synchronized Round close(String pool) {
+        withAPiece.remove(pool);
         return Objects.requireNonNull(gathering.remove(pool));
     }
 

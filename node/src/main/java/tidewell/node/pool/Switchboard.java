@@ -94,7 +94,7 @@ public final class Switchboard implements Uplink {
             send(link, routes.directions());
         }
         if (!strangers.isEmpty()) {
-            finder.find(link.pool(), strangers, found -> admit(link, strangers, found));
+            finder.find(link.pool(), strangers, (names, found) -> admit(link, names, found));
         }
     }
 
@@ -106,10 +106,9 @@ public final class Switchboard implements Uplink {
             Listing listing = found.of(name).orElse(null);
             var admission = Admission.newBuilder().setUnit(name);
             if (listing != null
-                    && link.speaksFor(Unit.newBuilder()
+                    && listing.makers().stream().anyMatch(maker -> link.speaksFor(Unit.newBuilder()
                             .setName(name)
-                            .setMaker(listing.maker())
-                            .build())) {
+                            .setMaker(maker).build()))) {
                 (found.isSure(listing) ? sure : unsure).addUnits(admission.setSlot(listing.slot()));
             } else if (found.complete()) {
                 sure.addUnits(admission.setRefusal(Shards.NOT_ENROLLED));

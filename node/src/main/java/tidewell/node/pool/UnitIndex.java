@@ -1,5 +1,6 @@
 package tidewell.node.pool;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,8 +11,8 @@ import tidewell.protocol.log.Unit;
 
 /** The units of one pool's shards on this node, by name, so that a Hello is not put to every shard. Any thread. */
 final class UnitIndex {
-    /** What it takes to admit a unit. A retired one may have been enrolled again since, in another shard. */
-    record Listing(String name, String maker, int slot, boolean retired, int shard) {
+    /** What it takes to admit a unit, also for a former maker that may hold its records. A retired one may have been enrolled again since, in another shard. */
+    record Listing(String name, List<String> makers, int slot, boolean retired, int shard) {
         /**
          * A name's highest slot is its present one. A slot that two shards have is the younger's, unless only the older
          * has it in service, as while the younger waits for its turn.
@@ -33,7 +34,7 @@ final class UnitIndex {
         for (Unit unit : changed) {
             var listing = new Listing(
                     unit.getName(),
-                    unit.getMaker(),
+                    Stream.concat(Stream.of(unit.getMaker()), unit.getFormerMakersList().stream()).toList(),
                     Shards.poolSlot(shard, unit.getSlot()),
                     unit.getStanding() == Unit.Standing.RETIRED,
                     shard.getNumber());

@@ -21,19 +21,26 @@ class UnitIndexTest {
     void throughoutASplitAUnitIsListedByTheShardThatHasItInService() {
         enrol(PARENT, Standing.ACTIVE);
         enrol(CHILD, Standing.RETIRED);
-        assertThat(index.find("u0")).contains(new Listing("u0", "", 0, false, 0));
+        assertThat(index.find("u0")).contains(new Listing("u0", List.of(""), 0, false, 0));
 
         enrol(PARENT, Standing.RETIRED);
         enrol(CHILD, Standing.ACTIVE);
-        assertThat(index.find("u0")).contains(new Listing("u0", "", 0, false, 2));
+        assertThat(index.find("u0")).contains(new Listing("u0", List.of(""), 0, false, 2));
 
         // The parent's replica restarts, and reads its log back.
         enrol(PARENT, Standing.ACTIVE);
         enrol(PARENT, Standing.RETIRED);
-        assertThat(index.find("u0")).contains(new Listing("u0", "", 0, false, 2));
+        assertThat(index.find("u0")).contains(new Listing("u0", List.of(""), 0, false, 2));
 
         enrol(CHILD, Standing.RETIRED);
-        assertThat(index.find("u0")).contains(new Listing("u0", "", 0, true, 2));
+        assertThat(index.find("u0")).contains(new Listing("u0", List.of(""), 0, true, 2));
+    }
+
+    @Test
+    void aListingNamesTheFormerMakersToo() {
+        index.enrolled(PARENT, List.of(Unit.newBuilder().setName("u0").setMaker("volta").addFormerMakers("acme").build()));
+
+        assertThat(index.find("u0").orElseThrow().makers()).containsExactly("volta", "acme");
     }
 
     private void enrol(Shard shard, Standing standing) {

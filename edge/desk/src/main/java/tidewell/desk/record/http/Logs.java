@@ -27,6 +27,6 @@ public interface Logs {
     /** Has this node's identity. */
     HttpClient client();
 
-    /** Gives each of the pool's slots in turn, with its unit's name and labels. */
+    /** Gives each of the pool's slots in turn, with its unit's name and labels, and then the present slots of units that have left. */
     void labels(String pool, BiConsumer<String, Map<String, String>> eachSlot);
 }
