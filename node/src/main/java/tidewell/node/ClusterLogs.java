@@ -1,22 +1,22 @@
 package tidewell.node;
 
-import tidewell.catalog.wire.UnitRow;
-import tidewell.catalog.wire.PoolRow;
-import java.util.function.Consumer;
-import java.util.HashSet;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.Directory;
 import tidewell.catalog.UnitRows;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.Outcome;
+import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.UnitQuery;
+import tidewell.catalog.wire.UnitRow;
 import tidewell.desk.record.http.Logs;
 import tidewell.node.api.Whereabouts;
 import tidewell.node.peer.Calls;
@@ -85,7 +85,9 @@ final class ClusterLogs implements Logs, AutoCloseable {
                 left.remove(unit);
             }
         });
-        for (PoolRow other : catalog.directory().poolRows().stream().filter(Directory::isPool).toList()) {
+        for (PoolRow other : catalog.directory().poolRows().stream()
+                .filter(Directory::isPool)
+                .toList()) {
             if (!left.isEmpty() && !other.getSettings().getName().equals(pool)) {
                 slots(other.getSettings().getName(), row -> {
                     if (!row.getSuperseded() && left.remove(row.getUnit().getName())) {
@@ -106,9 +108,7 @@ final class ClusterLogs implements Logs, AutoCloseable {
             if (page.getStatus() != Outcome.Status.DONE) {
                 throw HttpException.unavailable(page.getProblem());
             }
-            page.getUnitsList()
-                    .forEach(found ->
-                            reader.accept(found.getRow()));
+            page.getUnitsList().forEach(found -> reader.accept(found.getRow()));
             query.setFromSlot(page.getNextSlot());
         } while (page.hasNextSlot());
     }

@@ -1,13 +1,14 @@
 package tidewell.node;
 
-import tidewell.protocol.unit.Reports;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.protocol.unit.Admission;
 import tidewell.protocol.unit.Hello;
+import tidewell.protocol.unit.Reports;
 
 /** What a pool still says of the units that have left it. */
 @Timeout(120)
@@ -21,10 +22,18 @@ class MovedUnitsTest extends BackupFixture {
         apply("units", "unit,connection_id\np-0,mistyped\n");
         try (var client = new StockClient(cluster.mqttPort(0))) {
             Eventually.holds("it has had a command", () -> {
-                client.publish("tidewell/v1/p/hello", Hello.newBuilder().addUnits("p-0").build());
+                client.publish(
+                        "tidewell/v1/p/hello",
+                        Hello.newBuilder().addUnits("p-0").build());
                 var reports = Reports.newBuilder();
-                reports.addReportsBuilder().setBootId(1).setClockMs(clockMillis += 500).setDeliveredW(0).setBaselineW(0)
-                        .setChargePct(50).setDischargeLimitW(5_000).setChargeLimitW(5_000);
+                reports.addReportsBuilder()
+                        .setBootId(1)
+                        .setClockMs(clockMillis += 500)
+                        .setDeliveredW(0)
+                        .setBaselineW(0)
+                        .setChargePct(50)
+                        .setDischargeLimitW(5_000)
+                        .setChargeLimitW(5_000);
                 client.publish("tidewell/v1/p/reports", reports.build());
                 target("p");
                 return read("/v1/pools/p/settlement.csv").contains("p-0");
@@ -43,17 +52,27 @@ class MovedUnitsTest extends BackupFixture {
         int count = 1_100;
         apply("pools", "pool,sold_kw,shards\np,10,2\n");
         apply("units", UNITS + units("p", 0, count));
+        var slots = new HashSet<Integer>();
         var hello = Hello.newBuilder();
         IntStream.range(0, count).forEach(unit -> hello.addUnits("p-" + unit));
         apply("units", "unit,standing\n" + String.join(",retired\n", hello.getUnitsList()) + ",retired\n");
-        Eventually.holds("the shards have retired them", () -> cluster.get(0, "/v1/pools/p/roster.csv").body().lines().filter(line -> line.contains("retired")).count() == count);
+        Eventually.holds(
+                "the shards have retired them",
+                () -> cluster.get(0, "/v1/pools/p/roster.csv")
+                                .body()
+                                .lines()
+                                .filter(line -> line.contains("retired"))
+                                .count()
+                        == count);
 
         try (var client = new StockClient(cluster.mqttPort(0))) {
             Eventually.holds("each has its slot", () -> {
                 client.publish("tidewell/v1/p/hello", hello.build());
-                return client.received().stream()
+                client.received().stream()
                         .flatMap(message -> message.getWelcome().getUnitsList().stream())
-                        .filter(Admission::hasSlot).distinct().count() == count;
+                        .filter(Admission::hasSlot)
+                        .forEach(admission -> slots.add(admission.getSlot()));
+                return slots.size() == count;
             });
         }
     }

@@ -106,9 +106,11 @@ public final class Switchboard implements Uplink {
             Listing listing = found.of(name).orElse(null);
             var admission = Admission.newBuilder().setUnit(name);
             if (listing != null
-                    && listing.makers().stream().anyMatch(maker -> link.speaksFor(Unit.newBuilder()
-                            .setName(name)
-                            .setMaker(maker).build()))) {
+                    && listing.makers().stream()
+                            .anyMatch(maker -> link.speaksFor(Unit.newBuilder()
+                                    .setName(name)
+                                    .setMaker(maker)
+                                    .build()))) {
                 (found.isSure(listing) ? sure : unsure).addUnits(admission.setSlot(listing.slot()));
             } else if (found.complete()) {
                 sure.addUnits(admission.setRefusal(Shards.NOT_ENROLLED));

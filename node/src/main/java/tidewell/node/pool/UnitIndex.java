@@ -1,10 +1,10 @@
 package tidewell.node.pool;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
@@ -34,7 +34,8 @@ final class UnitIndex {
         for (Unit unit : changed) {
             var listing = new Listing(
                     unit.getName(),
-                    Stream.concat(Stream.of(unit.getMaker()), unit.getFormerMakersList().stream()).toList(),
+                    Stream.concat(Stream.of(unit.getMaker()), unit.getFormerMakersList().stream())
+                            .toList(),
                     Shards.poolSlot(shard, unit.getSlot()),
                     unit.getStanding() == Unit.Standing.RETIRED,
                     shard.getNumber());

@@ -38,7 +38,13 @@ class UnitIndexTest {
 
     @Test
     void aListingNamesTheFormerMakersToo() {
-        index.enrolled(PARENT, List.of(Unit.newBuilder().setName("u0").setMaker("volta").addFormerMakers("acme").build()));
+        index.enrolled(
+                PARENT,
+                List.of(Unit.newBuilder()
+                        .setName("u0")
+                        .setMaker("volta")
+                        .addFormerMakers("acme")
+                        .build()));
 
         assertThat(index.find("u0").orElseThrow().makers()).containsExactly("volta", "acme");
     }

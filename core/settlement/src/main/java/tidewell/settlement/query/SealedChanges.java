@@ -1,9 +1,9 @@
 package tidewell.settlement.query;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import tidewell.protocol.log.Change;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFile;
@@ -20,13 +20,16 @@ public final class SealedChanges {
             return versions;
         }
         long askedMicros = taken.stream().mapToLong(Change::getAskedUs).min().orElseThrow();
-        var since = new ChangeScan(new LogRecord(chain, Optional.empty()), Selection.period(askedMicros, Long.MAX_VALUE));
+        var since =
+                new ChangeScan(new LogRecord(chain, Optional.empty()), Selection.period(askedMicros, Long.MAX_VALUE));
         for (long number : since.segments()) {
             SegmentFile file = chain.open(number);
             if (!file.isStub()) {
                 Changes.parseFrom(file.notes().getChanges()).getChangesList().stream()
-                        .filter(sealed -> taken.stream().anyMatch(change -> change.getVersion() == sealed.getVersion() && change.getAskedUs() == sealed.getAskedUs()))
-                        .forEach(sealed -> versions.add(sealed.getVersion()));
+                        .filter(listed -> taken.stream()
+                                .anyMatch(change -> change.getVersion() == listed.getVersion()
+                                        && change.getAskedUs() == listed.getAskedUs()))
+                        .forEach(listed -> versions.add(listed.getVersion()));
             }
         }
         return versions;

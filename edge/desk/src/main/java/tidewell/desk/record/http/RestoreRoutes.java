@@ -1,7 +1,5 @@
 package tidewell.desk.record.http;
 
-import tidewell.settlement.query.SealedChanges;
-import tidewell.protocol.log.Change;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -11,11 +9,13 @@ import tidewell.input.InputException;
 import tidewell.protocol.Orders;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
+import tidewell.protocol.log.Change;
 import tidewell.protocol.log.Order;
 import tidewell.settlement.Leap;
 import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.ledger.PoolLedger;
 import tidewell.settlement.query.PoolRecord;
+import tidewell.settlement.query.SealedChanges;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.segment.Link;
@@ -123,7 +123,9 @@ final class RestoreRoutes {
             Restoration wanted;
             try {
                 wanted = restoration(
-                        (number == 0 ? before : Chain.in(before.folder())).asOf(number), request.queryLong("leap", 0), before.tail().changes(Long.MAX_VALUE));
+                        (number == 0 ? before : Chain.in(before.folder())).asOf(number),
+                        request.queryLong("leap", 0),
+                        before.tail().changes(Long.MAX_VALUE));
             } catch (DamageException damage) {
                 throw new InputException(damage.getMessage() + " on this node: upload the segments first", damage);
             }
