@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tidewell.protocol.Counted;
@@ -46,7 +47,7 @@ final class LateEvidence {
     }
 
     void drop(long number) {
-        held -= bySegment.remove(number).records().getSlotsCount();
+        held -= Objects.requireNonNull(bySegment.remove(number)).records().getSlotsCount();
     }
 
     /** Oldest segment first. */
