@@ -53,7 +53,7 @@ public final class Settling {
     /** The number of threads changes no figure. */
     public static List<Page> pagesDue(PoolRecord record, long nowSecond, int threads) throws IOException {
         var calendar = new Calendar(record.own());
-        Map<Long, PagePlace> places = calendar.places(nowSecond - FILED_WITHIN_SECONDS, nowSecond);
+        Map<Long, PagePlace> places = calendar.places(nowSecond, nowSecond);
         var pages = new ArrayList<Page>();
         long newest = ripeUntil(nowSecond) - Quarters.SECONDS;
         for (long from = newest;
