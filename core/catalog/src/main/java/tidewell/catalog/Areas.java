@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.UnitRow;
+import tidewell.input.TextFiles;
 import tidewell.protocol.AreaLimits;
 import tidewell.protocol.log.AreaLimit;
 import tidewell.protocol.log.AreaLimit.Side;
@@ -65,7 +66,7 @@ final class Areas {
     }
 
     /** So that no version has a unit without its area's limits. */
-    static void followUnits(Draft draft, Minutes minutes) {
+    static void followUnits(Draft draft, Tally tally) {
         if (draft.withChangedAreas().isEmpty()) {
             return;
         }
@@ -82,12 +83,17 @@ final class Areas {
         for (String area : areas.limited()) {
             AreaLimit limit = areas.limitOf(area);
             Set<String> knew = Set.copyOf(areas.copiesOf(area).keySet());
+            boolean limitedAny = areas.ratedWatts(area) > 0;
             areas.share(limit, false);
+            if (limitedAny && areas.ratedWatts(area) == 0 && !areas.withUnits().contains(area)) {
+                tally.warn("no unit is left in area %s, so its grid limit holds for none"
+                        .formatted(TextFiles.quote(area)));
+            }
             areas.poolsIn(area).stream()
                     .filter(pool -> !knew.contains(pool))
                     .forEach(pool -> LimitRows.of(limit)
                             .changesFrom(LimitRows.none(area), Long.MIN_VALUE)
-                            .forEach(change -> change.noteIn(minutes, pool)));
+                            .forEach(change -> change.noteIn(tally.minutes(), pool)));
         }
         areas.write();
     }
@@ -113,7 +119,19 @@ final class Areas {
                                     ? new Rating(unit.getDischargeW(), unit.getChargeW())
                                     : Rating.NOTHING,
                             Rating::plus);
+            // A pool steers a unit until its own log has it as gone.
+            ratings.computeIfAbsent(unit.getArea(), _ -> new TreeMap<>()).putIfAbsent(pool, Rating.NOTHING);
         }
+    }
+
+    Set<String> withUnits() {
+        return ratings.keySet();
+    }
+
+    private long ratedWatts(String area) {
+        return copiesOf(area).values().stream()
+                .mapToLong(copy -> copy.getUp().getRatedW() + copy.getDown().getRatedW())
+                .sum();
     }
 
     List<String> limited() {

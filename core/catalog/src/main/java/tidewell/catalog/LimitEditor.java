@@ -2,8 +2,10 @@ package tidewell.catalog;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -51,6 +53,7 @@ public final class LimitEditor {
     private final Tally tally;
     private final LimitEdits request;
     private final Areas areas;
+    private final List<LimitEdit> inVain = new ArrayList<>();
     private int noted;
 
     LimitEditor(Draft draft, Tally tally, LimitEdits request) {
@@ -73,6 +76,25 @@ public final class LimitEditor {
                 .collect(groupingBy(LimitEdit::getArea, TreeMap::new, toList()))
                 .forEach(this::change);
         areas.write();
+        warnOfOtherAreas();
+    }
+
+    private static boolean limits(LimitEdit edit) {
+        return COLUMNS.stream()
+                .anyMatch(column -> column.given().test(edit) && column.watts().applyAsLong(edit) != AreaLimits.NONE);
+    }
+
+    /** A withdrawal that lifted nothing may have named the wrong area. */
+    private void warnOfOtherAreas() {
+        Set<String> references = inVain.stream().map(LimitEdit::getReference).collect(toSet());
+        for (String area : references.isEmpty() ? List.<String>of() : areas.limited()) {
+            COLUMNS.stream()
+                    .flatMap(column -> AreaLimits.side(areas.limitOf(area), column.sign()).getRowsList().stream())
+                    .filter(row -> references.contains(row.getReference()) && row.getUntilS() > request.getNowS())
+                    .findFirst()
+                    .ifPresent(row -> tally.warn("reference %s still holds in area %s"
+                            .formatted(TextFiles.quote(row.getReference()), TextFiles.quote(area))));
+        }
     }
 
     private boolean isOver(LimitEdit edit) {
@@ -118,8 +140,12 @@ public final class LimitEditor {
         List<LimitRows.Change> changes = rows.changesFrom(LimitRows.of(old), request.getNowS());
         if (changes.isEmpty()) {
             tally.unchanged();
+            toCome.stream()
+                    .filter(edit -> !limits(edit) && !edit.getReference().isEmpty())
+                    .forEach(inVain::add);
             return;
         }
+        toCome.stream().filter(LimitEditor::limits).forEach(edit -> check(edit, areas.withUnits()));
         noted += changes.size() * pools.size();
         if (noted > MAX_NOTED) {
             throw Tally.refusal(
@@ -161,8 +187,9 @@ public final class LimitEditor {
         List<AreaLimit.Row> others =
                 rows.stream().filter(row -> !named.contains(row.getReference())).toList();
         for (LimitEdit edit : edits.stream().filter(column.given()).toList()) {
+            boolean lifts = column.watts().applyAsLong(edit) == AreaLimits.NONE;
             others.stream()
-                    .filter(row -> row.getWatts() < column.watts().applyAsLong(edit)
+                    .filter(row -> (lifts || row.getWatts() < column.watts().applyAsLong(edit))
                             && row.getFromS() < edit.getUntilS()
                             && row.getUntilS() > Math.max(edit.getFromS(), request.getNowS()))
                     .findFirst()

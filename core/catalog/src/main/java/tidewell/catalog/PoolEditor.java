@@ -14,6 +14,7 @@ import tidewell.catalog.wire.PoolEdit;
 import tidewell.catalog.wire.PoolEdits;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.input.InputException;
+import tidewell.input.Numbers;
 import tidewell.input.Replicas;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Shards;
@@ -183,6 +184,13 @@ final class PoolEditor {
             draft.concerns(old.getName());
         }
         var settings = merged(old, edit);
+        long loadedWatts = ScheduleEditor.largestWatts(old.getSchedule(), request.getAskedUs() / 1_000_000);
+        if (settings.getSoldW() < Math.min(old.getSoldW(), loadedWatts)) {
+            throw refusal(
+                    edit,
+                    "has an award or a trade of %s kW to come, which is more than this sold_kw. Lower those first: see `tidewell schedule list`."
+                            .formatted(Numbers.plain(loadedWatts / 1e3)));
+        }
         int replicas = replicas(edit, pool.getWantedReplicas());
         var differences = new Differences();
         for (var setting : PoolSetting.values()) {

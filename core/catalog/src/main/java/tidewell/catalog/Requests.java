@@ -40,7 +40,7 @@ final class Requests {
             case KIND_NOT_SET ->
                 throw new InputException("the catalog's leader does not know this request. Upgrade it.");
         }
-        Areas.followUnits(draft, tally.minutes());
+        Areas.followUnits(draft, tally);
         if (request.hasLimits() || request.hasUnits()) {
             LimitEditor.checkSize(draft);
         }

@@ -13,8 +13,10 @@ import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tidewell.catalog.wire.PoolRow;
@@ -38,17 +40,22 @@ final class ScheduleEditor {
     private static final int MAX_STEPS = 1_000;
 
     /** One of the schedule's step functions, as a column of the table. */
-    private record Column(String name, Predicate<ScheduleEdit> given, ToLongFunction<ScheduleEdit> watts) {
+    private record Column(
+            String name,
+            Predicate<ScheduleEdit> given,
+            ToLongFunction<ScheduleEdit> watts,
+            Function<Schedule, Steps> steps) {
         List<Bids.Block> blocks(List<ScheduleEdit> byStart) {
             return Bids.sum(byStart.stream().filter(given).toList(), name, watts);
         }
     }
 
-    private static final Column UP = new Column("up_kw", ScheduleEdit::hasUpW, ScheduleEdit::getUpW);
-    private static final Column DOWN = new Column("down_kw", ScheduleEdit::hasDownW, ScheduleEdit::getDownW);
+    private static final Column UP = new Column("up_kw", ScheduleEdit::hasUpW, ScheduleEdit::getUpW, Schedule::getUp);
+    private static final Column DOWN =
+            new Column("down_kw", ScheduleEdit::hasDownW, ScheduleEdit::getDownW, Schedule::getDown);
 
     private static final Column ENERGY =
-            new Column("scheduled_kw", ScheduleEdit::hasScheduledW, ScheduleEdit::getScheduledW);
+            new Column("scheduled_kw", ScheduleEdit::hasScheduledW, ScheduleEdit::getScheduledW, Schedule::getEnergy);
 
     private final Draft draft;
     private final Tally tally;
@@ -95,13 +102,15 @@ final class ScheduleEditor {
         }
         draft.pool(pool).setSettings(old.toBuilder().setSchedule(schedule)).setDefinitionVersion(draft.version());
         boolean begins = !hasAwards(was) && hasAwards(schedule.build());
-        if (begins && edits.stream().allMatch(edit -> edit.getUntilS() <= request.getNowS())) {
+        List<ScheduleEdit> awards =
+                edits.stream().filter(UP.given().or(DOWN.given())).toList();
+        if (begins && awards.stream().allMatch(edit -> edit.getUntilS() <= request.getNowS())) {
             throw Tally.refusal(
-                    edits.getLast().getLine(),
-                    "all rows of pool %s lie in the past, and as its first awards would leave it with nothing sold. Check the dates, or add a row of 0 kW for the time to come."
+                    awards.getLast().getLine(),
+                    "all awards of pool %s lie in the past, and as its first would leave it with nothing sold. Check the dates, or add a row of 0 kW for the time to come."
                             .formatted(pool));
         }
-        tally.changed("changed", () -> described(pool, edits, begins));
+        tally.changed("changed", () -> described(pool, was, edits, begins));
         noteStretches(old, draft.pool(pool).getSettings());
     }
 
@@ -145,7 +154,7 @@ final class ScheduleEditor {
     }
 
     /** With the power and its time, in which a misread cell shows. */
-    private String described(String pool, List<ScheduleEdit> byStart, boolean beginsAwards) {
+    private String described(String pool, Schedule was, List<ScheduleEdit> byStart, boolean beginsAwards) {
         long fromSecond = Math.max(request.getNowS(), byStart.getFirst().getFromS());
         long untilSecond = byStart.stream().mapToLong(ScheduleEdit::getUntilS).reduce(fromSecond, Math::max);
         var text = new StringJoiner(
@@ -162,16 +171,46 @@ final class ScheduleEditor {
                     .mapToLong(block -> block.untilSecond() - Math.max(fromSecond, block.fromSecond()))
                     .sum();
             if (!toCome.isEmpty()) {
-                text.add("%s %s%s for %s h"
+                text.add("%s %s for %s h%s"
                         .formatted(
                                 column.name(),
-                                Numbers.plain(watts.getMin() / 1e3),
-                                watts.getMax() == watts.getMin() ? "" : " to " + Numbers.plain(watts.getMax() / 1e3),
-                                Numbers.plain(Math.round(seconds / 36.0) / 100.0)));
+                                range(watts),
+                                Numbers.plain(Math.round(seconds / 36.0) / 100.0),
+                                replaced(column.steps().apply(was), toCome, fromSecond)));
             }
         }
         return (beginsAwards ? text.add("from its first award on, it sells nothing outside its awards") : text)
                 .toString();
+    }
+
+    /** A row is a new total, which its sender may take for an addition. */
+    private static String replaced(Steps old, List<Bids.Block> blocks, long fromSecond) {
+        var watts = new LongSummaryStatistics();
+        for (Bids.Block block : blocks) {
+            IntStream.rangeClosed(
+                            Math.max(0, StepFunction.stepAt(old, Math.max(fromSecond, block.fromSecond()))),
+                            StepFunction.stepAt(old, block.untilSecond() - 1))
+                    .mapToLong(old::getWatts)
+                    .filter(before -> before != 0 && before != block.watts())
+                    .forEach(watts);
+        }
+        return watts.getCount() == 0 ? "" : ", in place of " + range(watts);
+    }
+
+    private static String range(LongSummaryStatistics watts) {
+        return Numbers.plain(watts.getMin() / 1e3)
+                + (watts.getMax() == watts.getMin() ? "" : " to " + Numbers.plain(watts.getMax() / 1e3));
+    }
+
+    /** The largest award or trade from that second on, without its sign. None may pass the pool's sold power. */
+    static long largestWatts(Schedule schedule, long fromSecond) {
+        return Stream.of(UP, DOWN, ENERGY)
+                .map(column -> column.steps().apply(schedule))
+                .flatMap(steps ->
+                        steps.getWattsList().stream().skip(Math.max(0, StepFunction.stepAt(steps, fromSecond))))
+                .mapToLong(Math::abs)
+                .max()
+                .orElse(0);
     }
 
     private Steps changed(PoolSettings pool, Steps old, Column column, List<ScheduleEdit> byStart) {

@@ -57,6 +57,15 @@ final class TrialEditor {
                 throw refusal("has a test until %s. Wait for it, or end it with `tidewell prequalify --pool %s --stop`."
                         .formatted(Instant.ofEpochSecond(Trials.backSecond(present)), request.getPool()));
             }
+            if (present.getUnits() > 0 && !present.getStopped()) {
+                throw refusal(
+                        "has a test of %s that has not been judged. Run its command again, or forget it with `tidewell prequalify --pool %s --stop`."
+                                .formatted(
+                                        present.getGroup().isEmpty()
+                                                ? "all its units"
+                                                : "group " + TextFiles.quote(present.getGroup()),
+                                        request.getPool()));
+            }
             Trial trial = begun();
             settings().setTrial(trial);
             tally.changed(

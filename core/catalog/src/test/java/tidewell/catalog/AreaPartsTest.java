@@ -51,6 +51,16 @@ class AreaPartsTest {
     }
 
     @Test
+    void norUntilThePoolThatStillSteersItsMovingUnitsHas() {
+        change(Edits.unit("e", "p0").putLabels("area", "F8"));
+        cluster.run(3_000);
+        cluster.stalled.add("p0");
+        cluster.ask(0, Edits.move("e", "p2"));
+
+        assertThat(cluster.ask(0, Edits.limit("F8", 0, "first")).getProblem()).contains("pools [p0]");
+    }
+
+    @Test
     void aNewcomerGetsItsPartOnlyOnceTheOthersHaveGivenItUp() {
         cluster.stalled.add("p1");
         change(inArea("e", "p2").setDischargeW(20_000));

@@ -276,6 +276,17 @@ class AuditTest {
     }
 
     @Test
+    void aNameThatSelectsNothingIsNoSilentEmptyTable() {
+        Path rows = root.resolve("rows.csv");
+        assertThat(desk.run("query", "commands", "--pool=p01", "--unit=U4", "--out", rows)
+                        .text())
+                .contains("no row", "--unit U4");
+        assertThat(desk.run("query", "commands", "--pool=p01", "--unit=u4", "--out", rows)
+                        .text())
+                .isEmpty();
+    }
+
+    @Test
     void mistakesAreNamed() {
         assertThat(desk.run("query", "epoch", "--pool=p01", "--epoch=999").text())
                 .contains("has no epoch 999");

@@ -90,7 +90,11 @@ final class Gauges {
             boolean stands = view.alarm() != null && view.alarm().severity().equals(severity);
             add("pool_alarm", "1 while the pool's alarm stands", pool.add("severity", severity), one(stands));
         }
-        add("pool_target_watts", "The last accepted target, positive upward", pool, view.targetKw() * 1_000);
+        add(
+                "pool_target_watts",
+                "The target in force, positive upward, or 0 if none stands",
+                pool,
+                view.targetStands() ? view.targetKw() * 1_000 : 0);
         add("pool_scheduled_watts", "The energy schedule in force, positive upward", pool, view.scheduledKw() * 1_000);
         add("pool_target_age_seconds", "Since it was due", pool, view.targetAgeMs() / 1_000.0);
         add(

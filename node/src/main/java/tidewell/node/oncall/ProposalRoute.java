@@ -13,6 +13,7 @@ import tidewell.desk.fleet.Proposals;
 import tidewell.input.InputException;
 import tidewell.planner.Proposal;
 import tidewell.protocol.Clock;
+import tidewell.protocol.StepFunction;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.web.Request;
 import tidewell.web.Response;
@@ -60,7 +61,8 @@ record ProposalRoute(Catalog catalog, Supplier<Overview> overview, Clock clock) 
                 pool.getName(),
                 Instant.ofEpochSecond(next.fromSecond()).toString(),
                 Instant.ofEpochSecond(next.untilSecond()).toString(),
-                next.watts() / 1e3);
+                next.watts() / 1e3,
+                (next.watts() - StepFunction.wattsAt(pool.getSchedule().getEnergy(), next.fromSecond())) / 1e3);
     }
 
     private static long whole(double kilo) {

@@ -1699,6 +1699,7 @@ components:
         up_kw: {type: [number, "null"]}
         down_kw: {type: [number, "null"]}
         scheduled_kw: {type: [number, "null"], description: "Energy that was sold, or bought if negative."}
+        to_trade_kw: {type: number, description: "Only in a proposal: `scheduled_kw` less what is scheduled already."}
     Pool:
       type: object
       required: [pool, sold_kw, period_ms, deadline_ms, band_pct, band_floor_pct, offtake_positive, keep_target_ms,

@@ -2,6 +2,7 @@ package tidewell.node.oncall;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,19 @@ class DiagnosisTest {
         assertThat(screen(0, 1, 2)).contains("490").doesNotContain("500");
         view.putAll(Map.of("target_stands", true, "ready", false));
         assertThat(screen(0, 1, 2)).doesNotContain("500", "490");
+    }
+
+    @Test
+    void norIsThatTargetInTheMetrics() {
+        view.putAll(Map.of("replicas", NODES, "waiting_for", List.of(), "target_stands", false));
+        var gauges = new Gauges();
+        gauges.ofPool(0, viewOf("p1"));
+
+        assertThat(gauges.snapshots())
+                .filteredOn(gauge -> gauge.getMetadata().getName().equals("tidewell_pool_target_watts"))
+                .extracting(gauge ->
+                        ((GaugeSnapshot) gauge).getDataPoints().getFirst().getValue())
+                .containsExactly(0.0);
     }
 
     /** Prometheus takes the most over a pool's replicas, so one that is cut off would show a replaced target. */

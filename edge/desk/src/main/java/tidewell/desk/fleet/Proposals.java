@@ -2,6 +2,7 @@ package tidewell.desk.fleet;
 
 import java.io.StringWriter;
 import java.util.List;
+import tidewell.input.Numbers;
 import tidewell.input.TableWriter;
 
 /**
@@ -13,16 +14,24 @@ public record Proposals(List<Row> schedule, List<String> unknown) {
     public static final String ROUTE = "/v1/schedule/proposal";
     public static final int DEFAULT_NOTICE_MINUTES = 30;
 
-    public record Row(String pool, String from, String until, double scheduledKw) {}
+    /** {@code scheduledKw} is the quarter-hour's new total, and {@code toTradeKw} that less what is scheduled already. */
+    public record Row(String pool, String from, String until, double scheduledKw, double toTradeKw) {
+        private String note() {
+            return toTradeKw == 0
+                    ? "nothing"
+                    : (toTradeKw > 0 ? "sell " : "buy ") + Numbers.plain(Math.abs(toTradeKw)) + " kW";
+        }
+    }
 
     /** The table that loads them. */
     public String csv() {
         var text = new StringWriter();
-        var table = new TableWriter(text, List.of("pool", "from", "until", "scheduled_kw"));
+        var table = new TableWriter(text, List.of("pool", "from", "until", "scheduled_kw", "note_to_trade"));
         schedule.forEach(row -> table.text(row.pool)
                 .text(row.from)
                 .text(row.until)
                 .number(row.scheduledKw)
+                .text(row.note())
                 .endRow());
         table.flush();
         return text.toString();

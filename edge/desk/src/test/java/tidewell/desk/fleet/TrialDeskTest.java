@@ -50,6 +50,7 @@ class TrialDeskTest extends DeskFixture {
 
         now = now.plusSeconds(3_600);
         assertThat(post("", test("new", 5))).contains("unchanged");
+        assertThat(post("", test("old", 5))).contains("group \"new\"", "has not been judged");
         assertThat(post(forget, Map.of())).contains("forgotten");
         assertThat(post("", test("new", 5))).contains("begun");
     }

@@ -106,9 +106,26 @@ public final class QueryCommand implements Subcommand, Callable<Integer> {
             }
         }
         try (RecordSource records = source.open()) {
-            Outputs.file(out, stream -> records.write(RemotePool.checked(pool), document, question, stream));
+            Outputs.file(out, stream -> {
+                var table = new RowWatch(stream);
+                records.write(RemotePool.checked(pool), document, question, table);
+                if (!table.hadARow() && document.path().endsWith(".csv")) {
+                    warnOfNames();
+                }
+            });
         }
         return 0;
+    }
+
+    private void warnOfNames() {
+        var names = labels.wanted();
+        names.compute("unit", (_, _) -> unit);
+        names.compute("owner", (_, _) -> owner);
+        names.forEach((name, value) -> spec.commandLine()
+                .getErr()
+                .printf(
+                        "warning: no row has %s. Check its spelling and letter case, the pool and the period%n",
+                        name.startsWith(Labels.TAG) ? name + "=" + value : option(name) + " " + value));
     }
 
     private static String option(String parameter) {

@@ -150,6 +150,11 @@ public final class SettlementRoutes {
                 units.remove(unit);
             }
         });
+        if (by.filter(label -> label.startsWith(Labels.TAG)).isPresent()
+                && !units.isEmpty()
+                && units.values().stream().allMatch(Labels.NONE::equals)) {
+            throw new InputException("none of these units has the label " + by.get() + ": see `tidewell units list`");
+        }
         return units;
     }
 
