@@ -23,6 +23,7 @@ import tidewell.input.Folders;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.settlement.proof.Checkpoint;
+import tidewell.testkit.ExpectedToFail;
 
 /** A backup brings back everything, and neither it nor a restore harms what is there. */
 @Timeout(120)
@@ -87,6 +88,18 @@ class BackupTest extends BackupFixture {
                 Files.writeString(today, "pool,offtake_positive\nfresh,true\n"));
         long epoch = cluster.accepted(0, "fresh", 9, 5);
         assertThat(read("/v1/pools/fresh/revisions.csv")).contains("fresh," + epoch + ",0,9,-5,");
+    }
+
+    @Test
+    @ExpectedToFail("R69")
+    void aWrongTableIsRefusedBeforeAnythingIsRestored() throws Exception {
+        succeed(new BackupCommand(), backup());
+        loseEverything();
+        Path today = Files.writeString(folder.resolve("today.csv"), "pool,sold_kw,contract\na,120,C-17\n");
+
+        assertThat(run(new RestoreCommand(), backup(), "--pools", today).text()).contains("contract");
+
+        assertThat(fleet().getPoolsCount()).isZero();
     }
 
     @Test

@@ -15,7 +15,11 @@ final class Requests {
         var outcome = tally.outcome();
         var contents = draft.base();
         switch (request.getKindCase()) {
-            case POOLS -> new PoolEditor(draft, tally, defaultReplicas, census).apply(request.getPools());
+            case POOLS ->
+                new PoolEditor(draft, tally, defaultReplicas, census)
+                        .apply(request.getPools().toBuilder()
+                                .setAskedUs(request.getSignature().getAskedUs())
+                                .build());
             case SCHEDULE -> new ScheduleEditor(draft, tally, request.getSchedule()).apply();
             case ENERGY_SCHEDULE -> new ScheduleEditor(draft, tally, request.getEnergySchedule()).apply();
             case TRIAL -> new TrialEditor(draft, tally, request.getTrial()).apply();

@@ -10,7 +10,7 @@ import { noticeKind } from "./panels.js";
 /** @typedef {{revision: number, token: number, node: number, proposed: string, allocated_kw: number, held_kw: number, short_kw: number}} Revision */
 /** @typedef {{unit: string, revision: number, setpoint_w: number, hold_ms: number, outcome: string, delivered_w?: number, in_force_ms?: number}} Command */
 /** @typedef {{kind: string, kw: number, cause: string, awaiting_meters?: boolean, raised: string}} RecordedNotice */
-/** @typedef {{seq: number, target_kw: number, scheduled_kw?: number, due: string, revisions: Revision[], notices: RecordedNotice[], commands: Command[], outcomes: Record<string, number>}} Epoch */
+/** @typedef {{seq: number, order?: number, target_kw: number, scheduled_kw?: number, due: string, revisions: Revision[], notices: RecordedNotice[], commands: Command[], outcomes: Record<string, number>}} Epoch */
 /** @typedef {{pool: string, maker: string, link: string, discharge_kw: number, charge_kw: number, capacity_kwh: number, owner: string, former_owner?: string, owner_from?: string, standing: string, moving_to?: string, superseded: boolean}} Unit */
 
 const MAX_COMMANDS = 100;
@@ -74,7 +74,7 @@ function epochRecord(record, ifNoCommands) {
       ["Target", power(record.target_kw * 1000, 0)],
       ["Energy schedule", power((record.scheduled_kw ?? 0) * 1000, 0)],
       ["Due", utc(record.due)],
-      ["Operator's seq", String(record.seq)],
+      record.order ? ["Set by", `Order ${record.order} of the control room`] : ["Operator's seq", String(record.seq)],
     ]),
     panel("Revisions", table([">Revision", ">Token", ">Node", ">Allocated", ">Held", ">Short", "Proposed"], revisions)),
     panel("Notices", table(["Kind", ">Power", "Cause", "Raised"], notices)),

@@ -55,7 +55,21 @@ final class FakeCluster implements Site {
     }
 
     static Seen spendingReserve(String pool) {
-        return seen(pool, 0, 1, true, 0, 1_500_000, 1_480_000, Optional.empty(), false, 640_000);
+        return spendingReserve(pool, 640_000);
+    }
+
+    static Seen spendingReserve(String pool, long watts) {
+        return seen(pool, 0, 1, true, 0, 1_500_000, 1_480_000, Optional.empty(), false, watts);
+    }
+
+    static Seen onManualAndShort(String pool) {
+        Alarm alarm = alarm(notice(pool, Notice.Kind.SHORT, 7, 0).notice());
+        var order = Order.newBuilder()
+                .setKind(Order.Kind.MANUAL)
+                .setNumber(7)
+                .setBy("ada")
+                .setReason("by telephone");
+        return seen(pool, 0, 1, true, 0, 1_500_000, 1_200_000, Optional.of(alarm), false, 0, order.build());
     }
 
     private static Seen seen(
@@ -69,6 +83,32 @@ final class FakeCluster implements Site {
             Optional<Alarm> alarm,
             boolean silent,
             long uncoveredWatts) {
+        return seen(
+                pool,
+                coordinator,
+                token,
+                covered,
+                ageMillis,
+                targetWatts,
+                deliveredWatts,
+                alarm,
+                silent,
+                uncoveredWatts,
+                Order.getDefaultInstance());
+    }
+
+    private static Seen seen(
+            String pool,
+            int coordinator,
+            long token,
+            boolean covered,
+            long ageMillis,
+            long targetWatts,
+            long deliveredWatts,
+            Optional<Alarm> alarm,
+            boolean silent,
+            long uncoveredWatts,
+            Order order) {
         var side = new Figures.Direction(
                 4_000_000,
                 3_000_000,
@@ -113,7 +153,7 @@ final class FakeCluster implements Site {
                 !silent,
                 false,
                 0,
-                Order.getDefaultInstance());
+                order);
         return new Seen(status, ageMillis);
     }
 

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.protocol.Clock;
 import tidewell.protocol.log.Notice.Kind;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
 import tidewell.web.Response;
@@ -76,6 +77,10 @@ class PageTest {
                         List.of("offset", "limit"),
                         _ -> Response.text("application/json", """
                         {"counts": {"silent": 1234}, "units": [{"unit": "<b>u1", "trouble": "silent"}], "next_offset": 100}
+                        """))
+                .get("/v1/pools/a/epochs/6", Access.READ, EPOCH_KEYS, _ -> Response.text("application/json", """
+                        {"seq": 5, "order": 6, "target_kw": -1500, "due": "2027-01-15T08:00:00Z", "revisions": [],
+                         "notices": [], "commands": [], "outcomes": {}}
                         """))
                 .get("/v1/pools/a/epochs/7", Access.READ, EPOCH_KEYS, _ -> epochInProgress())
                 .get(
@@ -364,6 +369,33 @@ class PageTest {
         assertThat(page("/#/epoch/a/7", 3))
                 .contains("On track, awaiting meters")
                 .doesNotContain("Unconfirmed");
+    }
+
+    @Test
+    void aManualTargetIsNotShownAsTheOperators() throws Exception {
+        assertThat(page("/#/epoch/a/6", 3))
+                .contains("Order 6 of the control room")
+                .doesNotContain("Operator's seq");
+    }
+
+    @Test
+    @ExpectedToFail("I45")
+    void anOrderStaysInViewBesideAnAlarmWithItsAuthorAndReason() throws Exception {
+        cluster.replicas.set(0, FakeCluster.onManualAndShort("a"));
+        assertThat(page("/#/pool/a", 3)).contains("Short", "Manual", "ada", "by telephone");
+    }
+
+    @Test
+    @ExpectedToFail("I46")
+    void aSmallAmountIsNotShownAsNothing() throws Exception {
+        cluster.replicas.set(0, FakeCluster.spendingReserve("a", 4_000));
+        assertThat(page("/#/pool/a", 3)).contains("this much would be late").doesNotContain("0.00 MW: this much");
+    }
+
+    @Test
+    @ExpectedToFail("I46")
+    void anUnknownPoolIsNotSaidToLackAnEpoch() throws Exception {
+        assertThat(page("/#/epoch/p99/1", 3)).contains("p99").doesNotContain("p99 has no such epoch");
     }
 
     private HttpResponse<String> get(String path) throws Exception {
