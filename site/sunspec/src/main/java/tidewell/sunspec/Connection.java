@@ -25,8 +25,17 @@ final class Connection {
         return Double.isFinite(Math.min(exportWatts, importWatts));
     }
 
-    /** @param sunWatts what a setpoint holds beside the battery's power */
-    void see(OwnControl site, double baselineWatts, double askedWatts, double sunWatts, boolean resting) {
+    /**
+     * @param promptWatts the baseline by the newest reading, which a limit does not wait to see last
+     * @param sunWatts what a setpoint holds beside the battery's power
+     */
+    void see(
+            OwnControl site,
+            double baselineWatts,
+            double promptWatts,
+            double askedWatts,
+            double sunWatts,
+            boolean resting) {
         if (!isLimited()) {
             return;
         }
@@ -34,8 +43,8 @@ final class Connection {
         restMeterWatts = resting ? meterWatts : restMeterWatts;
         if (site.showsItsHouse()) {
             blind = false;
-            lowestWatts = Math.min(baselineWatts, site.houseWatts() - sunWatts - importWatts);
-            highestWatts = Math.max(baselineWatts, site.houseWatts() - sunWatts + exportWatts);
+            lowestWatts = Math.min(Math.max(baselineWatts, promptWatts), site.houseWatts() - sunWatts - importWatts);
+            highestWatts = Math.max(Math.min(baselineWatts, promptWatts), site.houseWatts() - sunWatts + exportWatts);
             double exportedWatts = within(askedWatts) + sunWatts - site.houseWatts();
             double restWatts = -site.importSign() * restMeterWatts;
             heldBeyond = exportedWatts > Math.max(exportWatts, restWatts) + site.slackWatts()
@@ -47,6 +56,16 @@ final class Connection {
             lowestWatts = baselineWatts - trialWatts(importWatts, site.stepWatts());
             highestWatts = baselineWatts + trialWatts(exportWatts, site.stepWatts());
         }
+        if (!resting && !site.signIsSure() && mayPass(askedWatts - baselineWatts, meterWatts, site.slackWatts() / 2)) {
+            heldBeyond = true;
+            site.forgetSign();
+        }
+    }
+
+    /** Whether this load takes the site past a limit, if the meter has the sign that is worse for that. */
+    private boolean mayPass(double loadWatts, double meterWatts, double slackWatts) {
+        double limitWatts = loadWatts > 0 ? exportWatts : importWatts;
+        return loadWatts != 0 && Math.abs(meterWatts) > Math.max(limitWatts, Math.abs(restMeterWatts)) + slackWatts;
     }
 
     /** The meter's sign is not known yet, so its reading counts against both limits. */

@@ -11,7 +11,7 @@ final class Habit {
     private final long settleMillis;
 
     /** The battery's powers with which it has held the meter at zero, since it last let that stay elsewhere. */
-    private DoubleSummaryStatistics followed = new DoubleSummaryStatistics();
+    private FollowedPowers followed = new FollowedPowers();
 
     /** What it has let the meter show, since its battery last changed. */
     private DoubleSummaryStatistics ignored = new DoubleSummaryStatistics();
@@ -21,7 +21,8 @@ final class Habit {
 
     private double meterWatts = Double.NaN;
     private double batteryWatts;
-    private double zeroWatts;
+    private final ZeroPoint zero = new ZeroPoint();
+    private double chargePercent = Double.NaN;
     private boolean follows;
     private long restedMillis;
     /** For how long the meter has shown what the inverter may still be about to answer. */
@@ -31,6 +32,12 @@ final class Habit {
 
     Habit(long settleMillis) {
         this.settleMillis = settleMillis;
+    }
+
+    /** @param percent NaN if it is not known */
+    void charged(double percent, long nowMillis) {
+        chargePercent = percent;
+        followed.age(percent, nowMillis);
     }
 
     /** @param slackWatts less is noise */
@@ -49,15 +56,15 @@ final class Habit {
         newMillis = isNew && millis <= Delivery.FRESH_MILLIS ? newMillis + millis : 0;
         clear = !isNew || newMillis >= settleMillis;
         if (atZero) {
-            zeroWatts = meterWatts;
-            followed.accept(batteryWatts);
+            zero.add(meterWatts);
+            followed.add(batteryWatts, chargePercent, nowMillis);
             ignored.accept(meterWatts);
         } else if (isNew && clear) {
-            followed = new DoubleSummaryStatistics();
+            followed = new FollowedPowers();
             ignored.accept(meterWatts);
             newMillis = 0;
         }
-        follows = spread(followed) > 2 * slackWatts;
+        follows = spread(followed.ever()) > 2 * slackWatts;
     }
 
     /** The meter was read at the last rest. */
@@ -76,13 +83,13 @@ final class Habit {
     }
 
     /** What it holds the meter at. */
-    double zeroWatts() {
-        return zeroWatts;
+    ZeroPoint zero() {
+        return zero;
     }
 
-    /** How far this power of the battery is from any with which it has followed. */
+    /** How far this power of the battery is from any with which it has lately followed. */
     double unfollowedWatts(double batteryWatts) {
-        return beyond(followed, batteryWatts);
+        return beyond(followed.believed(), batteryWatts);
     }
 
     /** By how much it might leave the power of its last rest, if the meter would show this with that power. */

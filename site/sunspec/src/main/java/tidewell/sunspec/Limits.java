@@ -37,6 +37,14 @@ record Limits(Device device) {
                 .max();
     }
 
+    /** What tolerances are shares of: the inverter's rating or the battery's, whichever is smaller. */
+    OptionalDouble scaleWatts() {
+        return DoubleStream.concat(
+                        ratings(Point.W_MAX_RTG, Point.W_RTG).max().stream(),
+                        ratings(Point.W_CHA_RTE_MAX_RTG, Point.W_DIS_CHA_RTE_MAX_RTG, Point.W_CHA_MAX).max().stream())
+                .min();
+    }
+
     /** What the percentages of models 704 and 123 are of. */
     OptionalDouble fullWatts() {
         return or(

@@ -2,7 +2,7 @@ package tidewell.sunspec;
 
 /**
  * Learns whether a site meter shows the battery's steps, and with which sign. One that is elsewhere in the house, or
- * has the wrong scale, does not. Each load from a rest tries it again.
+ * has the wrong scale, does not. Each load from a rest tries it again, and each later step checks the sign.
  */
 final class MeterTrial {
     private static final double MATCH_SHARE = 0.15;
@@ -19,6 +19,12 @@ final class MeterTrial {
     private double fromMeterWatts;
     private long endMillis;
 
+    /** The step under trial began under load, where only a clear sign counts. */
+    private boolean checking;
+
+    private double levelWatts;
+    private long levelSinceMillis;
+
     MeterTrial(long patienceMillis) {
         this.patienceMillis = patienceMillis;
     }
@@ -28,15 +34,25 @@ final class MeterTrial {
         return Integer.signum(score);
     }
 
+    boolean isSure() {
+        return Math.abs(score) > 1;
+    }
+
+    void forget() {
+        score = 0;
+        open = false;
+    }
+
     /** @param atRest no setpoint shows in these readings */
     void see(double watts, double meterWatts, double tellingWatts, boolean atRest, long nowMillis) {
+        if (Math.abs(watts - levelWatts) > MATCH_SHARE * tellingWatts) {
+            levelWatts = watts;
+            levelSinceMillis = nowMillis;
+        }
         if (atRest || (!open && score == 0)) {
-            open = true;
-            stepped = false;
-            matches = 0;
-            fromWatts = watts;
-            fromMeterWatts = meterWatts;
-            endMillis = nowMillis + patienceMillis;
+            begin(watts, meterWatts, false, nowMillis);
+        } else if (!open && nowMillis - levelSinceMillis > patienceMillis) {
+            begin(watts, meterWatts, true, nowMillis);
         }
         double stepWatts = watts - fromWatts;
         if (open && Math.abs(stepWatts) >= tellingWatts) {
@@ -44,10 +60,25 @@ final class MeterTrial {
             stepped = true;
             matches += Math.abs(Math.abs(share) - 1) <= MATCH_SHARE ? (int) Math.signum(share) : 0;
         }
-        if (open && (Math.abs(matches) == MATCHES || nowMillis > endMillis)) {
+        if (open && Math.abs(matches) == MATCHES) {
+            score = matches * score < 0
+                    ? 0
+                    : Math.clamp(score + (long) Integer.signum(matches), -MOST_SCORE, MOST_SCORE);
+            // The meter has just caught up, so the next step can be judged from here.
+            begin(watts, meterWatts, score != 0, nowMillis);
+        } else if (open && nowMillis > endMillis) {
             open = false;
-            score += Math.abs(matches) == MATCHES ? Integer.signum(matches) : stepped ? -importSign() : 0;
-            score = Math.clamp(score, -MOST_SCORE, MOST_SCORE);
+            score -= stepped && !checking ? importSign() : 0;
         }
+    }
+
+    private void begin(double watts, double meterWatts, boolean underLoad, long nowMillis) {
+        open = true;
+        checking = underLoad;
+        stepped = false;
+        matches = 0;
+        fromWatts = watts;
+        fromMeterWatts = meterWatts;
+        endMillis = nowMillis + patienceMillis;
     }
 }

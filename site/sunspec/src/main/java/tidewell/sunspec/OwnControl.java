@@ -32,17 +32,23 @@ final class OwnControl {
     /** The steered power that was read or asked for, as far back as the meter may lag. */
     private final Deque<Seen> lately = new ArrayDeque<>();
 
+    private final Deque<Seen> houseLately = new ArrayDeque<>();
+
     private boolean sawAHouse;
     private double slackWatts = LEAST_SLACK_WATTS;
     private double meterWatts = Double.NaN;
     private double restMeterWatts = Double.NaN;
     private double steeredWatts;
     private long seenMillis;
+    private long shownSinceMillis;
 
     // The last readings at rest, which give the house once the meter's sign is known.
     private double fromWatts;
     private double fromMeterWatts = Double.NaN;
     private double houseWatts = Double.NaN;
+
+    /** The house, as far as it has shown for longer than one wrong reading does. Only this steers. */
+    private double lastingHouseWatts = Double.NaN;
 
     OwnControl(Options options, Word word) {
         this.word = word;
@@ -53,6 +59,10 @@ final class OwnControl {
 
     void rated(double ratedWatts) {
         slackWatts = Math.max(LEAST_SLACK_WATTS, SLACK_SHARE * ratedWatts);
+    }
+
+    void charged(double percent, long nowMillis) {
+        habit.charged(percent, nowMillis);
     }
 
     /** @param shownWatts by the site meter, or NaN */
@@ -110,6 +120,8 @@ final class OwnControl {
         if (Double.isNaN(meterWatts)) {
             return;
         }
+        houseLately.removeIf(seen -> seen.millis() < nowMillis - Delivery.ASTRAY_MILLIS);
+        shownSinceMillis = houseLately.isEmpty() ? nowMillis : shownSinceMillis;
         int signBefore = trial.importSign();
         trial.see(watts, meterWatts, stepWatts(), resting, nowMillis);
         if (resting) {
@@ -117,10 +129,19 @@ final class OwnControl {
             fromMeterWatts = meterWatts;
         }
         if (resting || signBefore != trial.importSign()) {
-            houseWatts = fromWatts + trial.importSign() * fromMeterWatts;
+            houseWatts = lastingHouseWatts = fromWatts + trial.importSign() * fromMeterWatts;
         } else if (showsItsHouse()) {
             var range = lately.stream().mapToDouble(Seen::watts).summaryStatistics();
             houseWatts = Math.clamp(houseWatts, range.getMin() + importWatts(), range.getMax() + importWatts());
+            if (lastingHouseWatts < range.getMin() + importWatts()
+                    || lastingHouseWatts > range.getMax() + importWatts()) {
+                var agreed = houseLately.stream().mapToDouble(Seen::watts).summaryStatistics();
+                agreed.accept(nowMillis - shownSinceMillis < Delivery.ASTRAY_MILLIS ? lastingHouseWatts : houseWatts);
+                lastingHouseWatts = Math.clamp(lastingHouseWatts, agreed.getMin(), agreed.getMax());
+            }
+        }
+        if (!Double.isNaN(houseWatts)) {
+            houseLately.add(new Seen(houseWatts, nowMillis));
         }
     }
 
@@ -134,6 +155,15 @@ final class OwnControl {
 
     int importSign() {
         return trial.importSign();
+    }
+
+    /** A second step has shown the same sign. */
+    boolean signIsSure() {
+        return trial.isSure();
+    }
+
+    void forgetSign() {
+        trial.forget();
     }
 
     /** The least change of power that tells anything. */
@@ -186,12 +216,17 @@ final class OwnControl {
 
     /** The steered power of one that does. */
     double followingWatts() {
-        return houseWatts - trial.importSign() * habit.zeroWatts();
+        return houseWatts - trial.importSign() * habit.zero().watts();
+    }
+
+    /** The part of that which may still be one wrong reading. */
+    double fleetingWatts() {
+        return houseWatts - lastingHouseWatts;
     }
 
     /** What the site of such a one gives the grid beyond that. */
     double exportedWatts() {
-        return trial.importSign() * habit.zeroWatts() - importWatts();
+        return trial.importSign() * habit.zero().watts() - importWatts();
     }
 
     /** How far this baseline may be off, given the delivery beside it. */
@@ -199,7 +234,10 @@ final class OwnControl {
         if (word.is(Control.NONE)) {
             return 0;
         }
-        return isSure() ? unseenWatts(baselineWatts, importWatts() + deliveredWatts) : Double.POSITIVE_INFINITY;
+        double zeroWatts = habit.follows() ? habit.zero().doubtWatts() : 0;
+        return isSure()
+                ? unseenWatts(baselineWatts, importWatts() + deliveredWatts) + zeroWatts
+                : Double.POSITIVE_INFINITY;
     }
 
     /** The most that a battery which waits to reverse keeps from its house: this baseline, or what the house wants now. */

@@ -89,7 +89,7 @@ final class Setpoint {
     }
 
     private double ratedWatts(Controls known) {
-        return new Limits(known.device()).ratedWatts().orElse(Math.abs(askedWatts));
+        return new Limits(known.device()).scaleWatts().orElse(Math.abs(askedWatts));
     }
 
     private double nudged(Controls known) {

@@ -21,6 +21,7 @@ final class SiteMeter {
     private final Consumer<String> complaints;
     private @Nullable Device device;
     private int failures;
+    private boolean showsNothing;
     private long scanDueMillis = Long.MIN_VALUE;
 
     /** @param bus null if the meter, if there is one, is in the inverter's map */
@@ -30,13 +31,13 @@ final class SiteMeter {
         this.complaints = complaints;
     }
 
-    /** Only a failure of the inverter is thrown. Another device that is lost is sought while no setpoint is in force. */
+    /** Only a failure of the inverter is thrown. Another device that is lost, or shows no meter, is sought while no setpoint is in force. */
     Reading read(Device inverter, boolean steered, long nowMillis) throws IOException {
         if (bus == null || scanner == null) {
             return read(inverter);
         }
         try {
-            if (device == null && !steered && nowMillis >= scanDueMillis) {
+            if ((device == null || showsNothing) && !steered && nowMillis >= scanDueMillis) {
                 scanDueMillis = nowMillis + RESCAN_MILLIS;
                 device = scanner.scan();
             }
@@ -46,7 +47,8 @@ final class SiteMeter {
                 bus.connect();
             }
             Reading reading = read(device);
-            if (Double.isNaN(reading.watts())) {
+            showsNothing = Double.isNaN(reading.watts());
+            if (showsNothing) {
                 complaints.accept("the site meter shows no W in a model from 201 to 204 or 211 to 214");
             }
             failures = 0;

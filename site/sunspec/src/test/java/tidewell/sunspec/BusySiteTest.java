@@ -2,6 +2,7 @@ package tidewell.sunspec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +15,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BusySiteTest {
     private static final int SEEDS = 5;
     private static final int NOISE_WATTS = 20;
+
+    /** A step of the house or of the battery must show within this time. */
+    private static final int SHOWN_MILLIS = 300;
 
     private static IntUnaryOperator control(String kind) {
         return switch (kind) {
@@ -63,10 +67,12 @@ class BusySiteTest {
             bench.pass(200);
             if (random.nextInt(40) == 0) {
                 site.houseWatts = random.nextInt(-1_000, 2_400);
-                shownMillis = device.nowMillis + 1_000;
+                shownMillis = device.nowMillis + SHOWN_MILLIS;
             }
             bench.pass(300);
-            if (step % 4 == 3 && device.nowMillis > shownMillis) {
+            var lately = bench.latestBatteryWatts(SHOWN_MILLIS);
+            boolean stepped = Collections.max(lately) - Collections.min(lately) >= NOISE_WATTS;
+            if (step % 4 == 3 && device.nowMillis > shownMillis && !stepped) {
                 assertThat(bench.unstatedErrorWatts()).as("step %d", step).isLessThan(NOISE_WATTS);
             }
         }

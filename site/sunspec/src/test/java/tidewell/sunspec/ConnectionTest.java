@@ -93,6 +93,33 @@ class ConnectionTest {
         assertThat(bench.report.getDischargeLimitW()).isLessThan(SLACK_WATTS);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, -1})
+    void aMeterThatIsNotYetBelievedStillEndsALoadThatPassesOne(int way) {
+        site.houseWatts = -700 * way;
+        site.control = _ -> 0;
+        Bench bench = limited(1_500, 1_500, false, Control.NONE);
+        bench.keep(280 * way, 10_000);
+        site.houseWatts = -1_310 * way;
+        bench.keep(280 * way, 30_000);
+
+        assertThat(longestExcessMillis).isBetween(20L, 1_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, -1})
+    void aStepOfTheHouseThatTeachesTheWrongSignVoidsNeither(int way) {
+        site.control = _ -> 0;
+        Bench bench = limited(1_500, 1_500, false, Control.NONE);
+        site.houseWatts += 1_200 * way;
+        bench.keep(4_000 * way, 12_000);
+        site.houseWatts = 300;
+        bench.keep(4_000 * way, 40_000);
+
+        assertThat(longestExcessMillis).isLessThan(1_000L);
+        assertThat(exportedWatts()).isCloseTo(1_500 * way, within(SLACK_WATTS));
+    }
+
     @Test
     void aHybridsSunCountsAgainstTheExport() {
         device.addPorts(1);

@@ -1,0 +1,94 @@
+package tidewell.sunspec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the agent has read of a site was wrong, passing, or is no longer so. */
+class MisleadingSiteTest {
+    private final ModelledInverter device = new ModelledInverter();
+    private final ModelledSite site = new ModelledSite(device);
+
+    /** The inverter has been seen to follow such a house, and one of 400 W. */
+    private Bench followed(int houseWatts) {
+        var random = new Random(1);
+        device.meter = watts -> watts + random.nextInt(-4, 5);
+        Bench bench = Bench.steady(device);
+        site.houseWatts = houseWatts;
+        bench.pass(14_000);
+        site.houseWatts = 400;
+        bench.pass(14_000);
+        return bench;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-4000, 94, 96, 0", "4000, 12, 10, 0", "-4000, 60, 60, 2000000"})
+    void aPowerThatWasFollowedAtAnotherChargeOrLongAgoIsInDoubt(
+            int watts, int thenPercent, int nowPercent, int millis) {
+        device.showCharge(thenPercent);
+        Bench bench = followed(watts);
+        device.showCharge(nowPercent);
+        site.control = wanted -> Math.clamp(wanted, -2_100, 2_100);
+        bench.pass(millis);
+        bench.keep(-watts / 2, 10_000);
+        site.houseWatts = watts;
+
+        for (int command = 0; command < 20; command++) {
+            bench.keep(-watts / 2, 2_000);
+            assertThat(bench.unstatedErrorWatts()).isLessThan(40);
+        }
+        bench.assertTruthWithinDoubt(watts);
+    }
+
+    @Test
+    void aMeterThatIsOnItsWayBackIsNotTakenForZero() {
+        Bench bench = followed(3_500);
+        site.control = watts -> watts - 90;
+        bench.pass(1_500);
+        bench.keep(1_000, 2_000);
+        site.control = watts -> watts;
+        bench.keep(1_000, 10_000);
+
+        assertThat(bench.unstatedErrorWatts()).isLessThan(15);
+        assertThat(device.batteryWatts).isCloseTo(1_400, within(30));
+    }
+
+    @Test
+    void aLargeBatteryWidensNoToleranceOfItsSmallInverter() {
+        device.put(ModelledInverter.RATINGS + 10, 25_000, 25_000);
+        var options = new Options(5_000, true, false, Options.Control.STEADY, 9_000, 9_000);
+        var bench = new Bench(device, null, options);
+        bench.pass(14_000);
+
+        assertThat(bench.report.getDischargeLimitW()).as("with its trial load").isEqualTo(900);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 0, -1, 2})
+    void oneWrongRefreshOfTheSiteMeterSteersNothing(int factor) {
+        Bench bench = followed(3_500);
+        bench.keep(2_000, 10_000);
+        site.meter = (house, inverter) -> factor * (house - inverter);
+        bench.pass(1_000);
+        site.meter = (house, inverter) -> house - inverter;
+        bench.keep(2_000, 10_000);
+
+        assertThat(bench.latestBatteryWatts(11_000)).allMatch(watts -> Math.abs(watts - 2_400) < 40);
+    }
+
+    @Test
+    void aMeterWhoseModelComesLateIsFound() {
+        var gateway = new ModelledInverter();
+        var options = new Options(5_000, true, false, Options.Control.STEADY, 4_000, 9_000);
+        Bench bench = Bench.ready(new Bench(device, gateway, options));
+        new ModelledSite(device, gateway, 203).houseWatts = 300;
+        bench.pass(70_000);
+
+        assertThat(bench.report.getWithdrawn()).isFalse();
+    }
+}
