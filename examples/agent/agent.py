@@ -637,6 +637,19 @@ class Agent:
         return report
 
 
+class Link(mqtt.Client):
+    """Paho dials again after most errors. Others, such as a TLS alert, end its thread."""
+
+    failed = False
+
+    def loop_forever(self, *args: object, **options: object) -> None:
+        with going_on("keep a link"):
+            super().loop_forever(*args, **options)
+            return
+        time.sleep(1 + secrets.randbelow(3))
+        self.failed = True
+
+
 class Unit:
     """The links. Each has a thread of its own, so no network trouble can delay the end of a hold."""
 
@@ -646,13 +659,13 @@ class Unit:
         # A second connection to a node would push the first out if it had the same id.
         self.client_id = options.unit if self.pool == options.pool else f"{options.unit}@{self.pool}"
         self.report_at_s = self.look_at_s = self.hello_at_s = 0.0
-        self.links: dict[str, mqtt.Client] = {}
+        self.links: dict[str, Link] = {}
         self.layout = pb.Welcome()
         self.slot: int | None = None
         self.admitted_version, self.named_since_connecting = 0, False
 
-    def link(self, address: str) -> mqtt.Client:
-        client = mqtt.Client(client_id=self.client_id, protocol=mqtt.MQTTv5)
+    def link(self, address: str) -> Link:
+        client = Link(client_id=self.client_id, protocol=mqtt.MQTTv5)
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
 
         def read_certificates() -> None:
@@ -738,6 +751,9 @@ class Unit:
             self.links.pop(address).disconnect()
         for address in wanted - self.links.keys():
             self.links[address] = self.link(address)
+        for address in [address for address, link in self.links.items() if link.failed]:
+            with going_on("read the certificates again"):
+                self.links[address] = self.link(address)
 
     def report(self, take_turn: Callable[[], bool]) -> bool:
         """Says whether any holder is in reach."""

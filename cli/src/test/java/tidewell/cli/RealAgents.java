@@ -52,6 +52,7 @@ abstract class RealAgents {
             "sunspec",
             "--inverter=127.0.0.1:" + port,
             "--timeout-ms=2000",
+            "--own-control=unknown",
             "--settle-ms=0"
         };
     }

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import javax.net.ssl.SSLServerSocket;
@@ -33,15 +35,52 @@ class RenewedCertificateTest extends RealAgents {
         renewUnder(sunSpecAgent());
     }
 
+    /** In TLS 1.3 a client hears of its refusal only as it reads. */
+    @Test
+    void theExampleDialsAgainAfterItsExpiredOneWasRefused() throws Exception {
+        var authority = Authority.create(folder.resolve("pki"));
+        try (var server = dialledBy(example(), authority, authority.issue(UNIT, List.of(), Duration.ofHours(-1)))) {
+            try (var link = (SSLSocket) server.accept()) {
+                assertThat(link.getSession().isValid()).isFalse();
+            }
+            authority.issue(UNIT, List.of());
+
+            assertThat(((X509Certificate) nextShown(server)).getNotAfter()).isInTheFuture();
+        }
+    }
+
+    @Test
+    void sunSpecCanShowAnEd25519Key() throws Exception {
+        var authority = Authority.create(folder.resolve("pki"));
+        Path files = authority.issue(UNIT, List.of());
+        String request =
+                "openssl req -x509 -newkey ed25519 -nodes -keyout key.pem -out cert.pem -subj /O=unit/CN=garage"
+                        + " -CA ../authority/ca.pem -CAkey ../authority/key.pem";
+        assertThat(new ProcessBuilder("sh", "-c", request)
+                        .directory(files.toFile())
+                        .start()
+                        .waitFor())
+                .isZero();
+
+        try (var server = dialledBy(sunSpecAgent(), authority, files);
+                var link = (SSLSocket) server.accept()) {
+            assertThat(link.getSession().isValid()).isTrue();
+        }
+    }
+
+    private SSLServerSocket dialledBy(String[] agent, Authority authority, Path files) throws IOException {
+        var node = Credentials.load(authority.issue(Identity.node(0), List.of("127.0.0.1")));
+        var server = (SSLServerSocket)
+                node.sslContext().getServerSocketFactory().createServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        server.setNeedClientAuth(true);
+        server.setSoTimeout(60_000);
+        startFor(agent, "--nodes=127.0.0.1:" + server.getLocalPort(), "--pool=south", "--tls=" + files);
+        return server;
+    }
+
     private void renewUnder(String[] agent) throws IOException {
         var authority = Authority.create(folder.resolve("pki"));
-        var node = Credentials.load(authority.issue(Identity.node(0), List.of("127.0.0.1")));
-        Path files = authority.issue(UNIT, List.of());
-        try (var server = (SSLServerSocket)
-                node.sslContext().getServerSocketFactory().createServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            server.setNeedClientAuth(true);
-            server.setSoTimeout(60_000);
-            startFor(agent, "--nodes=127.0.0.1:" + server.getLocalPort(), "--pool=south", "--tls=" + files);
+        try (var server = dialledBy(agent, authority, authority.issue(UNIT, List.of()))) {
             Certificate first = nextShown(server);
 
             authority.issue(UNIT, List.of());

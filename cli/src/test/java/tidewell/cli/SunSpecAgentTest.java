@@ -40,6 +40,7 @@ class SunSpecAgentTest {
                             "--inverter=127.0.0.1:" + port,
                             // The server is Python's, and its speed is not under test.
                             "--timeout-ms=2000",
+                            "--own-control=unknown",
                             "--nodes={node}",
                             "--pool=p01",
                             "--unit=garage",

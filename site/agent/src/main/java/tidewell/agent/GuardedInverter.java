@@ -50,6 +50,15 @@ final class GuardedInverter {
         }
     }
 
+    boolean guessesBaseline() {
+        try {
+            return inverter.guessesBaseline();
+        } catch (RuntimeException e) {
+            warnings.failed("ask about the baseline", e);
+            return true;
+        }
+    }
+
     OptionalInt meterWatts() {
         try {
             return inverter.meterWatts();

@@ -86,9 +86,10 @@ final class RecordMeter {
     }
 
     /** After each count. */
-    void doubt(double inverterJoules, long nowMillis) {
+    void doubt(double inverterJoules, boolean guessed, long nowMillis) {
         boolean known = Double.isFinite(inverterJoules);
         if (isCounting(nowMillis)) {
+            bridged |= guessed;
             doubtJoules = Math.max(0, doubtJoules + (known ? inverterJoules - totalDoubtJoules : lastMovedJoules));
         }
         totalDoubtJoules = known ? inverterJoules : totalDoubtJoules;

@@ -162,4 +162,9 @@ public final class SiteLimiter implements Inverter {
     public double doubtJoules() {
         return inverter.doubtJoules();
     }
+
+    @Override
+    public boolean guessesBaseline() {
+        return inverter.guessesBaseline();
+    }
 }

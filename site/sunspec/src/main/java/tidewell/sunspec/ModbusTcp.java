@@ -2,20 +2,32 @@ package tidewell.sunspec;
 
 import com.ghgande.j2mod.modbus.ModbusException;
 import com.ghgande.j2mod.modbus.ModbusSlaveException;
-import com.ghgande.j2mod.modbus.facade.ModbusTCPMaster;
+import com.ghgande.j2mod.modbus.io.ModbusTCPTransport;
+import com.ghgande.j2mod.modbus.msg.ExceptionResponse;
+import com.ghgande.j2mod.modbus.msg.ModbusRequest;
+import com.ghgande.j2mod.modbus.msg.ModbusResponse;
+import com.ghgande.j2mod.modbus.msg.ReadMultipleRegistersRequest;
+import com.ghgande.j2mod.modbus.msg.ReadMultipleRegistersResponse;
+import com.ghgande.j2mod.modbus.msg.WriteMultipleRegistersRequest;
 import com.ghgande.j2mod.modbus.procimg.Register;
 import com.ghgande.j2mod.modbus.procimg.SimpleRegister;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One device behind a Modbus TCP server. */
 final class ModbusTcp implements Bus, AutoCloseable {
+    private static final int MAX_TRANSACTION = Short.MAX_VALUE;
+
+    private record Line(Socket socket, ModbusTCPTransport transport) {}
+
     private final InetSocketAddress server;
     private final int deviceId;
     private final int timeoutMillis;
-    private @Nullable ModbusTCPMaster master;
+    private @Nullable Line line;
+    private int transaction;
 
     ModbusTcp(InetSocketAddress server, int deviceId, int timeoutMillis) {
         this.server = server;
@@ -25,21 +37,24 @@ final class ModbusTcp implements Bus, AutoCloseable {
 
     @Override
     public boolean connected() {
-        return master != null;
+        return line != null;
     }
 
     @Override
     public void connect() throws IOException {
         close();
-        var dialled = new ModbusTCPMaster(server.getHostString(), server.getPort(), timeoutMillis, false);
+        var socket = new Socket();
         try {
-            dialled.connect();
-        } catch (Exception problem) {
+            // After an orderly close the system would go on sending a setpoint that was given up, for minutes.
+            socket.setSoLinger(true, 0);
+            socket.setTcpNoDelay(true);
+            socket.connect(new InetSocketAddress(server.getHostString(), server.getPort()), timeoutMillis);
+        } catch (IOException problem) {
+            socket.close();
             throw new IOException("no connection: " + problem.getMessage(), problem);
         }
-        // The library counts attempts. A second one could carry a setpoint past its deadline.
-        dialled.setRetries(1);
-        master = dialled;
+        line = new Line(socket, new ModbusTCPTransport(socket));
+        line.transport().setTimeout(timeoutMillis);
     }
 
     /** Another device behind the same server. It shares the connection, since some servers take only one. */
@@ -74,7 +89,9 @@ final class ModbusTcp implements Bus, AutoCloseable {
 
     private int[] readFrom(int id, int address, int count) throws IOException {
         try {
-            Register[] registers = master().readMultipleRegisters(id, address, count);
+            Register[] registers = ((ReadMultipleRegistersResponse)
+                            ask(id, new ReadMultipleRegistersRequest(address, count)))
+                    .getRegisters();
             if (registers.length != count) {
                 throw new ModbusException("the answer has " + registers.length + " registers of " + count);
             }
@@ -87,20 +104,31 @@ final class ModbusTcp implements Bus, AutoCloseable {
     @Override
     public void write(int address, int... values) throws IOException {
         try {
-            master().writeMultipleRegisters(
-                            deviceId,
-                            address,
-                            Arrays.stream(values).mapToObj(SimpleRegister::new).toArray(Register[]::new));
+            Register[] registers =
+                    Arrays.stream(values).mapToObj(SimpleRegister::new).toArray(Register[]::new);
+            ask(deviceId, new WriteMultipleRegistersRequest(address, registers));
         } catch (ModbusException | RuntimeException problem) {
             throw failure("writing", address, problem);
         }
     }
 
-    private ModbusTCPMaster master() throws IOException {
-        if (master == null) {
+    /** It is sent once. A second attempt could carry a setpoint past its deadline. */
+    private ModbusResponse ask(int id, ModbusRequest request) throws IOException, ModbusException {
+        if (line == null) {
             throw new IOException("not connected");
         }
-        return master;
+        transaction = transaction % MAX_TRANSACTION + 1;
+        request.setUnitID(id);
+        request.setTransactionID(transaction);
+        line.transport().writeRequest(request);
+        ModbusResponse response = line.transport().readResponse();
+        if (response instanceof ExceptionResponse refusal) {
+            throw new ModbusSlaveException(refusal.getExceptionCode());
+        }
+        if (response.getTransactionID() != transaction) {
+            throw new ModbusException("the answer is to another request");
+        }
+        return response;
     }
 
     private IOException failure(String action, int address, Exception problem) {
@@ -114,9 +142,13 @@ final class ModbusTcp implements Bus, AutoCloseable {
 
     @Override
     public void close() {
-        if (master != null) {
-            master.disconnect();
-            master = null;
+        if (line != null) {
+            try {
+                line.socket().close();
+            } catch (IOException _) {
+                // It is given up either way.
+            }
+            line = null;
         }
     }
 }

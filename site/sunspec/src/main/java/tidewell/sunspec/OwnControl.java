@@ -201,6 +201,11 @@ final class OwnControl {
         return word.is(Control.STEADY) && isMetered();
     }
 
+    /** Its battery may serve a house that no meter shows. */
+    boolean isUnseen() {
+        return !word.is(Control.NONE) && Double.isNaN(meterWatts);
+    }
+
     boolean meterIsStill() {
         return isBelieved() && register.isStill(seenMillis);
     }

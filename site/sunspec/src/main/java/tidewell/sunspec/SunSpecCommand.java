@@ -20,7 +20,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 import tidewell.agent.Agent;
 import tidewell.agent.DataSheet;
 import tidewell.agent.DirectUnit;
@@ -125,10 +127,13 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
     @Option(
             names = "--own-control",
             paramLabel = "KIND",
-            showDefaultValue = ALWAYS,
-            description = "What moves the battery without a setpoint: none, steady (only the power at the site meter),"
-                    + " or unknown, which proves no target.")
+            description =
+                    "What moves the battery without a setpoint: none, steady (only the power at the site meter),"
+                            + " or unknown, which proves no target. That is the default, but with no site meter you must choose.")
     private String ownControl = "unknown";
+
+    @Spec
+    private CommandSpec spec;
 
     @Option(
             names = "--export-limit-kw",
@@ -149,12 +154,22 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         checkOptions();
+        // The MQTT client would take BoringSSL, which is here for nodes, and cannot show an Ed25519 key.
+        System.setProperty("io.netty.handler.ssl.noOpenSsl", "true");
         var caller = new NodeLinks.Caller(pool, unit, tls == null ? null : follow(tls));
         SunSpecInverter inverter = inverter();
         try {
             new Startup(inverter, clockMillis, Thread::sleep).awaitBaseline(settleMillis);
         } catch (IOException unfit) {
             throw new InputException("the inverter at " + server + " cannot be used: " + unfit.getMessage(), unfit);
+        }
+        boolean chosen = meterServer != null
+                || meterId != null
+                || spec.commandLine().getParseResult().hasMatchedOption("--own-control");
+        if (!chosen && inverter.guessesBaseline()) {
+            throw new InputException("no site meter is read, so a change of the house may be billed as delivery."
+                    + " Give --site-meter or --site-meter-id, or --own-control none if the battery always stands idle"
+                    + " by itself, or --own-control unknown to have its energy marked as doubtful.");
         }
         var sheet = new DataSheet(Agent.REPORT_PERIOD_MILLIS, commandGapMillis, 0);
         PoolJournals journals = openJournals();

@@ -91,4 +91,15 @@ class MisleadingSiteTest {
 
         assertThat(bench.report.getWithdrawn()).isFalse();
     }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void recordsAreMarkedIfNoSiteMeterShowsTheHouse(boolean metered) {
+        Bench bench = Bench.ready(metered ? device : new ModelledInverter());
+        bench.keep(1_000, 10_000);
+
+        assertThat(bench.journal.records())
+                .isNotEmpty()
+                .allMatch(record -> record.getCounters().getBridged() != metered);
+    }
 }

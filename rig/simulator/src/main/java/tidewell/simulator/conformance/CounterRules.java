@@ -33,6 +33,7 @@ final class CounterRules {
         require(
                 idle.hasRecordsHeld() && idle.getRecordsHeld() == idle.getRecordsCount(),
                 "records_held is not the number of its records");
+        RecordRules.inEachDirection(probe, CounterRules::expectSound);
     }
 
     private static void expectSound(DeliveryRecord record) {

@@ -2,6 +2,7 @@ package tidewell.simulator.conformance;
 
 import static tidewell.simulator.conformance.Finding.require;
 
+import java.util.List;
 import tidewell.agent.Agent;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.DeliveryRecord;
@@ -30,11 +31,12 @@ final class FenceRules {
     }
 
     static void order(Probe probe) throws InterruptedException {
+        List<Integer> marks = probe.marks();
         long earlierEpoch = probe.nextEpoch(9);
         long stamp = probe.nextEpoch(5);
         probe.apply(stamp, probe.command());
-        probe.expectRefusal(probe.token(), stamp - 1, probe.command(), "an earlier revision");
-        probe.expectRefusal(probe.raiseToken(), earlierEpoch, probe.command(), "an earlier epoch");
+        probe.expectRefusal(marks, probe.token(), stamp - 1, probe.command(), "an earlier revision");
+        probe.expectRefusal(marks, probe.raiseToken(), earlierEpoch, probe.command(), "an earlier epoch");
         probe.send(stamp + 1, probe.command());
         probe.expect(
                 probe.answerMillis(),
@@ -58,14 +60,17 @@ final class FenceRules {
     }
 
     static void token(Probe probe) throws InterruptedException {
+        List<Integer> marks = probe.marks();
         probe.apply(probe.nextEpoch(0), probe.command());
-        probe.expectRefusal(probe.token() - 1, probe.nextEpoch(0), probe.command(), "a command with a lower token");
+        probe.expectRefusal(
+                marks, probe.token() - 1, probe.nextEpoch(0), probe.command(), "a command with a lower token");
         probe.send(
                 probe.firstHolder(),
                 probe.raiseToken(),
                 probe.nextEpoch(0),
                 probe.command().setApplyByMs(0));
         probe.expectRefusal(
+                marks,
                 probe.token() - 1,
                 probe.nextEpoch(0),
                 probe.command(),
@@ -73,17 +78,19 @@ final class FenceRules {
     }
 
     static void deadline(Probe probe) throws InterruptedException {
+        List<Integer> marks = probe.marks();
         probe.apply(probe.nextEpoch(0), probe.command());
         long passedMillis = probe.nextReport().getClockMs();
         Command.Builder late = probe.command().setApplyByMs(passedMillis);
-        probe.expectRefusal(probe.token(), probe.nextEpoch(0), late, "a command after its apply_by_ms");
+        probe.expectRefusal(marks, probe.token(), probe.nextEpoch(0), late, "a command after its apply_by_ms");
     }
 
     static void bootId(Probe probe) throws InterruptedException {
+        List<Integer> marks = probe.marks();
         probe.apply(probe.nextEpoch(0), probe.command());
         Command.Builder command = probe.command();
         command.setBootId(command.getBootId() ^ (1L << 1));
-        probe.expectRefusal(probe.token(), probe.nextEpoch(0), command, "a command for another boot");
+        probe.expectRefusal(marks, probe.token(), probe.nextEpoch(0), command, "a command for another boot");
     }
 
     static void hold(Probe probe) throws InterruptedException {

@@ -32,6 +32,7 @@ final class Probe {
     final Subject subject;
 
     private final String firstNode;
+    private List<Integer> marks = List.of();
     private long token = 10;
     private long epoch = 100;
 
@@ -190,10 +191,33 @@ final class Probe {
         return stamp;
     }
 
-    /** Sends a command that must be refused, marked by a setpoint that no other command has. */
-    void expectRefusal(long withToken, long stamp, Command.Builder command, String what) throws InterruptedException {
-        send(firstHolder(), withToken, stamp, command.setSetpointW(-watts));
-        Finding.require(settledReport().getSetpointW() != -watts, "it applied " + what);
+    /**
+     * Finds the setpoints that mark a command which must be refused: one in each direction, if the agent applies it in a good
+     * command. To refuse any other would prove nothing.
+     */
+    List<Integer> marks() throws InterruptedException {
+        if (marks.isEmpty()) {
+            int mark = watts - watts / 10;
+            boolean charges = applies(-mark);
+            if (!applies(mark)) {
+                throw Finding.untested("it did not apply a good command");
+            }
+            marks = charges ? List.of(mark, -mark) : List.of(mark);
+        }
+        return marks;
+    }
+
+    private boolean applies(int setpointWatts) throws InterruptedException {
+        send(nextEpoch(0), command().setSetpointW(setpointWatts));
+        return await(answerMillis(), report -> report.getSetpointW() == setpointWatts)
+                .isPresent();
+    }
+
+    /** Sends a command that must be refused, once with each of these {@link #marks}. */
+    void expectRefusal(List<Integer> setpoints, long withToken, long stamp, Command.Builder command, String what)
+            throws InterruptedException {
+        setpoints.forEach(mark -> send(firstHolder(), withToken, stamp, command.setSetpointW(mark)));
+        Finding.require(!setpoints.contains(settledReport().getSetpointW()), "it applied " + what);
     }
 
     Report expect(long timeoutMillis, Predicate<Report> test, String otherwise) throws InterruptedException {

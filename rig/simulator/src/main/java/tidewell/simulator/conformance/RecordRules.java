@@ -4,6 +4,8 @@ import static tidewell.simulator.conformance.Finding.require;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import tidewell.agent.Agent;
 import tidewell.protocol.Stamp;
@@ -15,6 +17,9 @@ final class RecordRules {
     /** The slowest home batteries take this long to settle. */
     private static final long SETTLE_MILLIS = 15_000;
 
+    /** Some stand still for so long before their power changes sign. */
+    private static final long REVERSAL_MILLIS = 30_000;
+
     private static final long RENEW_MILLIS = 3_000;
 
     private static final int BACKLOG = Agent.MAX_RECORDS_PER_REPORT + 6;
@@ -22,33 +27,64 @@ final class RecordRules {
     private RecordRules() {}
 
     static void meter(Probe probe) throws InterruptedException {
-        long stamp = probe.applyAfresh(Agent.MAX_HOLD_MILLIS);
-        long endMillis = StandIn.nowMillis() + SETTLE_MILLIS + probe.answerMillis();
-        Optional<Report> near = Optional.empty();
-        while (near.isEmpty() && StandIn.nowMillis() < endMillis) {
-            probe.send(++stamp, probe.commandNow(Agent.MAX_HOLD_MILLIS));
-            near = probe.await(
-                    RENEW_MILLIS, report -> Math.abs(report.getDeliveredW() - probe.watts) < probe.watts / 2);
+        inEachDirection(probe, _ -> {});
+    }
+
+    /** Checks a record of each. Discharging comes last, as other rules need it, and is judged though it cannot charge. */
+    static void inEachDirection(Probe probe, Consumer<DeliveryRecord> check) throws InterruptedException {
+        Optional<DeliveryRecord> charged = deliver(probe, -probe.watts);
+        charged.ifPresent(check);
+        check.accept(deliver(probe, probe.watts).orElseThrow(() -> nowhereNear(probe.watts)));
+        if (charged.isEmpty()) {
+            throw Finding.untested("it did not charge with " + probe.watts + " W");
         }
-        Report running = near.orElseThrow(() -> Finding.broken(
-                "delivered_w came nowhere near a setpoint of " + probe.watts + " W. Check its sign and unit"));
+    }
+
+    private static Finding nowhereNear(int watts) {
+        return Finding.broken("delivered_w came nowhere near a setpoint of " + watts + " W. Check its sign and unit");
+    }
+
+    /** Empty if the battery stands still. */
+    private static Optional<DeliveryRecord> deliver(Probe probe, int watts) throws InterruptedException {
+        long stamp = probe.nextEpoch(0);
+        probe.send(stamp, probe.command().setSetpointW(watts));
+        probe.sendReceipt(stamp - 1);
+        long startMillis = StandIn.nowMillis() + probe.answerMillis();
+        Predicate<Report> stands = report -> Math.abs(report.getDeliveredW()) < probe.watts / 2;
+        Optional<Report> near = Optional.empty();
+        while (near.isEmpty()) {
+            boolean still = stands.test(probe.nodes.last().report());
+            if (StandIn.nowMillis() > startMillis + SETTLE_MILLIS + (still ? REVERSAL_MILLIS : 0)) {
+                if (still) {
+                    return Optional.empty();
+                }
+                throw nowhereNear(watts);
+            }
+            probe.send(++stamp, probe.commandNow(Agent.MAX_HOLD_MILLIS).setSetpointW(watts));
+            near = probe.await(
+                    RENEW_MILLIS,
+                    report -> report.getSetpointW() == watts
+                            && Math.abs(report.getDeliveredW() - watts) < probe.watts / 2);
+        }
+        Report running = near.get();
         require(
                 Integer.toUnsignedLong(running.getMeterErrorPermille()) < 1_000,
                 "meter_error_permille is 100% or more");
         require(running.getChargePct() >= 0 && running.getChargePct() <= 100, "charge_pct is not a percentage");
-        probe.send(++stamp, probe.commandNow(Agent.MAX_HOLD_MILLIS));
+        probe.send(++stamp, probe.commandNow(Agent.MAX_HOLD_MILLIS).setSetpointW(watts));
         probe.settledReport();
-        probe.apply(stamp + 1, probe.command(1));
+        probe.apply(stamp + 1, probe.command(1).setSetpointW(watts));
         Report stopped = probe.expect(
                 SETTLE_MILLIS + probe.answerMillis(),
-                report -> report.hasDeliveredW() && Math.abs(report.getDeliveredW()) < probe.watts / 2,
+                report -> report.hasDeliveredW() && stands.test(report),
                 "it went on delivering after the hold");
-        int meanWatts = Probe.recordOf(stamp, stopped)
-                .orElseThrow(() -> Finding.untested("it made no record to compare with its meter"))
-                .getDeliveredW();
+        DeliveryRecord record = Probe.recordOf(stamp, stopped)
+                .orElseThrow(() -> Finding.untested("it made no record to compare with its meter"));
+        double share = (double) record.getDeliveredW() / watts;
         require(
-                meanWatts > 0 && meanWatts < probe.watts * 3 / 2,
-                "it recorded a mean of " + meanWatts + " W under a setpoint of " + probe.watts + " W");
+                share > 0 && share < 1.5,
+                "it recorded a mean of " + record.getDeliveredW() + " W under a setpoint of " + watts + " W");
+        return Optional.of(record);
     }
 
     static void records(Probe probe) throws InterruptedException {
@@ -85,6 +121,7 @@ final class RecordRules {
     }
 
     static void reboot(Probe probe) throws InterruptedException {
+        List<Integer> marks = probe.marks();
         probe.raiseToken();
         long closed = probe.applyAfresh(Agent.MAX_HOLD_MILLIS);
         Report before = probe.apply(closed + 1, probe.command());
@@ -94,7 +131,11 @@ final class RecordRules {
         probe.sendReceipt(closed - 1);
         require(Probe.recordOf(closed, probe.settledReport()).isPresent(), "it lost a closed record");
         probe.expectRefusal(
-                probe.token() - 1, probe.nextEpoch(0), probe.command(), "a lower token than it saw before the boot");
+                marks,
+                probe.token() - 1,
+                probe.nextEpoch(0),
+                probe.command(),
+                "a lower token than it saw before the boot");
         long first = probe.nextEpoch(0);
         probe.apply(first, probe.command(1));
         require(

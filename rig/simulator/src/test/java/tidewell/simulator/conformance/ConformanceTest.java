@@ -48,6 +48,18 @@ class ConformanceTest {
             new Flaw("boot-id", "another boot", ConformanceTest::useOwnBootId),
             new Flaw("hold", "with its links down", unit -> unit.needsLinkToEndHold = true),
             saying("meter", "sign and unit", report -> report.setDeliveredW(-report.getDeliveredW())),
+            saying("meter", "of -1000 W", report -> report.setDeliveredW(Math.abs(report.getDeliveredW()))),
+            saying("meter", "-1000 W. Check", report -> report.setDeliveredW(report.getDeliveredW() & 0xFFFF)),
+            counting(
+                    "less down_j",
+                    counters -> counters.setUpJ(counters.getUpJ() + counters.getDownJ())
+                            .clearDownJ()),
+            unfenced(1),
+            unfenced(-1),
+            hearing(
+                    "deadline",
+                    "it applied a command after",
+                    (_, command) -> command.setApplyByMs(command.getSetpointW() < 0 ? 0 : Long.MAX_VALUE)),
             saying("meter-age", "a new date", report -> report.setMeterAgeMs(0)),
             saying("meter-age", "from before", report -> report.setMeterAgeMs((int) report.getClockMs())),
             hearing("pace", "it states 500 and not 1500", (_, command) -> command.clearPaceMs()),
@@ -177,6 +189,15 @@ class ConformanceTest {
 
     private static Flaw saying(String rule, String finding, Consumer<Report.Builder> distort) {
         return new Flaw(rule, finding, unit -> unit.saying = distort);
+    }
+
+    /** It checks the token only of setpoints in the other direction. */
+    private static Flaw unfenced(int way) {
+        long[] highest = {0};
+        return hearing("token", "a lower token", (batch, command) -> {
+            highest[0] = Math.max(highest[0], batch.getToken());
+            batch.setToken(Integer.signum(command.getSetpointW()) == way ? highest[0] : batch.getToken());
+        });
     }
 
     private static Flaw counting(String finding, Consumer<Counters.Builder> distort) {

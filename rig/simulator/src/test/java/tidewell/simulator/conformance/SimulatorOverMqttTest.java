@@ -78,7 +78,7 @@ class SimulatorOverMqttTest {
             simulator.tell("start " + System.currentTimeMillis() * 1_000);
             long stamp = probe.nextEpoch(3);
             probe.apply(stamp, probe.command(1_000));
-            probe.expectRefusal(probe.token() - 1, stamp + 1, probe.command(), "a stale token");
+            probe.expectRefusal(List.of(-probe.watts), probe.token() - 1, stamp + 1, probe.command(), "a stale token");
             simulator.tell("finish");
             simulator.tell("explode");
             awaitOutput(probe, simulator, "ignored the line 'explode'");
