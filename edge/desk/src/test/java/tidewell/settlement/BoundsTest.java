@@ -80,6 +80,15 @@ class BoundsTest {
         expectMargins(books, 0, 9.0 * hiddenMillis);
     }
 
+    @Test
+    void aStatedDoubtCountsOnlyAsFarAsItsUnitCanHaveMovedAndIsMarked() {
+        Books books = books(COUNTED, Integer.MAX_VALUE);
+
+        double moreKwh = books.sum(STATEMENT, "delivered_up_kwh_high") - books.sum(STATEMENT, "delivered_up_kwh");
+        assertThat(moreKwh * 3.6e6).as("for five records").isBetween(5.0 * RECORD_JOULES, 25.0 * RECORD_JOULES);
+        assertThat(books.sum(STATEMENT, "doubtful_counters")).isOne();
+    }
+
     /** Each may have come at the end of the widest fence, and they replace each other. */
     @Test
     void commandsWithoutARecordMayHaveBeenFollowed() {

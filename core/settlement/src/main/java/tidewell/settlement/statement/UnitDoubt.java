@@ -41,6 +41,9 @@ final class UnitDoubt {
 
     private Command.Payee payee = (_, _) -> {};
 
+    /** The most that it can have moved in its records so far, less what is in doubt. A stated doubt may be of any of them. */
+    private long undoubtedWattMillis;
+
     /** The last record was open when the unit tripped, and the unit notes each command that it applies. */
     private boolean trippedWithNotes;
 
@@ -66,11 +69,14 @@ final class UnitDoubt {
         Counted counted = command.counted();
         trippedWithNotes = counted.isCutShort() && !counted.isAsLastHeard();
         Energy shown = command.shown();
+        undoubtedWattMillis +=
+                command.mostWattMillis((double) Math.max(endMillis - fromMillis, command.inForceMillis()));
         long askedWattMillis = Math.abs((long) command.setpointWatts()) * command.inForceMillis();
         long allWattMillis = Math.max(askedWattMillis, shown.wattMillis(1) + shown.wattMillis(-1));
         long wattMillis = !paidInFull || (counted.isBridged() && !counted.statesDoubt())
                 ? Math.min(allWattMillis, command.mostWattMillis(command.inForceMillis() + (double) FALL_MILLIS))
-                : counted.knownDoubtJoules().orElse(0) * 1_000;
+                : Math.min(counted.knownDoubtJoules().orElse(0) * 1_000, undoubtedWattMillis);
+        undoubtedWattMillis = Math.max(0, undoubtedWattMillis - wattMillis);
         if (wattMillis > 0) {
             eitherWay(wattMillis, fromMillis, endMillis);
             for (int sign = -1; sign <= 1; sign += 2) {
