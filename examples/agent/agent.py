@@ -343,6 +343,7 @@ class Journal:
         self.records: dict[tuple[int, int], pb.DeliveryRecord] = {}
         self.noted: pb.DeliveryRecord | None = None  # what was counted since the last record
         self.noting: threading.Thread | None = None
+        self.meanwhile: Callable[[], pb.DeliveryRecord | None] = lambda: None  # ends a hold that has run out
         stored = path.read_bytes() if path.exists() else b""
         if stored.startswith(b"SQLite"):
             self.read_version_1()
@@ -422,9 +423,10 @@ class Journal:
         self.token = token
         self.append(pb.DeliveryRecord())
 
-    def save_record(self, record: pb.DeliveryRecord) -> None:
-        self.records[record.epoch, record.revision], self.noted = record, None
-        self.append(record)
+    def save_record(self, record: pb.DeliveryRecord | None) -> None:
+        if record:
+            self.records[record.epoch, record.revision], self.noted = record, None
+            self.append(record)
 
     def note(self, so_far: pb.DeliveryRecord) -> None:
         """A hold may end at any time, so this waits for slow flash only a moment. One write is under way at most."""
@@ -450,6 +452,16 @@ class Journal:
             del self.records[stamp]
 
     def append(self, record: pb.DeliveryRecord) -> None:
+        """Flash may stall for longer than a hold, so another thread writes while this one watches the time."""
+        writing, closed = threading.Thread(target=self.append_now, args=(record,), daemon=True), None
+        writing.start()
+        writing.join(TICK_S)
+        while writing.is_alive():
+            closed = closed or self.meanwhile()
+            writing.join(TICK_S)
+        self.save_record(closed)
+
+    def append_now(self, record: pb.DeliveryRecord) -> None:
         self.await_note()
         if self.sound and self.entries < 2 * len(self.records) + self.SPARE_ENTRIES:
             self.extend(self.entry(record))
@@ -517,6 +529,7 @@ class Agent:
         self.command_gap_ms, self.gap_ends_ms = command_gap_ms, 0
         self.turn, self.turns_per_report, self.report_owed = secrets.randbits(32), 1, False
         self.seen, self.loss_untold, self.out_of_turn_from_ms = pb.Report(withdrawn=True), False, 0
+        self.journal.meanwhile = lambda: self.end_hold(clock_ms())
 
     def steer(self, setpoint_w: int) -> bool:
         """After a failed write the inverter may be following either setpoint, until `expire` has made it good."""
@@ -556,18 +569,25 @@ class Agent:
                 and self.steer(command.setpoint_w)):  # not tried again, which could carry it past its deadline
             turns = max(1, min(command.pace_ms, MAX_PERIOD_MS) // LEAST_PERIOD_MS)
             self.report_owed |= (command.setpoint_w, turns) != (self.setpoint_w, self.turns_per_report)
-            self.change_to(command.setpoint_w, now_ms)
+            replaced = self.change_to(command.setpoint_w, now_ms)
             self.applied, self.applied_ms, self.turns_per_report = stamp, now_ms, turns
             self.meter.stamp, self.meter.start_ms = stamp, now_ms
             self.hold_ends_ms = now_ms + min(command.hold_ms, MAX_HOLD_MS)
             if starts_gap:
                 self.gap_ends_ms = now_ms + self.command_gap_ms
+            self.journal.save_record(replaced)  # last, since this hold may have to end meanwhile
             self.note(now_ms)
 
+    def end_hold(self, now_ms: int) -> pb.DeliveryRecord | None:
+        """Gives the record of a hold that has run out."""
+        if self.hold_ends_ms is None or now_ms < self.hold_ends_ms:
+            return None
+        self.steer(0)
+        return self.change_to(0, now_ms)
+
     def expire(self, now_ms: int) -> None:
-        if self.hold_ends_ms is not None and now_ms >= self.hold_ends_ms:
-            self.steer(0)
-            self.change_to(0, now_ms)
+        if record := self.end_hold(now_ms):
+            self.journal.save_record(record)
         elif self.in_doubt:
             self.steer(self.setpoint_w)
         if now_ms >= self.count_due_ms and self.meter.counting(now_ms):
@@ -597,13 +617,12 @@ class Agent:
             self.noted_ms = now_ms
             self.journal.note(self.meter.so_far(now_ms))
 
-    def change_to(self, setpoint_w: int, now_ms: int) -> None:
+    def change_to(self, setpoint_w: int, now_ms: int) -> pb.DeliveryRecord | None:
         """Counts the delivery up to where this setpoint takes over, and closes the record of the one in force."""
         self.count(now_ms)
         self.tally.change_to(setpoint_w, now_ms)
-        if record := self.meter.close(now_ms):
-            self.journal.save_record(record)
         self.setpoint_w, self.hold_ends_ms = setpoint_w, None
+        return self.meter.close(now_ms)
 
     def take_turn(self) -> bool:
         """Called once in the shortest period. Says whether to report now."""
@@ -642,12 +661,12 @@ class Link(mqtt.Client):
 
     failed = False
 
-    def loop_forever(self, *args: object, **options: object) -> None:
+    def loop_forever(self, timeout: float = 1.0, max_packets: int = 1, retry_first_connection: bool = False) -> int:
         with going_on("keep a link"):
-            super().loop_forever(*args, **options)
-            return
+            return super().loop_forever(timeout, retry_first_connection=retry_first_connection)
         time.sleep(1 + secrets.randbelow(3))
         self.failed = True
+        return mqtt.MQTT_ERR_CONN_LOST
 
 
 class Unit:

@@ -70,7 +70,7 @@ class AgentTest(unittest.TestCase):
     def test_an_ipv6_address_is_dialled_without_its_brackets(self) -> None:
         _, device = Bench().play(self.path(), 0)
         unit = agent.Unit(device, argparse.Namespace(unit="c", pool="north", broker="[::1]:7300", tls=None))
-        with mock.patch("paho.mqtt.client.Client") as client:
+        with mock.patch.object(agent, "Link") as client:
             unit.link("[::1]:7300")
         client().connect_async.assert_called_once_with("::1", 7300, keepalive=15)
 
@@ -256,6 +256,23 @@ class AgentTest(unittest.TestCase):
                 unit.journal.save_token(2)
         self.assertEqual(set(waits), {True})
         self.assertEqual([record.in_force_ms for record in agent.Journal(path).records.values()], [3_000])
+
+    def test_a_record_that_hangs_keeps_no_setpoint_past_its_hold(self) -> None:
+        bench, path, released, waits = Bench(), self.path(), threading.Event(), []
+
+        def hang(_: int) -> None:
+            bench.now_ms = 3_001
+            waits.append(released.wait(10))
+
+        with mock.patch.object(agent, "clock_ms", lambda: bench.now_ms):
+            unit = agent.Agent(bench, path, pool="north")
+            command = pb.Command(boot_id=unit.boot_id, apply_by_ms=2, setpoint_w=2_000, hold_ms=3_000)
+            unit.handle(1, (1, 0), command)
+            with mock.patch.object(bench, "steer", lambda watts: None if watts else released.set()), \
+                    mock.patch.object(os, "fdatasync", hang):
+                unit.handle(1, (2, 0), command)
+        self.assertEqual(set(waits), {True})
+        self.assertEqual([record.in_force_ms for record in agent.Journal(path).records.values()], [0, 3_000])
 
     def released(self) -> Path:
         return Path(shutil.copy(Path(__file__).with_name("samples") / "0.4.0.journal", self.path()))

@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -81,6 +82,8 @@ public final class FileJournal implements Journal {
     /** The last note's write. Until that is done, {@link #entries} is its thread's. */
     private CompletableFuture<Void> noting = CompletableFuture.allOf();
 
+    private Runnable meanwhile = () -> {};
+
     private FileJournal(Path file, int capacity) {
         this.file = file.toAbsolutePath();
         this.capacity = capacity;
@@ -117,7 +120,7 @@ public final class FileJournal implements Journal {
 
     @Override
     public void saveToken(long token) {
-        write(token, NO_RECORD);
+        await(() -> write(token, NO_RECORD));
         memory.saveToken(token);
     }
 
@@ -128,7 +131,7 @@ public final class FileJournal implements Journal {
 
     @Override
     public void append(DeliveryRecord record) {
-        write(token(), record);
+        await(() -> write(token(), record));
         memory.append(record);
     }
 
@@ -137,7 +140,9 @@ public final class FileJournal implements Journal {
     public void note(DeliveryRecord soFar) {
         memory.note(soFar);
         if (noting.isDone()) {
-            convertFor(soFar);
+            if (lacksRoomFor(soFar)) {
+                await(() -> convertFor(soFar));
+            }
             ByteBuffer entry = entry(token(), soFar, true);
             noting = CompletableFuture.runAsync(() -> extend(entry), Thread::startVirtualThread);
             noting.copy()
@@ -166,6 +171,24 @@ public final class FileJournal implements Journal {
             forgottenThrough = MemoryJournal.stampOf(record);
         }
         memory.forgetThrough(stamp);
+    }
+
+    @Override
+    public void whileWaiting(Runnable task) {
+        meanwhile = task;
+    }
+
+    private void await(Runnable writing) {
+        var failure =
+                CompletableFuture.runAsync(writing, Thread::startVirtualThread).handle((_, thrown) -> thrown);
+        while (!failure.thenApply(_ -> true)
+                .completeOnTimeout(false, NOTE_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                .join()) {
+            meanwhile.run();
+        }
+        if (failure.join() instanceof CompletionException thrown) {
+            throw thrown.getCause() instanceof RuntimeException cause ? cause : thrown;
+        }
     }
 
     private void load(byte[] bytes) throws IOException {
@@ -237,8 +260,12 @@ public final class FileJournal implements Journal {
         noting.handle((_, _) -> true).join();
     }
 
+    private boolean lacksRoomFor(DeliveryRecord record) {
+        return Room.of(record).entryBytes > entryRoom.entryBytes;
+    }
+
     private void convertFor(DeliveryRecord record) {
-        if (Room.of(record).entryBytes > entryRoom.entryBytes) {
+        if (lacksRoomFor(record)) {
             rewriteUnchecked(Room.of(record));
         }
     }

@@ -50,9 +50,14 @@ final class GuardedJournal {
             journal.append(record);
         } catch (RuntimeException e) {
             appendInDoubt = true;
-            unsaved.add(record);
+            unsaved.addFirst(record);
             warnings.failed("write the journal", e);
         }
+    }
+
+    /** For the next {@link #save}, since a write may be under way. */
+    void keep(DeliveryRecord record) {
+        unsaved.add(record);
     }
 
     /** None is written before an unsaved record, which it would overtake. One that fails is made good by the next. */

@@ -34,4 +34,10 @@ public interface Journal {
 
     /** Forgets the records up to and including this stamp. It need not be durable, since a repeat is harmless. */
     void forgetThrough(long stamp);
+
+    /**
+     * Takes a task that ends a hold which has run out. A call that waits for slow flash runs it every 20 ms or so, on its
+     * caller's thread. The task makes no call of the journal.
+     */
+    default void whileWaiting(Runnable task) {}
 }

@@ -68,6 +68,25 @@ class StalledFlashTest implements Inverter {
     }
 
     @Test
+    void aWriteThatHangsKeepsNoSetpointPastItsHold() throws Exception {
+        FileJournal journal = FileJournal.open(folder.resolve("journal"), 10);
+        var agent = new Agent(1, this, journal);
+        send(agent, 1, 2_000, 0);
+        journal.compact();
+        stall();
+        journal.whileWaiting(() -> agent.endHoldIfDue(3_000));
+
+        agent.see(2);
+        agent.expire(25_000);
+        readers.getFirst().close();
+
+        assertThat(steered).containsExactly(0, 2_000, 0);
+        assertThat(FileJournal.open(folder.resolve("journal"), 10).records())
+                .extracting(DeliveryRecord::getInForceMs)
+                .containsExactly(3_000);
+    }
+
+    @Test
     void aFileThatIsMostlyStaleIsWrittenAnewForARecordAndNotForANote() throws IOException {
         FileJournal journal = FileJournal.open(folder.resolve("journal"), 0);
         Files.createDirectory(folder.resolve("journal.new"));
