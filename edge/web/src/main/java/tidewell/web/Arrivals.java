@@ -28,11 +28,16 @@ final class Arrivals extends SimpleChannelInboundHandler<ByteBuf> {
     /** A read that has bytes this soon after it was asked for may have found them waiting. */
     private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** A first request that comes this soon after the answer to a hello of TLS may have been waiting for that. */
+    private static final long AFTER_HELLO_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private Arrival newest = new Arrival(System.nanoTime());
     /** What the newest counts from if it turns out to have bytes behind it. */
     private long ifFollowedNanos;
 
     private boolean moreBytes;
+    private long helloAnsweredNanos;
+    private long helloWaitedNanos;
 
     /** The last byte goes on alone, which shows whether a request ends before it. A read that is full may have left more. */
     @Override
@@ -50,8 +55,16 @@ final class Arrivals extends SimpleChannelInboundHandler<ByteBuf> {
         long lastBytesNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(millisSinceData);
         boolean mayHaveLain = lastBytesNanos - askedNanos < PROMPT_NANOS;
         ifFollowedNanos = mayHaveLain ? Math.min(newest.nanos, lastBytesNanos) : lastBytesNanos;
-        newest = new Arrival(lastBytesNanos);
+        long heldNanos = lastBytesNanos - helloAnsweredNanos < AFTER_HELLO_NANOS ? helloWaitedNanos : 0;
+        helloWaitedNanos = 0;
+        newest = new Arrival(lastBytesNanos - heldNanos);
+        ifFollowedNanos = Math.min(ifFollowedNanos, newest.nanos);
         return newest;
+    }
+
+    void helloAnswered(long arrivedNanos) {
+        helloAnsweredNanos = System.nanoTime();
+        helloWaitedNanos = helloAnsweredNanos - arrivedNanos;
     }
 
     void requestEnded() {

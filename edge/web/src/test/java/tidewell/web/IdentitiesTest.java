@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -26,8 +27,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -37,6 +40,8 @@ import org.bouncycastle.asn1.x509.Extension;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -258,6 +263,39 @@ class IdentitiesTest {
             assertThat(ask(sockets.getLast())).isEqualTo("HTTP/1.1 200 OK");
         } finally {
             end.countDown();
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aFirstRequestIsAsOldAsTheHelloThatWaited() throws Exception {
+        var routes = new Router().get("/anyone", Access.ANYONE, request -> {
+            long millis = request.waitedMillis();
+            return millis > 900 ? Response.json("old") : Response.error(400, "only " + millis);
+        });
+        try (var stalled = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), node);
+                var plain = new Socket(InetAddress.getLoopbackAddress(), stalled.port()) {
+                    @Override
+                    public OutputStream getOutputStream() throws IOException {
+                        return new FilterOutputStream(super.getOutputStream()) {
+                            private boolean served;
+
+                            @Override
+                            public void write(byte[] bytes, int from, int count) throws IOException {
+                                out.write(bytes, from, count);
+                                if (!served) {
+                                    served = true;
+                                    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
+                                            .execute(() -> stalled.serve(routes));
+                                }
+                            }
+                        };
+                    }
+                }) {
+            var tls = authority.credentials(VIEWER).sslContext().getSocketFactory();
+
+            assertThat(ask(tls.createSocket(plain, "127.0.0.1", stalled.port(), true)))
+                    .isEqualTo("HTTP/1.1 200 OK");
         }
     }
 
