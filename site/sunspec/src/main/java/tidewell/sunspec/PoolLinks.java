@@ -31,6 +31,7 @@ final class PoolLinks {
             NodeLinks.Caller caller,
             List<String> firstNodes,
             Executor thread,
+            Runnable beforeMessage,
             Consumer<String> complaints) {
         this.unit = unit;
         this.firstNodes = firstNodes;
@@ -38,7 +39,11 @@ final class PoolLinks {
         links = new NodeLinks(
                 caller,
                 thread,
-                message -> Background.task("a command", () -> receive(message)).run(),
+                message -> Background.task("a command", () -> {
+                            beforeMessage.run();
+                            receive(message);
+                        })
+                        .run(),
                 this.complaints);
     }
 
