@@ -79,8 +79,12 @@ final class Lapses {
         if (supply.isBeyondRated()
                 || (wayBack == supply.sign() && supply.isBeyondAll())
                 || (wayBack != 0 && wasLastReadOutside(proof, wayBack, insideMillis))) {
+            // The estimate of a pool that is steered blind has its silent units follow.
+            double lackWatts = Sizes.larger(
+                    unreportedWatts(missingWatts, target, proof),
+                    isDark(supply) ? supply.sign() * Math.max(0, supply.missingWatts()) : 0);
             return new Outlook.Shortfall(
-                    Sizes.now(unreportedWatts(missingWatts, target, proof), nowMillis, proof, supply),
+                    Sizes.now(lackWatts, nowMillis, proof, supply),
                     supply.causeOr("the units are not keeping to the target"));
         }
         boolean outside = corridor.wayBack(watts, nowMillis) != 0;
