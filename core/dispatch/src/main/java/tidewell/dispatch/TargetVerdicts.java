@@ -63,10 +63,10 @@ final class TargetVerdicts {
         progressByEpoch.keySet().removeIf(epoch -> !open.has(epoch));
     }
 
-    /** Those whose last call is to come, and that the estimate has reaching their bands in time. */
+    /** The open targets that the estimate has reaching their bands in time. A timer lets no other's mark stand. */
     List<Long> onTrackEpochs() {
         return progressByEpoch.entrySet().stream()
-                .filter(each -> each.getValue().onTrack && !each.getValue().called)
+                .filter(each -> each.getValue().onTrack)
                 .map(Map.Entry::getKey)
                 .sorted()
                 .toList();

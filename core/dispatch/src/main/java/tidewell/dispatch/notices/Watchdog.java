@@ -81,6 +81,9 @@ public final class Watchdog {
     private @Nullable Owed nextCalled;
 
     private long nextCallMillis = Long.MAX_VALUE;
+    /** The same time among those that may be owed an alarm in time. A marked notice takes none out of these. */
+    private long nextAlarmMillis = Long.MAX_VALUE;
+
     private long nextCloseMillis = Long.MAX_VALUE;
     private int deadlineMillis = Pools.defaults("", 0).getDeadlineMs();
     private Assurance word = Assurance.getDefaultInstance();
@@ -158,18 +161,28 @@ public final class Watchdog {
 
     private void findWhatIsNext(long nowMillis) {
         nextCalled = null;
-        nextCallMillis = nextCloseMillis = Long.MAX_VALUE;
+        nextCallMillis = nextAlarmMillis = nextCloseMillis = Long.MAX_VALUE;
         for (Owed each : owed) {
             nextCloseMillis = Math.min(nextCloseMillis, each.closesMillis());
             if (each.firstMillis() < nextCallMillis && awaitsCall(each, nowMillis)) {
                 nextCalled = each;
                 nextCallMillis = each.firstMillis();
             }
+            if (each.firstMillis() < nextAlarmMillis && mayNeedAlarm(each, nowMillis)) {
+                nextAlarmMillis = each.firstMillis();
+            }
         }
     }
 
     private boolean awaitsCall(Owed each, long nowMillis) {
         return nowMillis <= each.lastMillis() && !hasSpokenOf(each);
+    }
+
+    /** A mark is no verdict: it rests on a plan that only a coordinator can carry out. */
+    private boolean mayNeedAlarm(Owed each, long nowMillis) {
+        return nowMillis <= each.lastMillis()
+                && !spoken.getOrDefault(key(each), false)
+                && !(each.committed() && outlet.hasFinished(each.target().epoch()));
     }
 
     private static Key key(Owed each) {
@@ -264,14 +277,14 @@ public final class Watchdog {
                 + Math.max(ownAllowanceMillis, heard ? Math.min(poolsMillis, SLOW_WAY_OUT_MILLIS) : poolsMillis);
         // However starved a node is, it says no more than two things in a deadline.
         long lastCallMillis = nowMillis + Math.min(leadMillis - DEFERRED_MILLIS, deadlineMillis / 2);
-        if (nowMillis + leadMillis < nextCallMillis
+        if (nowMillis + leadMillis < nextAlarmMillis
                 && nowMillis <= nextCloseMillis
                 && lastCallMillis < Math.max(graceMillis, unalarmedUntilMillis())) {
             tickedMillis = nowMillis;
             return;
         }
         boolean trusted = heard && episode.open().isEmpty();
-        owed.forEach(target -> watch(target, trusted, nowMillis, leadMillis));
+        owed.forEach(target -> watch(target, heard, trusted, nowMillis, leadMillis));
         findWhatIsNext(nowMillis);
 
         long untilMillis = Math.max(graceMillis, unalarmedUntilMillis());
@@ -298,22 +311,25 @@ public final class Watchdog {
     }
 
     /** A target whose deadline passed while this node stood still is left to the coordinator. */
-    private void watch(Owed each, boolean trusted, long nowMillis, long leadMillis) {
+    private void watch(Owed each, boolean heard, boolean trusted, long nowMillis, long leadMillis) {
         Subject target = each.target();
         boolean awaitsMeters = nowMillis > each.lastMillis() && nowMillis <= each.closesMillis();
         if (awaitsMeters || nowMillis + leadMillis < each.firstMillis()) {
             return;
         }
+        boolean vouchedFor =
+                heard && each.committed() && word.getOnTrackEpochsList().contains(target.epoch());
         if (!hasSpokenOf(each)) {
             if (nowMillis <= each.lastMillis()) {
-                boolean onTrack = trusted
-                        && each.committed()
-                        && word.getOnTrackEpochsList().contains(target.epoch());
+                boolean onTrack = trusted && vouchedFor;
                 spoken.put(key(each), !onTrack);
                 // The first number is the coordinator's, whose alarm must not be dropped as the copy of a mark.
                 boolean numbered = onTrack || !each.committed();
                 warn(target, onTrack, numbered ? Repeats.at(clock, target.dueMillis(), onTrack) : Repeats.FINAL);
             }
+        } else if (!vouchedFor && mayNeedAlarm(each, nowMillis)) {
+            spoken.put(key(each), true);
+            warn(target, false, Repeats.FINAL);
         } else if (nowMillis > each.closesMillis() + PATIENCE_MILLIS
                 && nowMillis > Math.max(quietUntilMillis, tickedMillis)
                 && nowMillis - tickedMillis < CATCHING_UP_MILLIS
