@@ -16,17 +16,51 @@ public final class Timeline {
     private Timeline() {}
 
     /**
-     * Gives a revision its phase. The first that is made after its target's time ends the target for good.
+     * Gives a revision its phase. The first that is made after its target's time ends the target for good. From then on
+     * what is followed only falls, whatever becomes of the award, the settings or the coordinator.
      *
      * @param ageMillis of the operator's target
      * @param before the last revision, whose phase goes on unless something has changed
+     * @param lapsed that one's holds may have run out. To take a ramp up again would then raise the power
      */
     public static void advance(
-            Allocation.Builder revision, PoolSettings pool, long ageMillis, Allocation before, long wallMicros) {
+            Allocation.Builder revision,
+            PoolSettings pool,
+            long ageMillis,
+            Allocation before,
+            boolean lapsed,
+            long wallMicros) {
+        runOutIfDue(revision, pool, ageMillis);
+        long mostWatts = Long.MAX_VALUE;
+        if (revision.hasRunOut()) {
+            mostWatts = lapsed ? 0 : Math.abs(before.getPhase().getFollowedW());
+            if (revision.getTargetW() == before.getTargetW()
+                    && Math.abs(revision.getBeyondAwardW()) < Math.abs(before.getBeyondAwardW())) {
+                revision.setBeyondAwardW(before.getBeyondAwardW());
+            }
+        }
+        long followedWatts = Math.clamp(followedWatts(pool, revision, ageMillis), -mostWatts, mostWatts);
+        givePhase(revision, pool, followedWatts, before, wallMicros);
+    }
+
+    /** Makes an epoch the ramp of the last one's target. That counts from the target's own end, however late this is logged. */
+    public static void rampDown(Allocation.Builder first, PoolSettings pool, Allocation last) {
+        long lateMillis = Math.max(0, first.getDueUs() - last.getPhase().getUntilUs()) / 1_000;
+        int leftMillis = Math.clamp(
+                pool.getRampDownMs() - lateMillis / RAMP_STEP_MILLIS * RAMP_STEP_MILLIS, 0, Integer.MAX_VALUE);
+        first.setTargetW(last.getPhase().getFollowedW() * leftMillis / Math.max(1, pool.getRampDownMs()))
+                .getRunOutBuilder()
+                .setRampDownMs(leftMillis);
+    }
+
+    private static void runOutIfDue(Allocation.Builder revision, PoolSettings pool, long ageMillis) {
         if (!revision.hasRunOut() && !revision.getOutdated() && ageMillis > pool.getKeepTargetMs()) {
             revision.getRunOutBuilder().setKeepTargetMs(pool.getKeepTargetMs()).setRampDownMs(pool.getRampDownMs());
         }
-        long followedWatts = revision.getOutdated() ? 0 : followedWatts(pool, revision, ageMillis);
+    }
+
+    private static void givePhase(
+            Allocation.Builder revision, PoolSettings pool, long followedWatts, Allocation before, long wallMicros) {
         var phase = Phase.newBuilder()
                 .setState(state(revision, followedWatts))
                 .setSinceUs(before.getPhase().getSinceUs())
@@ -52,7 +86,9 @@ public final class Timeline {
         if (before.hasRunOut() && (revision.getRevision() > 0 || revision.getKeptMs() > 0)) {
             completed.setRunOut(before.getRunOut());
         }
-        advance(completed, pool, (long) revision.getAgeMs() + revision.getKeptMs(), before, revision.getProposedUs());
+        long ageMillis = (long) revision.getAgeMs() + revision.getKeptMs();
+        runOutIfDue(completed, pool, ageMillis);
+        givePhase(completed, pool, followedWatts(pool, completed, ageMillis), before, revision.getProposedUs());
         return completed.build();
     }
 
@@ -126,7 +162,7 @@ public final class Timeline {
     private static long followedWatts(PoolSettings pool, AllocationOrBuilder revision, long ageMillis) {
         // A shard's target is a share of what its pool follows.
         double share = pool.hasShard() ? 1 : share(pool, revision, ageMillis);
-        return Math.round((revision.getTargetW() - revision.getBeyondAwardW()) * share);
+        return revision.getOutdated() ? 0 : Math.round((revision.getTargetW() - revision.getBeyondAwardW()) * share);
     }
 
     /** All of a target while the operator may only be late, and then less by steps, down to nothing. */

@@ -3,6 +3,7 @@ package tidewell.dispatch;
 import java.time.Duration;
 import java.util.Optional;
 import tidewell.protocol.Orders;
+import tidewell.protocol.Timeline;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Order;
@@ -98,6 +99,15 @@ final class ControlRoom {
                 .filter(_ -> leftMicros <= 0 || leftMicros / 1_000 > LONGEST_MANUAL.toMillis());
     }
 
+    /** Why the record has no room for an order. One that ends a load is always taken, unless the log must stay blank for its backup. */
+    Optional<String> refusal(Order order) {
+        boolean endsLoad = order.getKind() == Order.Kind.STOP
+                || (order.getKind() == Order.Kind.RESUME && order(parts).getKind() == Order.Kind.MANUAL);
+        return endsLoad && state.last().getEpoch() > 0
+                ? Optional.empty()
+                : parts.ledger().refusal();
+    }
+
     /** The order that needs an epoch now. A manual target is given anew in each period, so that it is judged like an operator's. */
     Optional<Order> due(long nowMillis) {
         Order order = order(parts);
@@ -143,12 +153,10 @@ final class ControlRoom {
                     .setBefore(Orders.words(order(parts)));
         }
         if (order.getKind() != Order.Kind.MANUAL) {
-            boolean ramps =
-                    order.getKind() == Order.Kind.RESUME && parts.target().isFollowed(nowMillis);
-            first.setTargetW(ramps ? state.last().getPhase().getFollowedW() : 0)
-                    .setKeptMs(1)
-                    .getRunOutBuilder()
-                    .setRampDownMs(ramps ? pool.getRampDownMs() : 0);
+            first.setTargetW(0).setKeptMs(1).getRunOutBuilder().setRampDownMs(0);
+        }
+        if (order.getKind() == Order.Kind.RESUME && parts.target().isFollowed(nowMillis)) {
+            Timeline.rampDown(first, pool, state.last());
         }
         return first;
     }

@@ -1,0 +1,126 @@
+package tidewell.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.protocol.log.Order;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Schedule;
+import tidewell.protocol.log.Steps;
+
+/** A target or a manual order that is over only ever falls, and its ramp counts from its own end. */
+class WhatHasEndedStaysEndedTest {
+    private static final PoolSettings RAMPING =
+            Bench.POOL.toBuilder().setRampDownMs(20_000).build();
+
+    private Bench bench = new Bench(RAMPING);
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "-1, 0", "1, 5000", "-1, 5000"})
+    void anAwardThatGrowsDuringTheRampChangesNothing(int sign, long scheduledWatts) {
+        bench = new Bench(awarded(15, scheduledWatts));
+
+        bench.answer(0, 1, sign * 100_000L);
+        bench.run(19_500);
+        assertThat(followedWatts().getLast()).isEqualTo(10_000);
+        bench.run(15_000);
+
+        assertThatItOnlyFell();
+    }
+
+    @Test
+    void norDoesLiftingTheLimit() {
+        PoolSettings pool = awarded(900, 0);
+        bench = new Bench(pool);
+        bench.answer(0, 1, 100_000);
+        bench.run(15_000);
+
+        bench.nodes.forEach(node ->
+                node.replica.define(2, pool.toBuilder().setLimitToAward(false).build(), Bench.UNITS));
+        bench.run(20_000);
+
+        assertThatItOnlyFell();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRampIsNotTakenUpAgainOnceItsHoldsHaveRunOut(boolean bySuccessor) {
+        bench.answer(0, 1, 100_000);
+        bench.run(11_500);
+
+        standStill(8_000);
+        if (bySuccessor) {
+            bench.elect(1);
+        }
+        bench.run(2_000);
+
+        assertThat(followedWatts()).containsOnly(100_000L, 95_000L, 90_000L, 0L);
+    }
+
+    @Test
+    void butItGoesOnThroughAFailover() {
+        bench.answer(0, 1, 100_000);
+        bench.run(11_500);
+
+        bench.elect(1);
+        bench.run(8_000);
+
+        assertThat(followedWatts().getLast()).isEqualTo(50_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2900, 85000", "8000, 0", "40000, 0"})
+    void aManualTargetsRampCountsFromItsEndHoweverLateThatIsLogged(int stillMillis, long leftWatts) {
+        bench = new Bench(RAMPING.toBuilder().setKeepTargetMs(300_000).build());
+        var manual = Order.newBuilder()
+                .setKind(Order.Kind.MANUAL)
+                .setWatts(100_000)
+                .setUntilUs(bench.time.wallMicros() + 5_000_000);
+        bench.node(0).replica.order(manual.build(), _ -> {});
+        bench.run(4_500);
+        int before = followedWatts().size();
+
+        standStill(stillMillis);
+        bench.run(25_000);
+
+        assertThat(followedWatts().get(before)).isEqualTo(leftWatts);
+        assertThatItOnlyFell();
+    }
+
+    private void standStill(int millis) {
+        bench.nodes.forEach(node -> node.paused = true);
+        bench.run(millis);
+        bench.nodes.forEach(node -> node.paused = false);
+    }
+
+    private void assertThatItOnlyFell() {
+        assertThat(followedWatts())
+                .isSortedAccordingTo(Comparator.reverseOrder())
+                .endsWith(0L);
+    }
+
+    private List<Long> followedWatts() {
+        return bench.allocations().stream()
+                .map(revision -> Math.abs(revision.getPhase().getFollowedW()))
+                .toList();
+    }
+
+    /** 20 kW each way, and then 120. */
+    private PoolSettings awarded(int growsAfterSeconds, long scheduledWatts) {
+        long nowSecond = bench.node(0).wallSeconds();
+        var award = Steps.newBuilder()
+                .addAllFromS(List.of(nowSecond - 1, nowSecond + growsAfterSeconds))
+                .addAllWatts(List.of(20_000L, 120_000L));
+        var energy = Steps.newBuilder().addFromS(nowSecond + 3).addWatts(scheduledWatts);
+        return RAMPING.toBuilder()
+                .setLimitToAward(true)
+                .setScheduleRampMs(0)
+                .setSchedule(Schedule.newBuilder().setUp(award).setDown(award).setEnergy(energy))
+                .build();
+    }
+}
