@@ -41,7 +41,9 @@ final class Sizes {
         Proof.Extremes start = proof.possible(
                 startMillis - Proof.TICK_MILLIS,
                 Math.clamp(proof.endMillis(), startMillis, startMillis + Proof.TICK_MILLIS));
-        Proof.Extremes possible = proof.possible(approach.dueMillis - Proof.TICK_MILLIS, readMillis);
+        // It may likewise come between the last tick and the deadline.
+        long endMillis = Math.min(approach.deadlineMillis + Proof.TICK_MILLIS - 1, proof.endMillis());
+        Proof.Extremes possible = proof.possible(approach.dueMillis - Proof.TICK_MILLIS, endMillis);
         double hiddenWatts = SHAPE_ERROR * Math.max(0, proved.highWatts() - proved.lowWatts());
         double highWatts = possible.highWatts() + hiddenWatts;
         double lowWatts = possible.lowWatts() - hiddenWatts;
