@@ -1,5 +1,7 @@
 package tidewell.sunspec;
 
+import java.util.DoubleSummaryStatistics;
+
 /**
  * A hybrid whose AC power is at a ceiling turns its sun down, and its battery then only trades places with the sun. Under
  * load that looks like a cloud, and a sun that is kept from rising looks like a steady one. Only a rest tells them apart.
@@ -15,6 +17,11 @@ final class Curtailment {
     private double capWatts = Double.POSITIVE_INFINITY;
     private double foundCeilingWatts = Double.POSITIVE_INFINITY;
     private long foundMillis;
+
+    /** By the load before. A cloud can pass for a ceiling once, but hardly for the same one in the next load too. */
+    private double suspectedWatts = Double.NaN;
+
+    private DoubleSummaryStatistics loadedAc = new DoubleSummaryStatistics();
 
     private double restAcWatts;
     private double restBatteryWatts;
@@ -53,11 +60,17 @@ final class Curtailment {
         double returnedWatts = Math.signum(lastLoadWatts) * (restSunWatts() - lastSunWatts);
         if (returnedWatts > slackWatts) {
             beliedJoules += Math.min(unrisenJoules, returnedWatts * unrisenMillis / 1_000);
-            if (lastWasTraded || unrisenMillis > Delivery.FRESH_MILLIS) {
-                foundCeilingWatts = Math.max(lastAcWatts, acWatts);
+        }
+        if (lastLoadWatts != 0) {
+            boolean suspect = returnedWatts > slackWatts && wasStopped();
+            double ceilingWatts = suspect ? Math.max(lastAcWatts, acWatts) : Double.NaN;
+            if (Math.abs(ceilingWatts - suspectedWatts) < slackWatts) {
+                foundCeilingWatts = ceilingWatts;
                 foundMillis = nowMillis;
             }
+            suspectedWatts = ceilingWatts;
         }
+        loadedAc = new DoubleSummaryStatistics();
         if (nowMillis - foundMillis > CEILING_MILLIS || acWatts > foundCeilingWatts + slackWatts) {
             foundCeilingWatts = Double.POSITIVE_INFINITY;
         }
@@ -100,6 +113,13 @@ final class Curtailment {
         }
     }
 
+    /** The AC power never got further than where the load ended. Before a cloud it does. */
+    private boolean wasStopped() {
+        double furthestWatts = lastLoadWatts > 0 ? loadedAc.getMax() : loadedAc.getMin();
+        return (lastWasTraded || unrisenMillis > Delivery.FRESH_MILLIS)
+                && Math.abs(furthestWatts - lastAcWatts) < slackWatts;
+    }
+
     private void rose(double sunWatts) {
         risenSunWatts = sunWatts;
         unrisenJoules = 0;
@@ -109,6 +129,7 @@ final class Curtailment {
     /** A setpoint was in force at that reading. */
     void loaded(double acWatts, double batteryWatts) {
         lastAcWatts = acWatts;
+        loadedAc.accept(acWatts);
         lastSunWatts = acWatts - batteryWatts;
         lastWasTraded = tradedWatts > 0;
     }

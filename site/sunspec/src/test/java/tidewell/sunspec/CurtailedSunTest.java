@@ -91,6 +91,19 @@ class CurtailedSunTest {
         assertThat(trueWatts).isCloseTo(4_000, within(10));
     }
 
+    @ParameterizedTest
+    @CsvSource({"3000, 500, 1500", "1500, 3500, -1500"})
+    void norAreChangesOfTheSunThatEndWithinTheirRests(int usualSun, int briefSun, int watts) {
+        Bench bench = under(5_000, usualSun);
+        for (int change = 0; change < 3; change++) {
+            keepTrue(bench, watts, 20);
+            assertThat(trueWatts).isCloseTo(watts, within(40));
+            shiningWatts = briefSun;
+            keepTrue(bench, watts, 4);
+            shiningWatts = usualSun;
+        }
+    }
+
     /** The load just reaches a ceiling that no register shows, so nothing moves as the sun comes out. */
     @Test
     void aRestThatShowsMoreSunPutsTheLoadBeforeItInDoubt() {
