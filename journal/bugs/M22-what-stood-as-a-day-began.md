@@ -13,3 +13,5 @@ Found by: a tester of the record, and a tester of pay.
 **Cost.** The statement of a day in a rest reads the settings of each segment of that rest. A day that was issued without these gets a correction.
 
 **Left.** A segment without revisions has only the settings at its cut. So a statement still lacks a trade that was loaded in a rest, if all nodes were down from before its cut until a day after its end, and another was loaded before that cut came.
+
+**Its first form** changed the series of unsettled quarter-hours too, so an export of 0.6.0 was called altered. A tester of the fix found that. Those are read as before (`PoolDay.readTargetsAsExported`).

@@ -141,6 +141,20 @@ class LongRestTest {
         assertThat(books.sum(Document.STATEMENT, "delivered_down_kwh")).isCloseTo(1, within(1e-3));
     }
 
+    /** Exports of 0.6.0 have an empty cell there, and are checked by making them again. */
+    @Test
+    void anUnsettledSeriesDoesNotLookFurtherThanExportsDid() {
+        var books = new Books(root, soldForAnHour(60_000), "Ada");
+        stop(books, 0);
+        books.replicas.pass(3_000);
+        books.enrol(soldForAnHour(60 * HOUR));
+        books.revise(Books.epoch(2, 600_000));
+        books.replicas.sealAll();
+
+        assertThat(books.sum(Document.STATEMENT, "scheduled_up_kwh")).isPositive();
+        assertThat(books.rows(Document.SERIES).stream().map(row -> row.get("schedule_kw")).distinct()).containsExactly("");
+    }
+
     private Books tradedDuringAStop(boolean sealedBeforeTheRest) {
         var books = new Books(root, soldForAnHour(0), "Ada");
         stop(books, -20 * HOUR);

@@ -38,7 +38,7 @@ public final class PoolSeconds {
     /** Reads no rows, and so knows no delivery. */
     public static PoolSeconds asked(long fromMicros, int quarters, Scan revisions) throws IOException {
         var day = new PoolDay(fromMicros, quarters, false);
-        day.readTargets(revisions);
+        day.readTargetsAsExported(revisions);
         return new PoolSeconds(day);
     }
 

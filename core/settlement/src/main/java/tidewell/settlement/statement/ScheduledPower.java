@@ -42,12 +42,17 @@ final class ScheduledPower {
     private long knownFromMicros = Long.MIN_VALUE;
 
     /** Takes the revisions of the pool's own log, in order. */
-    void add(Allocation revision) {
+    void add(Allocation revision, PoolSettings itsSettings) {
+        keepRamp(revision, itsSettings);
+        add(revision, isCancelled(last) ? LONGEST_IDLE_MICROS : LONGEST_HOLD_MICROS);
+    }
+
+    private void add(Allocation revision, long longestGapMicros) {
         long sinceLastMicros = revision.getProposedUs() - last.getProposedUs();
         boolean newEpoch = revision.getEpoch() > last.getEpoch();
         long beginsMicros = newEpoch && revision.getRevision() == 0 ? revision.getDueUs() : revision.getProposedUs();
         if (sinceLastMicros < -Revisions.CLOCK_STEP_MICROS
-                || sinceLastMicros > (isCancelled(last) ? LONGEST_IDLE_MICROS : LONGEST_HOLD_MICROS)) {
+                || sinceLastMicros > longestGapMicros) {
             stop(sinceLastMicros < 0 ? Long.MAX_VALUE : beginsMicros);
             fromMicros = beginsMicros;
         } else if (newEpoch) {
@@ -55,6 +60,11 @@ final class ScheduledPower {
             fromMicros = Math.max(fromMicros, beginsMicros);
         }
         last = revision;
+    }
+
+    /** An export must read alike in every release. */
+    void addAsExported(Allocation revision) {
+        add(revision, LONGEST_HOLD_MICROS);
     }
 
     /** Its target takes all of the schedule back, to within the band, so no unit needs a load. */
