@@ -165,7 +165,8 @@ class Gateway:
         for receipts in downlink.messages(3):
             for receipt in receipts.messages(1):
                 if unit := self._addressee(pool, receipt.uint(1)):
-                    self.down[unit.name].carry(partial(unit.receipt, (receipt.uint(2), receipt.uint(3))))
+                    stamp = receipt.uint(2), receipt.uint(3)
+                    self.down[unit.name].carry(partial(unit.receipt, stamp, receipt.uint(4)))
 
     def _addressee(self, pool: str, slot: int) -> Unit | None:
         unit = self.by_slot.get((pool, slot))

@@ -558,7 +558,8 @@ class Agent:
     def handle(self, token: int, stamp: tuple[int, int], command: pb.Command) -> None:
         if token > self.journal.token or not self.journal.sound:
             self.journal.save_token(max(token, self.journal.token))
-        self.journal.forget(command.stored_epoch, command.stored_revision)
+        if command.boot_id == self.boot_id:
+            self.journal.forget(command.stored_epoch, command.stored_revision)
         self.expire(clock_ms())
         starts_gap = command.setpoint_w not in (0, self.setpoint_w)
         now_ms = clock_ms()  # read last, so that nothing slow lies between the check and the act
@@ -759,7 +760,7 @@ class Unit:
                 if command.slot == self.slot and (command.boot_id == self.agent.boot_id or not self.slot_in_doubt()):
                     self.agent.handle(batch.token, (batch.epoch, batch.revision), command)
             for receipt in message.receipts.receipts:
-                if receipt.slot == self.slot and not self.slot_in_doubt():
+                if receipt.slot == self.slot and receipt.boot_id in (0, self.agent.boot_id) and not self.slot_in_doubt():
                     self.agent.journal.forget(receipt.epoch, receipt.revision)
             for receipt in message.receipts.addressed:
                 if (receipt.slot, receipt.boot_id) == (self.slot, self.agent.boot_id):

@@ -10,7 +10,10 @@ Also, once an open record had stood in for one that seemed lost, the closed one 
 **Fix.** The log's state has [runs of stored records](../decisions/runs-of-records.md) (`StoredRecords`). A record outside them is stored, also by way of a former maker, slot or shard.
 A receipt answers the list of the boot that it goes to (`DueReceipts`). A record that is as last heard gives way to the unit's own (`Slice`).
 
-**Test.** `AReceiptMeansStoredTest`, `LateRecordsTest`.
+A tester of this fix found two more ways. The spare's receipt could reach the controller that had just been put back, so receipts now name their boot, and agents ignore another's.
+And a unit could call its own record last heard, and rewrite it later, so nodes clear that flag in what they are sent.
+
+**Test.** `AReceiptMeansStoredTest`, `AgentTest`, `LateRecordsTest`.
 
 **Cost.** One byte for each record in the log. Up to about 100 bytes a unit in a snapshot, and 1,500 for one that only reboots. A command carries a receipt only if its unit has reported since the one before.
 A record that is in hand during the upgrade, or whose run has been forgotten, is logged a second time. Tables have it once.

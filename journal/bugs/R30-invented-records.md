@@ -10,6 +10,8 @@ Found by: a tester of the clients.
 A scan keeps only the late records that can bear on a command (`LateEvidence`), and readers of notices, roll calls and changes decode none. So what 0.6.0 sealed can be read.
 A query that would still hold more than an eighth of the heap is refused (`LateBudget`).
 
+A tester of this fix showed that a maker could pass that limit with records of real revisions. So a scan goes by each unit's own commands, and a log that has counted all of those has a smaller budget.
+
 **Test.** `AReceiptMeansStoredTest`, `InventedRecordsTest`.
 
 **Cost.** Up to 24 KB and a few bytes a unit in a snapshot. A unit that has over 1,024 records in hand at the upgrade hands in the rest slowly.

@@ -89,6 +89,10 @@ public final class RecordRow extends Row {
         set(COUNTERS + Counters.BRIDGED_FIELD_NUMBER, 1);
     }
 
+    public void clearAsLastHeard() {
+        set(COUNTERS + Counters.AS_LAST_HEARD_FIELD_NUMBER, 0);
+    }
+
     public DeliveryRecord toRecord() {
         var record = DeliveryRecord.newBuilder()
                 .setEpoch(getEpoch())

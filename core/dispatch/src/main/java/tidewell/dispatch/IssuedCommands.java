@@ -11,8 +11,11 @@ final class IssuedCommands {
     /** A full journal of the shipped agents. A restored log has not counted the commands of those records. */
     private static final int SPARE_AFTER_A_RESTORE = 65_536;
 
-    /** For records that are logged again, and those of commands that 0.6.0 sent and did not count. */
-    private static final int SPARE = 1_024;
+    /** For those of commands that 0.6.0 sent and did not count. */
+    private static final int SPARE_AFTER_AN_UPGRADE = 1_024;
+
+    /** For records that are logged again. */
+    private static final int SPARE = 128;
 
     /** At least half as many are always known. */
     private static final int MAX_REVISIONS = 8_192;
@@ -21,6 +24,7 @@ final class IssuedCommands {
     private long[] stamps = new long[16];
 
     private int count;
+    private boolean upgraded;
 
     /** By slot: its commands less its records. */
     private long[] unanswered = {};
@@ -53,7 +57,7 @@ final class IssuedCommands {
 
     /** How many more of the slot's records can be true. */
     long budget(int slot, boolean restored) {
-        return unanswered[slot] + (restored ? SPARE_AFTER_A_RESTORE : SPARE);
+        return unanswered[slot] + (restored ? SPARE_AFTER_A_RESTORE : upgraded ? SPARE_AFTER_AN_UPGRADE : SPARE);
     }
 
     /** The log has gone past this stamp with no such revision. False if that is too long ago to tell. */
@@ -63,7 +67,7 @@ final class IssuedCommands {
     }
 
     Issued snapshot() {
-        var issued = Issued.newBuilder();
+        var issued = Issued.newBuilder().setCountedAll(!upgraded);
         for (int i = 0; i < count; i++) {
             issued.addStampSteps(stamps[i] - (i == 0 ? Stamp.NONE : stamps[i - 1]));
         }
@@ -72,6 +76,7 @@ final class IssuedCommands {
     }
 
     void restore(Issued issued) {
+        upgraded = !issued.getCountedAll();
         count = 0;
         long stamp = Stamp.NONE;
         for (long step : issued.getStampStepsList()) {

@@ -69,6 +69,14 @@ class AReceiptMeansStoredTest {
     }
 
     @Test
+    void aReceiptNamesTheBootThatItAnswers() {
+        swapForTheSpare();
+
+        assertThat(spare.report(4).sent.getLast().getReceipts().getReceipts(0).getBootId())
+                .isEqualTo(spare.bootId);
+    }
+
+    @Test
     void noCommandCarriesAReceiptForThemMeanwhile() {
         swapForTheSpare();
         serve(controller, 1);
@@ -118,6 +126,20 @@ class AReceiptMeansStoredTest {
                 .containsExactly(1_529, 2_179);
         assertThat(controller.send(Report.newBuilder().addRecords(record)).receiptEpochs())
                 .containsExactly(1L);
+    }
+
+    @Test
+    void aUnitCannotKeepItsOwnRecordOpenToChange() {
+        serve(controller, 1);
+        var record = DeliveryRecord.newBuilder()
+                .setEpoch(1)
+                .setCounters(Counters.newBuilder().setCutShort(true).setAsLastHeard(true));
+        controller.send(Report.newBuilder().addRecords(record));
+        bench.run(1_200);
+        controller.report(1);
+        bench.run(1_200);
+
+        assertThat(storedEpochs()).containsExactly(1L);
     }
 
     @Test

@@ -152,7 +152,10 @@ class LongRestTest {
         books.replicas.sealAll();
 
         assertThat(books.sum(Document.STATEMENT, "scheduled_up_kwh")).isPositive();
-        assertThat(books.rows(Document.SERIES).stream().map(row -> row.get("schedule_kw")).distinct()).containsExactly("");
+        assertThat(books.rows(Document.SERIES).stream()
+                        .map(row -> row.get("schedule_kw"))
+                        .distinct())
+                .containsExactly("");
     }
 
     private Books tradedDuringAStop(boolean sealedBeforeTheRest) {

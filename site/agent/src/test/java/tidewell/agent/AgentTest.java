@@ -204,8 +204,11 @@ class AgentTest {
         send(1, 2, 0, command(100), 10);
         assertThat(send(5, 3, 0, command(1).setBootId(99).setStoredEpoch(1), 20))
                 .isEqualTo(Outcome.WRONG_BOOT);
+        assertThat(journal.records())
+                .as("another boot's receipt may be for another journal")
+                .hasSize(1);
+        assertThat(send(4, 4, 0, command(1).setStoredEpoch(1), 30)).isEqualTo(Outcome.STALE_TOKEN);
         assertThat(journal.records()).isEmpty();
-        assertThat(send(4, 4, 0, command(1), 30)).isEqualTo(Outcome.STALE_TOKEN);
     }
 
     @Test

@@ -3,7 +3,6 @@ package tidewell.settlement.query;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
@@ -15,7 +14,6 @@ import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.DoubleConsumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tidewell.input.InputException;
 import tidewell.protocol.Stamp;
@@ -30,6 +28,7 @@ import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.Draft;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.Revisions;
+import tidewell.settlement.segment.Segment;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.wire.Revision;
 import tidewell.settlement.wire.Terms;
@@ -135,7 +134,7 @@ public final class ChainScan {
         }
         Draft unsealed = tail.map(entries -> entries.draft(range(entries))).orElse(null);
         var waiting = new ArrayDeque<>(reaches);
-        var late = new LateEvidence(selection, (from, through) -> revisionStamps(from, through, unsealed));
+        var late = new LateEvidence(selection, (from, through, each) -> commandsBetween(from, through, unsealed, each));
         if (unsealed != null) {
             late.take(Long.MAX_VALUE, unsealed);
         }
@@ -158,19 +157,17 @@ public final class ChainScan {
         }
     }
 
-    /** Rising: those of the selected segments that may have one between the two stamps, and the unsealed ones. */
-    private long[] revisionStamps(long fromStamp, long throughStamp, @Nullable Draft unsealed) throws IOException {
-        var stamps = LongStream.builder();
+    private void commandsBetween(long fromStamp, long throughStamp, @Nullable Draft unsealed, Visitor<Segment> visitor)
+            throws IOException {
         for (long number = first; number <= last; number++) {
             Link link = chain.link(number);
             if (link.throughStamp() >= fromStamp && link.afterStamp() < throughStamp) {
-                Arrays.stream(open(number).revisions().stamps()).forEach(stamps);
+                visitor.visit(open(number));
             }
         }
         if (unsealed != null) {
-            Arrays.stream(unsealed.revisions().stamps()).forEach(stamps);
+            visitor.visit(unsealed);
         }
-        return stamps.build().toArray();
     }
 
     private void done(long number) {

@@ -9,28 +9,30 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tidewell.protocol.Counted;
 import tidewell.protocol.log.Deliveries;
+import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.LateBudget;
 import tidewell.settlement.segment.Segment;
+import tidewell.settlement.segment.UnitRecords;
 
 /** The late records that a scan holds, by the number of the segment that has them. */
 final class LateEvidence {
-    /** Fewer take too little memory to be worth reading revisions for. */
-    private static final int LEAST_THINNED = 4_096;
+    /** Fewer take too little memory to be worth decoding commands twice for. */
+    private static final int LEAST_THINNED = 100_000;
 
-    /** Of the revisions that the scan reads. */
-    interface Stamps {
-        /** Rising, with at least all that lie between the two. */
-        long[] between(long fromStamp, long throughStamp) throws IOException;
+    /** Those that the scan reads. */
+    interface Commands {
+        /** Gives at least each segment that has one between the two stamps. */
+        void between(long fromStamp, long throughStamp, Scan.Visitor<Segment> visitor) throws IOException;
     }
 
     private final Selection selection;
-    private final Stamps revisions;
+    private final Commands commands;
     private final NavigableMap<Long, Part.Late> bySegment = new TreeMap<>();
     private long held;
 
-    LateEvidence(Selection selection, Stamps revisions) {
+    LateEvidence(Selection selection, Commands commands) {
         this.selection = selection;
-        this.revisions = revisions;
+        this.commands = commands;
     }
 
     void take(long number, Segment segment) throws IOException {
@@ -55,20 +57,20 @@ final class LateEvidence {
         return List.copyOf(bySegment.values());
     }
 
-    /** Of a unit's records between two revisions, only the lowest says anything: the fate of the commands before it. */
+    /** Of a unit's records between two of its commands, only the lowest says anything: the fate of the commands before it. */
     private Deliveries thinned(Deliveries records) throws IOException {
         int count = records.getSlotsCount();
-        if (count < LEAST_THINNED) {
+        if (count == 0 || held + count < LEAST_THINNED) {
             return records;
         }
         var span = IntStream.range(0, count).mapToLong(records::getStamps).summaryStatistics();
-        long[] stamps = revisions.between(span.getMin(), span.getMax());
+        int[] places = new int[count];
+        commands.between(span.getMin(), span.getMax(), segment -> place(records, segment, places));
         var kept = Deliveries.newBuilder();
-        int placeBefore = 0;
         for (int i = 0; i < count; i++) {
-            int place = Arrays.binarySearch(stamps, records.getStamps(i));
-            if (place >= 0
-                    || place != placeBefore
+            if (i == 0
+                    || places[i] % 2 == 1
+                    || places[i] != places[i - 1]
                     || records.getSlots(i) != records.getSlots(i - 1)
                     || records.getStamps(i) < records.getStamps(i - 1)) {
                 kept.addSlots(records.getSlots(i))
@@ -78,8 +80,30 @@ final class LateEvidence {
                         .addFirstSinceBoot(records.getFirstSinceBoot(i));
                 Counted.of(records, i).addTo(kept);
             }
-            placeBefore = place;
         }
         return kept.build();
+    }
+
+    /** Adds 2 for each of a unit's commands that is before its record, and 1 for the record's own. */
+    private static void place(Deliveries records, Segment segment, int[] places) throws IOException {
+        long[] stamps = segment.revisions().stamps();
+        for (int index = 0; index < segment.blocks(); index++) {
+            int firstSlot = index * Block.MAX_UNITS;
+            int from = UnitRecords.firstAtOrAbove(records, firstSlot);
+            if (from == UnitRecords.firstAtOrAbove(records, firstSlot + Block.MAX_UNITS)) {
+                continue;
+            }
+            Block block = segment.block(index);
+            for (int unit = 0; unit < block.units(); unit++) {
+                long[] own = Arrays.stream(block.revision(), block.starts()[unit], block.starts()[unit + 1])
+                        .mapToLong(revision -> stamps[revision])
+                        .toArray();
+                var range = UnitRecords.of(records, firstSlot + unit);
+                for (int i = range.from(); i < range.to(); i++) {
+                    int found = Arrays.binarySearch(own, records.getStamps(i));
+                    places[i] += found >= 0 ? 2 * found + 1 : 2 * (-found - 1);
+                }
+            }
+        }
     }
 }

@@ -51,8 +51,7 @@ final class ScheduledPower {
         long sinceLastMicros = revision.getProposedUs() - last.getProposedUs();
         boolean newEpoch = revision.getEpoch() > last.getEpoch();
         long beginsMicros = newEpoch && revision.getRevision() == 0 ? revision.getDueUs() : revision.getProposedUs();
-        if (sinceLastMicros < -Revisions.CLOCK_STEP_MICROS
-                || sinceLastMicros > longestGapMicros) {
+        if (sinceLastMicros < -Revisions.CLOCK_STEP_MICROS || sinceLastMicros > longestGapMicros) {
             stop(sinceLastMicros < 0 ? Long.MAX_VALUE : beginsMicros);
             fromMicros = beginsMicros;
         } else if (newEpoch) {

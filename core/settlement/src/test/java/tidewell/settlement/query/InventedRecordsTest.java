@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Deliveries;
+import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.Draft;
 import tidewell.settlement.segment.Hash;
@@ -24,7 +25,7 @@ import tidewell.settlement.wire.Evidence;
 import tidewell.settlement.wire.Names;
 import tidewell.settlement.wire.Revision;
 
-/** Release 0.6.0 sealed any number of records of revisions that never were. */
+/** Release 0.6.0 sealed any number of records of no command. Here the unit has one, in the first of two revisions. */
 class InventedRecordsTest {
     @Test
     void aScanHoldsOnlyThoseThatCanBearOnACommand(@TempDir Path root) throws IOException {
@@ -42,7 +43,7 @@ class InventedRecordsTest {
                 Revisions.of(revisions),
                 Evidence.newBuilder().setRecords(records).build(),
                 _ -> Names.getDefaultInstance(),
-                List.of());
+                List.of(Block.allocate(new int[] {0, 1})));
         var link = new Link("p", 1, Hash.ZERO, 0, Stamp.of(2, 0), 1, 0, 0, 0, Hash.ZERO, Hash.ZERO);
         var folder = new SegmentFolder(root);
         folder.write(SegmentFolder.fileName(1), SegmentFile.encode(link, draft));
@@ -53,8 +54,8 @@ class InventedRecordsTest {
             return _ -> {};
         });
 
-        assertThat(held.size()).isEqualTo(4);
-        assertThat(held).containsExactly(Stamp.of(1, 0), Stamp.of(1, 1), Stamp.of(2, 0), Stamp.of(2, 1));
+        assertThat(held.size()).isEqualTo(2);
+        assertThat(held).containsExactly(Stamp.of(1, 0), Stamp.of(1, 1));
     }
 
     private static Revision revision(long epoch) {
