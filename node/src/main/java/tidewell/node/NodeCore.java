@@ -9,10 +9,12 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import tidewell.catalog.Catalog;
+import tidewell.catalog.Directory;
 import tidewell.catalog.NodeAddress;
 import tidewell.catalog.Placement;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.desk.fleet.CatalogApi;
+import tidewell.desk.fleet.DeskTime;
 import tidewell.desk.record.http.LoggedStops;
 import tidewell.desk.record.http.QueryPace;
 import tidewell.desk.record.http.SettlementRoutes;
@@ -132,7 +134,8 @@ public final class NodeCore implements AutoCloseable {
     public Targets serveOperators(Router router, BooleanSupplier informed) {
         Catalog catalog = catalog();
         AgreedClock clock = shell.clock();
-        new ClockPoll(clock, calls, this::nodes).keepAsking(loop("asking for the time"));
+        new ClockPoll(clock, calls, this::nodes, this::hasNoPeers).keepAsking(loop("asking for the time"));
+        var deskTime = new DeskTime(clock, clock.checked());
         var whereabouts = new Whereabouts(catalog, calls, config::httpAddress);
         var selfCheck = new SelfCheck(new SelfCheck.Subject(
                 premises,
@@ -157,12 +160,12 @@ public final class NodeCore implements AutoCloseable {
         new WarningCourier(KeptWarnings.of(premises), pools, calls, this::replicasOf).keepOffering(warnings);
         new AlarmRoute(this::alarms, clock, streams, informed).mount(router);
         new ConditionRoute(pools, streams).mount(router);
-        new OnCallRoutes(selfCheck, pools, catalog, calls, clock).mount(router);
+        new OnCallRoutes(selfCheck, pools, catalog, calls, clock).mount(router, deskTime);
         new TroubleRoute(catalog, whereabouts, pools, calls).mount(router);
         metrics.mount(router, selfCheck);
         Description.mount(router);
         var logs = parts.own(new ClusterLogs(config, premises.archive(), catalog, calls, shell.credentials()));
-        CatalogApi.mount(router, catalog, clock, new LoggedStops(logs));
+        CatalogApi.mount(router, catalog, clock, deskTime, new LoggedStops(logs));
         SettlementRoutes.mount(router, logs, new QueryPace(clock::nowMillis, () -> sheds(Strain.Work.READING)));
         parts.own(new Settler(premises.archive(), logs, clock)).keepSettling(loop("settling the series"));
         return targets;
@@ -198,6 +201,14 @@ public final class NodeCore implements AutoCloseable {
 
     private boolean sheds(Strain.Work work) {
         return shell.machine().metronome().strain().sheds(work, shell.clock().nowMillis());
+    }
+
+    /** An empty or old copy of the catalog may only have forgotten them. */
+    private boolean hasNoPeers() {
+        return catalog().informed()
+                && catalog().directory().nodeRows().stream()
+                        .filter(Directory::stays)
+                        .allMatch(row -> row.getId() == premises.node());
     }
 
     private boolean isRemoved() {

@@ -11,6 +11,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -113,8 +114,13 @@ final class TestCluster implements AutoCloseable {
 
     void start(int... ids) {
         for (int id : ids) {
-            running.put(id, Node.start(NodeConfig.read(config(id)), machineClock()));
+            startAhead(id, Duration.ZERO);
         }
+    }
+
+    /** With a clock that is so far ahead of the others'. */
+    void startAhead(int id, Duration error) {
+        running.put(id, Node.start(NodeConfig.read(config(id)), machineClock(error)));
     }
 
     /** On every machine. They run on from there. */
@@ -122,7 +128,7 @@ final class TestCluster implements AutoCloseable {
         aheadMicros = ChronoUnit.MICROS.between(Instant.now(), now);
     }
 
-    private Clock machineClock() {
+    private Clock machineClock(Duration error) {
         var real = new ProcessClock();
         return new Clock() {
             @Override
@@ -132,7 +138,7 @@ final class TestCluster implements AutoCloseable {
 
             @Override
             public long wallMicros() {
-                return real.wallMicros() + aheadMicros;
+                return real.wallMicros() + aheadMicros + error.toMillis() * 1_000;
             }
         };
     }

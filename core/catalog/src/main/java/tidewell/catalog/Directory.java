@@ -225,7 +225,7 @@ public final class Directory {
     }
 
     /** Whether the node may be given replicas. */
-    static boolean stays(NodeRow node) {
+    public static boolean stays(NodeRow node) {
         return switch (node.getState()) {
             case ACTIVE, FILLING, RESTING -> true;
             case DRAINING, LEAVING, REMOVED, UNRECOGNIZED -> false;

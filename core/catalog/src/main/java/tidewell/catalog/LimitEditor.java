@@ -52,14 +52,16 @@ public final class LimitEditor {
     private final Draft draft;
     private final Tally tally;
     private final LimitEdits request;
+    private final Past past;
     private final Areas areas;
     private final List<LimitEdit> inVain = new ArrayList<>();
     private int noted;
 
-    LimitEditor(Draft draft, Tally tally, LimitEdits request) {
+    LimitEditor(Draft draft, Tally tally, LimitEdits request, Past past) {
         this.draft = draft;
         this.tally = tally;
         this.request = request;
+        this.past = past;
         areas = new Areas(draft);
     }
 
@@ -102,7 +104,7 @@ public final class LimitEditor {
     }
 
     private AreaLimit.Builder kept(LimitRows rows) {
-        return rows.toLimit(request.getNowS() - PAST_KEPT.toSeconds());
+        return rows.toLimit(past.horizon(request.getNowS(), PAST_KEPT));
     }
 
     private static boolean isEmpty(AreaLimit limit) {

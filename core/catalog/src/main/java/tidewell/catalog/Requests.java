@@ -10,7 +10,21 @@ import tidewell.input.Labels;
 final class Requests {
     private Requests() {}
 
+    /** What an unconfirmed time calls past may be still to come. It is forgotten only for a change that fits no other way. */
     static Outcome.Builder judge(CatalogRequest request, Draft draft, Census census, int defaultReplicas) {
+        if (request.getTimeUnconfirmed()
+                && (request.hasSchedule() || request.hasEnergySchedule() || request.hasLimits())) {
+            try {
+                return judge(request, draft, census, defaultReplicas, Past.KEPT);
+            } catch (InputException _) {
+                draft.discard();
+            }
+        }
+        return judge(request, draft, census, defaultReplicas, Past.FORGOTTEN);
+    }
+
+    private static Outcome.Builder judge(
+            CatalogRequest request, Draft draft, Census census, int defaultReplicas, Past past) {
         var tally = new Tally();
         var outcome = tally.outcome();
         var contents = draft.base();
@@ -20,10 +34,10 @@ final class Requests {
                         .apply(request.getPools().toBuilder()
                                 .setAskedUs(request.getSignature().getAskedUs())
                                 .build());
-            case SCHEDULE -> new ScheduleEditor(draft, tally, request.getSchedule()).apply();
-            case ENERGY_SCHEDULE -> new ScheduleEditor(draft, tally, request.getEnergySchedule()).apply();
+            case SCHEDULE -> new ScheduleEditor(draft, tally, request.getSchedule(), past).apply();
+            case ENERGY_SCHEDULE -> new ScheduleEditor(draft, tally, request.getEnergySchedule(), past).apply();
             case TRIAL -> new TrialEditor(draft, tally, request.getTrial()).apply();
-            case LIMITS -> new LimitEditor(draft, tally, request.getLimits()).apply();
+            case LIMITS -> new LimitEditor(draft, tally, request.getLimits(), past).apply();
             case UNITS -> new UnitEditor(draft, tally, request.getUnits()).apply();
             case NODES -> new NodeEditor(draft, tally).apply(request.getNodes());
             case FIND_UNIT ->

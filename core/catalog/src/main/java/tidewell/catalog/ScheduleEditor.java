@@ -60,11 +60,13 @@ final class ScheduleEditor {
     private final Draft draft;
     private final Tally tally;
     private final ScheduleEdits request;
+    private final Past past;
 
-    ScheduleEditor(Draft draft, Tally tally, ScheduleEdits request) {
+    ScheduleEditor(Draft draft, Tally tally, ScheduleEdits request, Past past) {
         this.draft = draft;
         this.tally = tally;
         this.request = request;
+        this.past = past;
     }
 
     void apply() {
@@ -230,7 +232,7 @@ final class ScheduleEditor {
                 function.set(earliestSecond, earliestSecond, StepFunction.wattsAt(old, earliestSecond));
             }
         }
-        function.forgetBefore(request.getNowS() - PAST_KEPT.toSeconds());
+        function.forgetBefore(past.horizon(request.getNowS(), PAST_KEPT));
         Steps steps = function.toSteps();
         if (steps.getFromSCount() > MAX_STEPS) {
             throw Tally.refusal(

@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import tidewell.protocol.Clock;
 
 /**
@@ -53,6 +55,7 @@ public final class AgreedClock implements Clock {
     private final Clock machine;
     private final long startedMillis;
     private final Map<Integer, Witness> others = new HashMap<>();
+    private final CompletableFuture<Boolean> checked = new CompletableFuture<>();
     private volatile Agreement agreement;
     private volatile Duration leap = Duration.ZERO;
     private long consideredMillis;
@@ -93,6 +96,15 @@ public final class AgreedClock implements Clock {
         return leap;
     }
 
+    /** Done once the time has had a majority, or the cluster has no second clock. Until then it may be wrong by any amount. */
+    public Future<?> checked() {
+        return checked;
+    }
+
+    void hasNoWitness() {
+        checked.complete(true);
+    }
+
     Reading reading() {
         return new Reading(machine.wallMicros(), wallMicros(), agreement.onceConfirmed(), nowMillis() - startedMillis);
     }
@@ -125,6 +137,9 @@ public final class AgreedClock implements Clock {
                 .map(offset -> Duration.ofMillis((offset - next.offset()) / 1_000))
                 .orElse(Duration.ZERO);
         agreement = next;
+        if (next.onceConfirmed()) {
+            checked.complete(true);
+        }
     }
 
     private Witness witness(Reading reading, long askedMillis) {

@@ -3,6 +3,7 @@ package tidewell.node.clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import tidewell.node.peer.Calls;
 import tidewell.protocol.Clock;
@@ -23,17 +24,22 @@ public final class ClockPoll {
     private final AgreedClock clock;
     private final Calls calls;
     private final Supplier<List<Integer>> nodes;
+    private final BooleanSupplier hasNoPeers;
 
     /** {@code nodes} gives the cluster's nodes by rising number. */
-    public ClockPoll(AgreedClock clock, Calls calls, Supplier<List<Integer>> nodes) {
+    public ClockPoll(AgreedClock clock, Calls calls, Supplier<List<Integer>> nodes, BooleanSupplier hasNoPeers) {
         this.clock = clock;
         this.calls = calls;
         this.nodes = nodes;
+        this.hasNoPeers = hasNoPeers;
         calls.answer(TIME, _ -> CompletableFuture.completedFuture(clock.reading()));
     }
 
     public void keepAsking(Loop loop) {
         clock.reconsider();
+        if (hasNoPeers.getAsBoolean()) {
+            clock.hasNoWitness();
+        }
         loop.schedule(
                 () -> keepAsking(loop),
                 clock.wallTrust() == Clock.Trust.CONFIRMED ? GAP_MILLIS : UNCONFIRMED_GAP_MILLIS);

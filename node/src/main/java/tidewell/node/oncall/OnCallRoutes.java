@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.Directory;
+import tidewell.desk.fleet.DeskTime;
 import tidewell.desk.fleet.Proposals;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPools;
@@ -47,7 +48,7 @@ public final class OnCallRoutes {
         vouching = new VouchRoute(pools, catalog, calls);
     }
 
-    public void mount(Router router) {
+    public void mount(Router router, DeskTime time) {
         router.get(
                         "/v1/status",
                         Access.READ_FILTERED,
@@ -59,7 +60,7 @@ public final class OnCallRoutes {
                         Proposals.ROUTE,
                         Access.READ_FILTERED,
                         List.of("notice_minutes", "csv"),
-                        new ProposalRoute(catalog, this::overview, clock)::propose);
+                        new ProposalRoute(catalog, this::overview, time)::propose);
         vouching.mount(router);
     }
 

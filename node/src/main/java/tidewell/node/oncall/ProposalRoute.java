@@ -9,24 +9,25 @@ import java.util.function.Supplier;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.Directory;
 import tidewell.catalog.wire.PoolRow;
+import tidewell.desk.fleet.DeskTime;
 import tidewell.desk.fleet.Proposals;
 import tidewell.input.InputException;
 import tidewell.planner.Proposal;
-import tidewell.protocol.Clock;
 import tidewell.protocol.StepFunction;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.web.Request;
 import tidewell.web.Response;
 
 /** Proposes each pool's next trade, from the cluster's view of its charge. */
-record ProposalRoute(Catalog catalog, Supplier<Overview> overview, Clock clock) {
+record ProposalRoute(Catalog catalog, Supplier<Overview> overview, DeskTime time) {
 
-    Response propose(Request request) {
+    Response propose(Request request) throws InterruptedException {
 
         long minutes = request.queryLong("notice_minutes", Proposals.DEFAULT_NOTICE_MINUTES);
         if (minutes < 0 || minutes > Proposal.MAX_NOTICE_MINUTES) {
             throw new InputException("the notice must be from 0 to " + Proposal.MAX_NOTICE_MINUTES + " minutes.");
         }
+        long nowSecond = time.seconds();
         List<PoolView> views = overview.get().pools();
         var rows = new ArrayList<Proposals.Row>();
         var unknown = new ArrayList<String>();
@@ -34,7 +35,7 @@ record ProposalRoute(Catalog catalog, Supplier<Overview> overview, Clock clock) 
             PoolSettings pool = row.getSettings();
             if (Directory.isPool(row) && request.identity().mayRead(pool.getName())) {
                 stockOf(pool, views)
-                        .map(stock -> Proposal.next(pool, stock, clock.wallSeconds(), Duration.ofMinutes(minutes)))
+                        .map(stock -> Proposal.next(pool, stock, nowSecond, Duration.ofMinutes(minutes)))
                         .ifPresentOrElse(next -> rows.add(row(pool, next)), () -> unknown.add(pool.getName()));
             }
         }

@@ -73,12 +73,12 @@ public final class CatalogApi {
             Map.of("drain", State.DRAINING, "remove", State.LEAVING, "rest", State.RESTING, "resume", State.ACTIVE);
 
     private final Catalog catalog;
-    private final Clock clock;
+    private final DeskTime time;
     private final Tickets tickets;
     private final Semaphore uploads = new Semaphore(MAX_UPLOADS);
 
-    private CatalogApi(Catalog catalog, Clock clock) {
-        this.clock = clock;
+    private CatalogApi(Catalog catalog, Clock clock, DeskTime time) {
+        this.time = time;
         this.catalog = catalog;
         tickets = new Tickets(clock);
     }
@@ -88,8 +88,8 @@ public final class CatalogApi {
         boolean isStopped(String pool) throws IOException, InterruptedException;
     }
 
-    public static void mount(Router router, Catalog catalog, Clock clock, Stops stops) {
-        var api = new CatalogApi(catalog, clock);
+    public static void mount(Router router, Catalog catalog, Clock clock, DeskTime time, Stops stops) {
+        var api = new CatalogApi(catalog, clock, time);
         router.get("/v1/pools", Access.READ_FILTERED, List.of("stale"), api::listPools)
                 .post("/v1/pools", Access.ADMINISTER, tableKeys("leap"), api::editPools)
                 .get("/v1/schedule", Access.READ_FILTERED, List.of("stale"), api::listSchedule)
@@ -123,8 +123,8 @@ public final class CatalogApi {
                         DRY_RUN,
                         request -> api.editNodes(request, NodeEdits.newBuilder().setRebalance(true)));
         api.tickets.mount(router);
-        new TrialRoutes(catalog, clock, api::ask, api::change, stops).mount(router);
-        new FleetRoutes(catalog, clock, api::ask).mount(router);
+        new TrialRoutes(catalog, time, api::ask, api::change, stops).mount(router);
+        new FleetRoutes(catalog, time, api::ask).mount(router);
         new TreeMap<>(ACTIONS)
                 .forEach((action, state) -> router.action(
                         "/v1/nodes/{node}/" + action,
@@ -198,14 +198,15 @@ public final class CatalogApi {
     }
 
     private Response listSchedule(Request request) throws InterruptedException {
+        long nowSecond = time.seconds();
         return Response.json(new ScheduleSheet.Listing(readable(request)
-                .flatMap(pool -> ScheduleSheet.list(pool.getSettings(), clock.wallSeconds()).stream())
+                .flatMap(pool -> ScheduleSheet.list(pool.getSettings(), nowSecond).stream())
                 .toList()));
     }
 
     private Response editSchedule(Request request) throws IOException, InterruptedException {
         var edits = ScheduleSheet.read(sheet(request, MAX_POOLS_BYTES));
-        edits.setNowS(clock.wallSeconds());
+        edits.setNowS(time.seconds());
         boolean energy = edits.getEditsList().stream().anyMatch(ScheduleEdit::hasScheduledW);
         return change(
                 request,
@@ -214,13 +215,13 @@ public final class CatalogApi {
 
     private Response listLimits(Request request) throws InterruptedException {
         return Response.json(
-                LimitSheet.list(readable(request).map(PoolRow::getSettings).toList(), clock.wallSeconds()));
+                LimitSheet.list(readable(request).map(PoolRow::getSettings).toList(), time.seconds()));
     }
 
     private Response editLimits(Request request, Function<Sheet, LimitEdits.Builder> reader)
             throws IOException, InterruptedException {
         var edits = reader.apply(sheet(request, MAX_POOLS_BYTES));
-        return change(request, question().setLimits(edits.setNowS(clock.wallSeconds())));
+        return change(request, question().setLimits(edits.setNowS(time.seconds())));
     }
 
     private Response editUnits(Request request) throws IOException, InterruptedException {
@@ -233,7 +234,7 @@ public final class CatalogApi {
                             bytes -> request.reserve(HEAP_BYTES_PER_ROW + (long) COPIES_OF_ROW * bytes))
                     .setAllowMoves(request.flag("move"))
                     .setAllowOddRatings(request.flag("odd_ratings"))
-                    .setAskedUs(clock.wallMicros());
+                    .setAskedUs(time.micros());
             return change(request, question().setUnits(edits));
         } finally {
             uploads.release();
@@ -281,9 +282,10 @@ public final class CatalogApi {
                 null));
     }
 
-    private List<UnitJson> units(Request request, Outcome outcome) {
+    private List<UnitJson> units(Request request, Outcome outcome) throws InterruptedException {
+        long nowMicros = time.micros();
         return outcome.getUnitsList().stream()
-                .map(found -> UnitJson.of(found, request.identity().readsAllPools(), clock.wallMicros()))
+                .map(found -> UnitJson.of(found, request.identity().readsAllPools(), nowMicros))
                 .toList();
     }
 
@@ -337,8 +339,12 @@ public final class CatalogApi {
 
         change.setDryRun(request.flag("dry_run"))
                 .getSignatureBuilder()
-                .setBy(request.identity().toString())
-                .setAskedUs(clock.wallMicros());
+                .setBy(request.identity().toString());
+        // Changes of nodes are not dated, and may be the only way to a second clock.
+        if (!change.hasNodes() && !change.hasEnlist()) {
+            change.getSignatureBuilder().setAskedUs(time.micros());
+            change.setTimeUnconfirmed(!time.isConfirmed());
+        }
         Outcome outcome = await(catalog.change(change.build(), tickets.ageMillis(request)), source(request));
         return Response.json(Changes.of(outcome, change.getDryRun()));
     }

@@ -13,7 +13,6 @@ import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.UnitQuery;
 import tidewell.input.InputException;
-import tidewell.protocol.Clock;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.web.Access;
@@ -36,12 +35,12 @@ final class FleetRoutes {
     }
 
     private final Catalog catalog;
-    private final Clock clock;
+    private final DeskTime time;
     private final Asker asker;
 
-    FleetRoutes(Catalog catalog, Clock clock, Asker asker) {
+    FleetRoutes(Catalog catalog, DeskTime time, Asker asker) {
         this.catalog = catalog;
-        this.clock = clock;
+        this.time = time;
         this.asker = asker;
     }
 
@@ -70,7 +69,7 @@ final class FleetRoutes {
                     }
                 })
                 .orElseThrow(() -> HttpException.unavailable("the units keep changing. Try again."))
-                .setSavedUs(clock.wallMicros())
+                .setSavedUs(time.micros())
                 .build();
         return Response.stream(BINARY, fleet::writeTo);
     }

@@ -10,7 +10,6 @@ import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.TrialEdit;
 import tidewell.input.InputException;
 import tidewell.input.TextFiles;
-import tidewell.protocol.Clock;
 import tidewell.protocol.Trials;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Trial;
@@ -21,7 +20,7 @@ import tidewell.web.Response;
 import tidewell.web.Router;
 
 /** The routes by which {@code tidewell prequalify} runs a pool's test. */
-record TrialRoutes(Catalog catalog, Clock clock, FleetRoutes.Asker asker, Changer changer, CatalogApi.Stops stops) {
+record TrialRoutes(Catalog catalog, DeskTime time, FleetRoutes.Asker asker, Changer changer, CatalogApi.Stops stops) {
     /** Sends a change to the catalog, and words the answer. */
     interface Changer {
         Response change(Request request, CatalogRequest.Builder change) throws IOException, InterruptedException;
@@ -74,9 +73,9 @@ record TrialRoutes(Catalog catalog, Clock clock, FleetRoutes.Asker asker, Change
         return changer.change(request, of(request, edit));
     }
 
-    private CatalogRequest.Builder of(Request request, TrialEdit.Builder edit) {
+    private CatalogRequest.Builder of(Request request, TrialEdit.Builder edit) throws InterruptedException {
         return CatalogRequest.newBuilder()
-                .setTrial(edit.setPool(request.path("pool")).setNowS(clock.wallSeconds()));
+                .setTrial(edit.setPool(request.path("pool")).setNowS(time.seconds()));
     }
 
     private Response show(Request request) throws InterruptedException {
@@ -88,7 +87,7 @@ record TrialRoutes(Catalog catalog, Clock clock, FleetRoutes.Asker asker, Change
                         "there is no pool " + TextFiles.quote(request.path("pool")) + ". See `tidewell pools list`."))
                 .getSettings();
         var json = new LinkedHashMap<String, Object>();
-        json.put("now_s", clock.wallSeconds());
+        json.put("now_s", time.seconds());
         if (pool.hasTrial()) {
             Trial trial = pool.getTrial();
             json.put("group", trial.getGroup());

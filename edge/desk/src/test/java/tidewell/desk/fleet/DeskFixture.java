@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -51,7 +52,12 @@ abstract class DeskFixture {
     void start() throws IOException {
         cluster = new Cluster(root, 4, 1);
         var router = new Router();
-        CatalogApi.mount(router, cluster.node(3).catalog(), clock, _ -> stopped);
+        CatalogApi.mount(
+                router,
+                cluster.node(3).catalog(),
+                clock,
+                new DeskTime(clock, CompletableFuture.completedFuture(true)),
+                _ -> stopped);
         server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
                 .serve(router);
         time = Thread.ofPlatform().start(() -> {
