@@ -38,7 +38,8 @@ final class RevocationGate {
                     // An empty catalog that was vouched for would wait for a majority, and no restore could found it
                     // anew.
                     if (catalog.directory().version() == 0) {
-                        return Response.json(Map.of("node", self, "pools", List.of(), "catalog", true));
+                        return Response.json(
+                                Map.of("node", self, "pools", List.of(), "catalog", true, "damaged", false));
                     }
                 }
                 if (poll.informed().isDone() || admits(route.path(), request)) {

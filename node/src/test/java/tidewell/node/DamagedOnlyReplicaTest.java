@@ -51,8 +51,12 @@ class DamagedOnlyReplicaTest extends BackupFixture {
     @ValueSource(strings = {"a", "a~1"})
     void afterAVouchEpochsLeapAndNoSealedSegmentIsWrittenOver(String damaged) throws Exception {
         damage(damaged);
+        assertThat(run(new VouchCommand(), 0).text()).contains("do not take this word");
+        assertThat(run(new VouchCommand(), 0, "--damaged").text()).contains("Nothing has changed", "--yes");
+
         Eventually.holds(
-                "it is vouched for", () -> run(new VouchCommand(), 0).text().contains("no longer waits"));
+                "it is vouched for",
+                () -> run(new VouchCommand(), 0, "--damaged", "--yes").text().contains("no longer waits"));
 
         if (damaged.equals("a")) {
             assertThat(target("a")).as("the very first epoch").isGreaterThan(lastEpoch + 1_000_000);

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.catalog.wire.Move.Stage;
 import tidewell.catalog.wire.NodeRow.State;
 import tidewell.catalog.wire.PoolRow;
+import tidewell.replication.Word;
 
 /** Nodes die for good at chosen moments. Every pool is a real log. */
 class DeathDuringAJobTest {
@@ -260,7 +261,7 @@ class DeathDuringAJobTest {
         founders.forEach(cluster::kill);
         founders.subList(0, 2).forEach(cluster::wipe);
         founders.subList(0, 2).forEach(cluster::start);
-        var _ = cluster.node(3).catalog.vouch(List.of());
+        var _ = cluster.node(3).catalog.vouch(Word.FOR_THE_DISK);
 
         cluster.run(MENDED_MILLIS);
 

@@ -21,6 +21,7 @@ import tidewell.catalog.wire.NodeRow.State;
 import tidewell.replication.ReplicaStatus;
 import tidewell.replication.ReplicaStatus.Need;
 import tidewell.replication.ReplicaStatus.Phase;
+import tidewell.replication.Word;
 
 /**
  * The real catalog over real logs that keep taking entries. Jobs of every kind meet deaths, cuts, lost sites, blackouts, empty or old
@@ -200,7 +201,7 @@ class JobsUnderFaultsTest {
             if (!emptied.equals(Optional.of(node.id))
                     && statuses(node).anyMatch(status -> status.need() == Need.WORD_FOR_DISK)) {
                 tell("a word for the disk of node " + node.id);
-                var _ = node.catalog.vouch(List.of());
+                var _ = node.catalog.vouch(Word.FOR_THE_DISK);
                 var _ = node.catalog.vouchForOnlyVoters();
                 node.logs.values().forEach(PoolLog::vouch);
             }

@@ -107,7 +107,7 @@ final class PoolLog implements StateMachine {
                 status.lastIndex() == 0,
                 false,
                 false,
-                status.need() == ReplicaStatus.Need.WORD_FOR_DAMAGE,
+                status.beyondRepair(),
                 List.of());
     }
 

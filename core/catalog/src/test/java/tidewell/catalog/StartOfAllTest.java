@@ -16,6 +16,7 @@ import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.Outcome.Status;
 import tidewell.catalog.wire.UnitQuery;
+import tidewell.replication.Word;
 
 /** The catalog's members restart while node 3, which is none, is silent. */
 class StartOfAllTest {
@@ -84,7 +85,7 @@ class StartOfAllTest {
     void wordsForMostOfTheDisksEndTheWait() {
         restartWithoutNode3();
 
-        var waited = cluster.node(0).catalog.vouch(List.of());
+        var waited = cluster.node(0).catalog.vouch(Word.FOR_THE_DISK);
         cluster.run(1_000);
         assertThat(waited).isCompletedWithValue(true);
         assertThat(enrol().getStatus()).isEqualTo(Status.UNAVAILABLE);

@@ -34,7 +34,7 @@ final class Elections {
     private final Loop loop;
     private final Post post;
     private final RaftLog.Group group;
-    private final boolean damaged;
+    private boolean damaged;
     private Position floor;
     private boolean halfDamaged;
     private long quietUntilMillis;
@@ -63,6 +63,10 @@ final class Elections {
     void heardAgain(RestartRule.Outcome outcome) {
         floor = outcome.floor().reaches(floor) ? floor : outcome.floor();
         halfDamaged = outcome.halfDamaged();
+    }
+
+    void acceptDamage() {
+        damaged = false;
     }
 
     boolean reachesFloor() {

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -227,7 +226,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
      * who do not answer, and speaks for none of them. If the word is wrong, committed entries may be lost.
      */
     public boolean vouch() {
-        return vouch(List.of());
+        return vouch(Word.FOR_THE_DISK);
     }
 
     /**
@@ -236,8 +235,14 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
      *
      * @return false if the replica was not waiting for this
      */
-    public boolean vouch(Collection<Integer> gone) {
-        boolean waited = need() == Need.WORD_FOR_DISK || need() == Need.WORD_FOR_DAMAGE;
+    public boolean vouch(List<Integer> gone) {
+        return vouch(new Word(gone, false));
+    }
+
+    /** The same. A replica that knows of its own damage takes only a word that accepts it. */
+    public boolean vouch(Word word) {
+        List<Integer> gone = word.gone();
+        boolean waited = need() == Need.WORD_FOR_DISK || (need() == Need.WORD_FOR_DAMAGE && word.acceptsDamage());
         if (waited) {
             LOG.warn("{}: the disk is vouched for, so the replica does not wait for {}", group.name, waitingFor());
             rollCall.vouch();
@@ -281,6 +286,11 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 applier.applied().index());
     }
 
+    /** From the start that finds damage until the replica has caught up, through any further starts. */
+    public boolean isDamaged() {
+        return damage.isPresent();
+    }
+
     private Optional<String> diskProblem() {
         return store.problem()
                 .or(() -> damage)
@@ -315,13 +325,18 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     private Need need() {
         if (waitingFor().isEmpty()) {
-            return rollCall.damagedAndAlone() && !lineage.superseded() ? Need.WORD_FOR_DAMAGE : Need.NOTHING;
+            return rollCall.beyondRepair() && leader() == NOBODY && !lineage.superseded()
+                    ? Need.WORD_FOR_DAMAGE
+                    : Need.NOTHING;
         }
         if (!rollCall.mustAsk()) {
             return Need.WORD_FOR_LOST_VOTERS;
         }
         // The node may have been a member before, and deleted that log. Its person cannot know what the disk lacks.
-        return group.joined && store.holdsUnfinishedCopy() ? Need.NOTHING : Need.WORD_FOR_DISK;
+        if (group.joined && store.holdsUnfinishedCopy()) {
+            return Need.NOTHING;
+        }
+        return rollCall.lacksEntries() ? Need.WORD_FOR_DAMAGE : Need.WORD_FOR_DISK;
     }
 
     public List<Integer> voters() {
@@ -562,8 +577,16 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     /** Only once the disk has it all, since an operator who sees this may go on to replace the next disk. */
     private void catchUp() {
-        floorDurable = true;
         store.caughtUp();
+        if (damage.isPresent()) {
+            store.whenDurable(this::becomeCurrent);
+        } else {
+            becomeCurrent();
+        }
+    }
+
+    private void becomeCurrent() {
+        floorDurable = true;
         steps.endSoon();
         if (damage.isPresent()) {
             LOG.warn("{}: the damage in {} is repaired", group.name, disk);

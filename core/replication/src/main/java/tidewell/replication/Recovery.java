@@ -74,10 +74,11 @@ final class Recovery {
                     files.getLast(),
                     "is damaged: its last entries were in the node's folder syncs, where files are missing");
         }
+        if (damage.isEmpty() && (ballot.getLostEntries() || disk.list().contains(DamageMark.FILE))) {
+            report("the log", "was found damaged at an earlier start, and may lack entries");
+        }
         var stored = new Stored(term, snapshot, List.copyOf(entries), committedIndex);
-        ballot = ballot.toBuilder()
-                .setLostEntries(ballot.getLostEntries() || damage.isPresent())
-                .build();
+        ballot = ballot.toBuilder().setLostEntries(damage.isPresent()).build();
         return new Found(
                 stored, damage, repairs, files.isEmpty() ? 0 : files.getLast().generation(), ballot);
     }
@@ -185,8 +186,12 @@ final class Recovery {
     }
 
     private void report(StoredFile file, String fault) {
+        report(file.name(), fault);
+    }
+
+    private void report(String what, String fault) {
         damage = Optional.of("%s in %s %s. The replica repairs itself if it has peers; have the disk checked"
-                .formatted(file.name(), disk, fault));
+                .formatted(what, disk, fault));
     }
 
     private static String describe(FileHeader header) {

@@ -23,6 +23,11 @@ public record ReplicaStatus(
         List<Integer> voters,
         long lastIndex,
         long appliedIndex) {
+    /** It has lost entries, and no node that could bring them back is away. */
+    public boolean beyondRepair() {
+        return need == Need.WORD_FOR_DAMAGE && waitingFor.isEmpty();
+    }
+
     public enum Phase {
         /** It neither votes nor acknowledges until every other member has answered. */
         ASKING,
@@ -35,7 +40,7 @@ public record ReplicaStatus(
         NOTHING,
         /** The restart rule lacks answers. */
         WORD_FOR_DISK,
-        /** It found damage, and knows of no other voter. The word has it go on with what is left. */
+        /** It has lost entries, and those who could repair it are away, damaged too, or none. The word must accept that. */
         WORD_FOR_DAMAGE,
         /** Half of the voters are lost, and the word must name them. */
         WORD_FOR_LOST_VOTERS

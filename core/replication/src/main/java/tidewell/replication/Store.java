@@ -150,6 +150,14 @@ final class Store {
             }
         });
         startGeneration();
+        if (damaged) {
+            steps.add(new Step() {
+                @Override
+                void write(Runnable done) {
+                    worker.run(DamageMark::lift, done);
+                }
+            });
+        }
     }
 
     static FileHeader header(String group, int node) {

@@ -44,6 +44,7 @@ final class Tail {
     synchronized void repair(List<DiskJob> repairs, boolean damaged) throws IOException {
         requireOpen();
         if (damaged) {
+            DamageMark.set(disk);
             settleLeftovers();
         }
         for (DiskJob repair : repairs) {

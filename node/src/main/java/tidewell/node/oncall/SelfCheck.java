@@ -280,9 +280,14 @@ public final class SelfCheck {
                         pools));
             case WORD_FOR_DAMAGE ->
                 found.add(Finding.critical(
-                        self + " found damage in " + of + ", and knows of no other replica to repair it from",
-                        "Start any node that has one. Or stop this one, move each such log's folder out of pools/ (for the catalog, the whole data folder), start it and restore a backup. To go on with what is left, and lose the rest, run `"
-                                + vouch + "`.",
+                        self + " found damage in " + of
+                                + (log.beyondRepair()
+                                        ? ", and knows of no replica that is sure to have what it lost"
+                                        : ", and takes no part until it hears from " + nodes),
+                        (log.beyondRepair()
+                                        ? "Start any node that has one. Or stop the replicas' nodes, move each such log's folder out of pools/ (for the catalog, the whole data folder), start them and restore a backup."
+                                        : "Bring them back, and it repairs itself.")
+                                + " To go on with what is left, and lose the rest, see `" + vouch + " --damaged`.",
                         pools));
             case WORD_FOR_LOST_VOTERS ->
                 found.add(Finding.warning(

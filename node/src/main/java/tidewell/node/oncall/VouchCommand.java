@@ -37,11 +37,17 @@ public final class VouchCommand implements Subcommand, Runnable {
             description = "Also gives up these nodes for good, where `status` says that it cannot go on without them.")
     private List<Integer> gone = new ArrayList<>();
 
-    // Carries --gone out; there is no gain to measure. Off by default, since that cannot be undone. Turn it on after
+    // Ends the wait of a log that has lost entries; there is no gain to measure. Off by default, since what no other
+    // running node holds is lost. Use it only when `status` offers it. See journal/bugs/L21-word-for-known-damage.md.
+    @Option(names = "--damaged", description = "Also lets the node's damaged logs go on without what they have lost.")
+    private boolean damaged;
+
+    // Carries --gone or --damaged out; there is no gain to measure. Off by default, since that cannot be undone. Turn
+    // it on after
     // reading what may be lost. See journal/bugs/L1-true-vouch.md.
     @Option(
             names = "--yes",
-            description = "Accepts what --gone may lose. Without it, the command only says what that is.")
+            description = "Accepts what --gone or --damaged may lose. Without it, the command only says what that is.")
     private boolean accepted;
 
     @Mixin
@@ -62,12 +68,23 @@ public final class VouchCommand implements Subcommand, Runnable {
                                     + " brought back as it is, run this again with --yes.")
                             .formatted(named, number));
         }
+        if (damaged && !accepted) {
+            throw new InputException(
+                    "Nothing has changed. Node " + number
+                            + " has lost entries of its logs. Going on loses for good every target, record and change that is on no node that runs, and the pools' epochs leap. A node that it waits for must then come back with an empty data folder. If none can be brought back as it is, run this again with --yes.");
+        }
         try (NodeClient client = node.client()) {
-            String path = "/v1/nodes/" + number + "/vouch" + (gone.isEmpty() ? "" : "?gone=" + named);
+            String path =
+                    "/v1/nodes/" + number + "/vouch?damaged=" + damaged + (gone.isEmpty() ? "" : "&gone=" + named);
             var vouched = client.post(path, Map.of(), VouchRoute.Vouched.class);
             var groups = new ArrayList<>(vouched.pools());
             if (vouched.catalog()) {
                 groups.addFirst("the catalog");
+            }
+            if (vouched.damaged()) {
+                throw new InputException("Node " + number + " has damaged logs, which do not take this word"
+                        + (groups.isEmpty() ? "" : ". It was taken by " + Text.list(groups))
+                        + ". `tidewell status` says what they need.");
             }
             command.commandLine()
                     .getOut()

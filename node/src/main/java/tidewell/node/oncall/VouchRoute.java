@@ -19,8 +19,10 @@ import tidewell.catalog.wire.PoolEdits;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
+import tidewell.protocol.Clock;
 import tidewell.protocol.Shards;
 import tidewell.replication.ReplicaStatus;
+import tidewell.replication.Word;
 import tidewell.settlement.Leap;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
@@ -38,28 +40,28 @@ final class VouchRoute {
 
     private static final Logger LOG = LoggerFactory.getLogger(VouchRoute.class);
 
-    /** The groups on a node that were waiting for this word. */
-    record Vouched(int node, List<String> pools, boolean catalog) {}
+    /** The groups on a node that were waiting for this word, and whether any did not take it since it is damaged. */
+    record Vouched(int node, List<String> pools, boolean catalog, boolean damaged) {}
 
-    record Word(String person, List<Integer> gone) {}
+    record Signed(String person, Word word) {}
 
-    private static final Calls.Kind<String, Vouched> VOUCH = new Calls.Kind<>("vouch", String.class, Vouched.class);
-    private static final Calls.Kind<Word, Vouched> GIVE_UP = new Calls.Kind<>("give-up", Word.class, Vouched.class);
+    private static final Calls.Kind<Signed, Vouched> VOUCH = new Calls.Kind<>("vouch", Signed.class, Vouched.class);
 
     private final HostedPools pools;
     private final Catalog catalog;
     private final Calls calls;
+    private final Clock clock;
 
-    VouchRoute(HostedPools pools, Catalog catalog, Calls calls) {
+    VouchRoute(HostedPools pools, Catalog catalog, Calls calls, Clock clock) {
+        this.clock = clock;
         this.pools = pools;
         this.catalog = catalog;
         this.calls = calls;
-        calls.answer(VOUCH, person -> vouchHere(new Word(person, List.of())));
-        calls.answer(GIVE_UP, this::vouchHere);
+        calls.answer(VOUCH, this::vouchHere);
     }
 
     void mount(Router router) {
-        router.action("/v1/nodes/{node}/vouch", Access.READ, List.of("gone"), this::vouch);
+        router.action("/v1/nodes/{node}/vouch", Access.READ, List.of("gone", "damaged"), this::vouch);
     }
 
     private Response vouch(Request request) {
@@ -78,10 +80,8 @@ final class VouchRoute {
             return Response.error(400, "node " + node + " cannot be both vouched for and gone");
         }
         String person = request.identity().toString();
-        var answer = gone.isEmpty()
-                ? calls.ask(node, VOUCH, person, PATIENCE)
-                : calls.ask(node, GIVE_UP, new Word(person, gone), PATIENCE);
-        return answer.thenApply(Response::json)
+        return calls.ask(node, VOUCH, new Signed(person, new Word(gone, request.flag("damaged"))), PATIENCE)
+                .thenApply(Response::json)
                 .exceptionally(
                         _ -> Response.error(
                                 504,
@@ -99,17 +99,24 @@ final class VouchRoute {
                         () -> HttpException.notFound("there is no node " + number + ": `tidewell status` lists them"));
     }
 
-    private CompletableFuture<Vouched> vouchHere(Word word) {
-        var seat = inTime(catalog.vouch(word.gone()));
+    private CompletableFuture<Vouched> vouchHere(Signed signed) {
+        Word word = signed.word();
+        boolean seatDamaged = catalog.seatStatus().filter(VouchRoute::isDamaged).isPresent();
+        var seat = inTime(catalog.vouch(word));
         var started =
                 catalog.vouchForOnlyVoters().completeOnTimeout(List.of(), REPLICA_PATIENCE_SECONDS, TimeUnit.SECONDS);
         List<HostedPool> hosted = pools.all();
-        List<HostedPool> damaged = hosted.stream().filter(VouchRoute::isDamaged).toList();
-        CompletableFuture<Void> leapt = seat.thenCompose(_ -> leap(damaged));
+        List<HostedPool> damaged = hosted.stream()
+                .filter(pool ->
+                        pool.sighting().filter(seen -> isDamaged(seen.log())).isPresent())
+                .toList();
+        CompletableFuture<Void> leapt = seat.thenCompose(_ -> leap(word.acceptsDamage() ? damaged : List.of()));
         Map<String, CompletableFuture<Boolean>> byPool = new TreeMap<>();
         for (HostedPool pool : hosted) {
             var fit = damaged.contains(pool) ? leapt : CompletableFuture.completedFuture(pool);
-            byPool.put(pool.placement().pool(), fit.thenCompose(_ -> inTime(pool.vouch(word.gone()))));
+            // No log may go on with damage that was not seen in time for the leap.
+            Word own = damaged.contains(pool) ? word : new Word(word.gone(), false);
+            byPool.put(pool.placement().pool(), fit.thenCompose(_ -> inTime(pool.vouch(own))));
         }
         return CompletableFuture.allOf(byPool.values().toArray(CompletableFuture<?>[]::new))
                 .thenCompose(_ -> started)
@@ -123,17 +130,15 @@ final class VouchRoute {
                                     .sorted()
                                     .distinct()
                                     .toList(),
-                            seatWaited);
-                    LOG.warn(
-                            "{} vouched for this node's disk, and gave up {}: {}", word.person(), word.gone(), vouched);
+                            seatWaited,
+                            !word.acceptsDamage() && (seatDamaged || !damaged.isEmpty()));
+                    LOG.warn("{} vouched for this node's disk with {}: {}", signed.person(), word, vouched);
                     return vouched;
                 });
     }
 
-    private static boolean isDamaged(HostedPool pool) {
-        return pool.sighting()
-                .filter(seen -> seen.log().need() == ReplicaStatus.Need.WORD_FOR_DAMAGE)
-                .isPresent();
+    private static boolean isDamaged(ReplicaStatus log) {
+        return log.need() == ReplicaStatus.Need.WORD_FOR_DAMAGE;
     }
 
     /** Units remember the tokens and epochs that these logs have lost, and would refuse them a second time. */
@@ -145,7 +150,9 @@ final class VouchRoute {
                 .mapToLong(pool -> pool.placement().settings().getLeap())
                 .max()
                 .orElseThrow();
-        var edits = PoolEdits.newBuilder().setLostEntries(true).setLeap(Leap.beyond(latest, Instant.now()));
+        var edits = PoolEdits.newBuilder()
+                .setLostEntries(true)
+                .setLeap(Leap.beyond(latest, Instant.ofEpochSecond(clock.wallSeconds())));
         damaged.stream()
                 .map(pool -> Shards.poolOf(pool.placement().pool()))
                 .distinct()

@@ -29,7 +29,6 @@ import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
 import tidewell.replication.Pulse;
-import tidewell.replication.ReplicaStatus;
 
 /** The pools and shards that this node replicates. The catalog starts, changes and drops them. */
 public final class HostedPools implements PoolHost, AutoCloseable {
@@ -204,7 +203,7 @@ public final class HostedPools implements PoolHost, AutoCloseable {
                 seen.log().lastIndex() == 0,
                 seen.disputesDefinition(),
                 seen.lost(),
-                seen.log().need() == ReplicaStatus.Need.WORD_FOR_DAMAGE,
+                seen.log().beyondRepair(),
                 seen.dated());
     }
 

@@ -259,6 +259,10 @@ paths:
             Nodes to give up for good, with commas between. What only they hold is lost, and they can come back only
             with an empty data folder.
           schema: {type: string}
+        - name: damaged
+          in: query
+          description: Lets the node's damaged logs go on. What they have lost, and no running node holds, is lost for good.
+          schema: {type: boolean}
       responses:
         "200":
           description: The groups that were waiting.
@@ -1656,6 +1660,7 @@ components:
         node: {type: integer}
         pools: {type: array, items: {type: string}}
         catalog: {type: boolean}
+        damaged: {type: boolean, description: "A damaged log did not take the word, and goes on waiting."}
     Changes:
       type: object
       required: [dry_run, version, counts, changes, warnings]

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.replication.Word;
 import tidewell.verification.world.Cluster.Packet;
 
 class DiskFaultsTest {
@@ -101,7 +102,7 @@ class DiskFaultsTest {
     }
 
     @Test
-    void withAMajorityDamagedNobodyLeadsUntilOneOfThemIsRestarted() {
+    void withAMajorityDamagedNobodyLeadsUntilAPersonAcceptsTheLoss() {
         var stage = Stage.withOwnSyncs(3);
         stage.commit(5);
         stage.time.run(100);
@@ -116,7 +117,12 @@ class DiskFaultsTest {
         assertThat(stage.cluster.leader()).isEmpty();
 
         stage.restart(1, () -> {});
+        stage.time.run(10_000);
+        assertThat(stage.cluster.leader()).isEmpty();
+        assertThat(stage.log(1).status().beyondRepair()).isTrue();
+        assertThat(stage.log(1).vouch()).isFalse();
 
+        assertThat(stage.log(1).vouch(new Word(List.of(), true))).isTrue();
         stage.assertWell();
     }
 
@@ -252,7 +258,7 @@ class DiskFaultsTest {
         alone.assertWell();
     }
 
-    private static Map.Entry<String, ByteString> newest(Map<String, ByteString> image, String kind) {
+    static Map.Entry<String, ByteString> newest(Map<String, ByteString> image, String kind) {
         var files = new TreeMap<>(image);
         files.keySet().removeIf(file -> !file.endsWith(kind));
         return files.lastEntry();

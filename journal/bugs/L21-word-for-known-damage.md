@@ -1,0 +1,18 @@
+# L21: `status` hid known damage, and advised a word that lost targets
+
+Found by: a tester of the log.
+
+**Showed.** Five targets were on nodes 0 and 1. A bit flipped on node 1, which then started twice while node 0 was down. `status` showed no damage, and advised `vouch`. The targets were lost, also once node 0 was back.
+
+**Cause.** The ballot kept the damage, but only a sole voter looked at it. All else went by what this start had found, and even then asked for the plain word. So a restart also let a damaged majority go on, with no leap.
+And the repair removed the traces before the ballot was written: a power cut between the two forgot the damage.
+
+**Fix.** Recovery reports the ballot's damage like any other, until the replica has caught up. A file marks it before the repair begins. Such a replica takes only `vouch --damaged --yes`, which first makes the pool's epochs leap.
+The same word now ends the wait of a sole voter, and of a damaged majority. A plain word no longer makes a damaged member of the catalog sure of its disk.
+
+A founder that starts empty still takes the plain word. It cannot tell a replaced disk from one that never got an entry, and the advice excludes replaced disks.
+The word draws no new lineage. That would keep the absent nodes out by itself, but given to a node that is only cut off, it would keep out the sound majority.
+
+**Test.** `KnownDamageTest`, `DiskFaultsTest.withAMajorityDamaged...`, `DamagedOnlyReplicaTest`.
+
+**Cost.** A script that vouches for a damaged only replica needs the two options. A damaged majority waits for a person, however often it restarts.

@@ -1,0 +1,82 @@
+package tidewell.verification.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.replication.ReplicaStatus.Need;
+import tidewell.replication.Word;
+
+/** All lose power, a byte flips in node 1's log, and node 0 stays down. */
+class KnownDamageTest {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void noPlainWordLosesWhatOnlyTheAbsentNodeStillHas(int furtherStarts) {
+        var stage = Stage.withOwnSyncs(3);
+        stage.cluster.filter(packet -> packet.to() != 2);
+        stage.commit(5);
+        damage(stage);
+        stage.cluster.filter(_ -> true);
+        stage.time.run(3_000);
+        for (int start = 0; start < furtherStarts; start++) {
+            stage.restart(1, () -> {});
+            stage.time.run(3_000);
+        }
+
+        assertThat(stage.log(1).status().diskProblem().orElse("")).contains("damaged");
+        assertThat(stage.log(1).status().need()).isEqualTo(Need.WORD_FOR_DAMAGE);
+        assertThat(stage.log(1).vouch()).isFalse();
+        assertThat(stage.log(2).vouch()).isTrue();
+        stage.time.run(10_000);
+        assertThat(stage.cluster.leader()).isEmpty();
+
+        stage.cluster.start(0);
+        stage.assertWell();
+        stage.restart(1, () -> {});
+        assertThat(stage.log(1).status().diskProblem()).isEmpty();
+    }
+
+    @Test
+    void noPowerCutDuringTheRepairMakesItForget() {
+        for (int millis = 0; millis < 400; millis += 4) {
+            var stage = Stage.withOwnSyncs(3);
+            stage.commit(5);
+            damage(stage);
+            stage.cluster.volume(1).slow(20);
+            stage.time.run(millis);
+            stage.cluster.cutPower(1);
+            stage.cluster.start(1);
+
+            assertThat(stage.log(1).status().diskProblem())
+                    .as("after %d ms", millis)
+                    .isPresent();
+        }
+    }
+
+    @Test
+    void aWordThatAcceptsTheDamageGoesOnWithWhatTheOtherHas() {
+        var stage = Stage.withOwnSyncs(3);
+        stage.commit(5);
+        damage(stage);
+        stage.time.run(3_000);
+
+        assertThat(stage.log(1).vouch(new Word(List.of(), true))).isTrue();
+        assertThat(stage.log(2).vouch()).isTrue();
+
+        stage.await(() -> stage.log(1).caughtUp(), 10_000);
+        stage.cluster.start(0);
+        stage.assertWell();
+    }
+
+    private static void damage(Stage stage) {
+        stage.time.run(100);
+        stage.cluster.wanted().forEach(stage.cluster::cutPower);
+        var volume = stage.cluster.volume(1);
+        var log = DiskFaultsTest.newest(volume.image(), ".log");
+        volume.flipByte(log.getKey(), log.getValue().size() - 1);
+        stage.cluster.start(1);
+        stage.cluster.start(2);
+    }
+}
