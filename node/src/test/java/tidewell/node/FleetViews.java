@@ -89,7 +89,11 @@ record FleetViews(BackupFixture desk) {
                 List.of(desk.read("/v1/schedule"), unitsByName(_ -> true).toString()));
         for (SavedPool pool : desk.fleet().getPoolsList()) {
             var bare = pool.toBuilder().clearSlots();
-            bare.getSettingsBuilder().clearShards().clearLeap().clearRecordedLogs();
+            bare.getSettingsBuilder()
+                    .clearShards()
+                    .clearLeap()
+                    .clearRecordedLogs()
+                    .clearLogIds();
             all.add(bare.build().toString());
         }
         return all;

@@ -193,6 +193,8 @@ final class FleetRestorer {
                 .setReadingChanges(Math.max(
                         present.getReadingChanges() + (turned ? 1 : 0),
                         saved.getSettings().getReadingChanges()))
+                .clearLogIds()
+                .addAllLogIds(present.getLogIdsList())
                 .clearRecordedLogs()
                 .addAllRecordedLogs(present.getRecordedLogsList());
         endTrial(settings, saved.getOrigin().getSavedUs() / 1_000_000);
@@ -233,11 +235,8 @@ final class FleetRestorer {
         var loads = new Loads(defined);
         for (PoolRow log : defined.poolRows()) {
             if (log.getFoundersCount() == 0) {
-                List<Integer> nodes = loads.place(log, homes);
-                draft.pool(log.getSettings().getName())
-                        .setLayoutVersion(draft.version())
-                        .addAllFounders(nodes)
-                        .addAllReplicas(nodes);
+                var row = draft.pool(log.getSettings().getName()).setLayoutVersion(draft.version());
+                Founders.place(draft, row, defined, loads, census);
             }
         }
     }

@@ -17,7 +17,7 @@ final class Founders {
     private Founders() {}
 
     /** Places a new group, on nodes that are not absent if there are enough. */
-    static List<Integer> place(PoolRow.Builder group, Directory directory, Loads loads, Census census) {
+    static List<Integer> place(Draft draft, PoolRow.Builder group, Directory directory, Loads loads, Census census) {
         Set<Integer> homes = directory.nodeRows().stream()
                 .filter(Directory::stays)
                 .map(NodeRow::getId)
@@ -25,6 +25,7 @@ final class Founders {
         var present = homes.stream().filter(node -> !census.absent(node)).collect(Collectors.toSet());
         var nodes = loads.place(group, present.size() >= group.getWantedReplicas() ? present : homes);
         group.addAllFounders(nodes).addAllReplicas(nodes).setFounding(Founding.PENDING);
+        LogMarks.awaitId(draft, group.getSettings().getName());
         return nodes;
     }
 

@@ -1,9 +1,11 @@
 package tidewell.catalog;
 
 import tidewell.catalog.wire.PoolRow;
+import tidewell.catalog.wire.ReplicaReport;
+import tidewell.protocol.LogIds;
 import tidewell.protocol.Shards;
 
-/** Notes which logs have a record, so that one whose replicas all lose their disks knows that it is not new. */
+/** Notes each log's id, and which have a record, so that one whose replicas all lose their disks knows that it is not new. */
 final class LogMarks {
     private LogMarks() {}
 
@@ -18,7 +20,38 @@ final class LogMarks {
                             .anyMatch(report -> report.getEpoch() > 0)) {
                 mark(draft, Shards.poolOf(name), number);
             }
+            if (lacksId(log, number)) {
+                census.latest(log)
+                        .mapToLong(ReplicaReport::getLogId)
+                        .filter(id -> id != 0)
+                        .findFirst()
+                        .ifPresent(id -> storeId(draft, name, id));
+            }
         }
+    }
+
+    /** An earlier release's log that has a record is known by that. */
+    private static boolean lacksId(PoolRow log, int number) {
+        return LogIds.isAwaited(log.getSettings())
+                || (LogIds.stored(log.getSettings(), number) == 0
+                        && !log.getSettings().getRecordedLogsList().contains(number));
+    }
+
+    static void awaitId(Draft draft, String log) {
+        storeId(draft, log, 0);
+    }
+
+    private static void storeId(Draft draft, String log, long id) {
+        int number = Shards.numberOf(log);
+        var settings = draft.pool(Shards.poolOf(log))
+                .setDefinitionVersion(draft.version())
+                .getSettingsBuilder();
+        settings.getLogIdsBuilderList().stream()
+                .filter(listed -> listed.getLog() == number)
+                .findFirst()
+                .orElseGet(settings::addLogIdsBuilder)
+                .setLog(number)
+                .setId(id);
     }
 
     static void mark(Draft draft, String pool, int log) {

@@ -165,7 +165,7 @@ final class PoolEditor {
         var loads = new Loads(directory);
         created.sort(Comparator.comparingLong(Loads::weight).reversed());
         for (var pool : created) {
-            var nodes = Founders.place(pool, directory, loads, census);
+            var nodes = Founders.place(draft, pool, directory, loads, census);
             if (nodes.stream().anyMatch(census::absent)) {
                 tally.warn("pool %s starts only once all of nodes %s run"
                         .formatted(pool.getSettings().getName(), nodes));

@@ -19,6 +19,8 @@ import tidewell.protocol.log.Taking;
  * @param lost its log has had a record, and waits for a restore
  * @param damagedAndAlone its log has lost entries that no peer has, and waits for a person
  * @param dated when its log took its latest changes of an owner, the keep, the sign or the address
+ * @param logId see {@link tidewell.protocol.LogIds}; 0 while it has none
+ * @param awaitsCatalog its log has no definition yet, or none with its id
  */
 public record ReplicaView(
         String pool,
@@ -34,7 +36,9 @@ public record ReplicaView(
         boolean disputesDefinition,
         boolean lost,
         boolean damagedAndAlone,
-        List<Taking> dated) {
+        List<Taking> dated,
+        long logId,
+        boolean awaitsCatalog) {
 
     /** @param datedVersion the catalog needs no time of this version or an earlier one */
     ReplicaReport report(long datedVersion) {
@@ -51,6 +55,8 @@ public record ReplicaView(
                 .setBlank(blank)
                 .setDisputesDefinition(disputesDefinition)
                 .setLost(lost)
+                .setLogId(logId)
+                .setAwaitsCatalog(awaitsCatalog)
                 .addAllDated(dated.stream()
                         .filter(taking -> taking.getVersion() > datedVersion)
                         .toList())

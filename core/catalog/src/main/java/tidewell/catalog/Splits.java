@@ -47,7 +47,7 @@ final class Splits {
         var rows = split(draft, tree.pool().getSettings().getName(), children);
         // The parents will soon have no units, so their nodes take their part of the children.
         var loads = new Loads(draft.directory());
-        rows.forEach(row -> Founders.place(row, directory, loads, census));
+        rows.forEach(row -> Founders.place(draft, row, directory, loads, census));
     }
 
     /** Into how many each of the pool's logs should be split now. */

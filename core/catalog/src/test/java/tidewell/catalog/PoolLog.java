@@ -108,7 +108,9 @@ final class PoolLog implements StateMachine {
                 false,
                 false,
                 status.beyondRepair(),
-                List.of());
+                List.of(),
+                0,
+                false);
     }
 
     @Override

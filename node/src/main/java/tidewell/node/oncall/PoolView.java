@@ -136,7 +136,7 @@ public record PoolView(
                 settings.getName(),
                 hosted.placement().replicas(),
                 log.map(ReplicaStatus::leader).orElse(ReplicatedLog.NOBODY),
-                seen.filter(it -> it.ready(nowMillis)).isPresent(),
+                seen.filter(it -> it.serves(nowMillis)).isPresent(),
                 seen
                         .flatMap(it -> it.current(nowMillis))
                         .map(PoolStatus::conditions)

@@ -204,7 +204,9 @@ public final class HostedPools implements PoolHost, AutoCloseable {
                 seen.disputesDefinition(),
                 seen.lost(),
                 seen.log().beyondRepair(),
-                seen.dated());
+                seen.dated(),
+                seen.logId(),
+                seen.awaitsCatalog());
     }
 
     @Override

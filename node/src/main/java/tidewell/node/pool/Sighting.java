@@ -3,6 +3,7 @@ package tidewell.node.pool;
 import java.util.List;
 import java.util.Optional;
 import tidewell.dispatch.PoolStatus;
+import tidewell.protocol.LogIds;
 import tidewell.protocol.log.Taking;
 import tidewell.replication.ReplicaStatus;
 
@@ -22,6 +23,7 @@ public record Sighting(
         boolean disputesDefinition,
         List<Taking> dated,
         boolean lost,
+        long logId,
         long takenMillis) {
     /** A replica that has not been seen for this long is stuck. */
     public static final long STALE_MILLIS = 5_000;
@@ -33,5 +35,14 @@ public record Sighting(
 
     public boolean ready(long nowMillis) {
         return current(nowMillis).filter(PoolStatus::ready).isPresent();
+    }
+
+    /** It is ready, and past the wait of {@link LogIds}. */
+    public boolean serves(long nowMillis) {
+        return ready(nowMillis) && !awaitsCatalog();
+    }
+
+    boolean awaitsCatalog() {
+        return pool.map(status -> LogIds.isAwaited(status.settings())).orElse(true);
     }
 }

@@ -91,7 +91,8 @@ class UndoneFixesTest {
                         "catalog.FleetRestorer",
                         "var settings = saved.getSettings().toBuilder()",
                         "var settings = saved.getSettings().toBuilder().clearSchedule()"),
-                undo("R6-lost-pool", Check.RECORDED, "catalog.LogMarks", "report.getEpoch() > 0", "false"),
+                undo("R6-lost-pool", Check.RECORDED, "catalog.LogMarks", "report.getEpoch() > 0", "false")
+                        .and("settlement.ledger.LostRecord", "stored != idOf(book)", "false"),
                 undo(
                                 "R16-refused-after-a-restore",
                                 Check.RECORDED,

@@ -1,17 +1,29 @@
 package tidewell.settlement.ledger;
 
+import tidewell.protocol.LogIds;
 import tidewell.protocol.Shards;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.settlement.segment.Hash;
 
-/** A log that the catalog knows to have had a record, and that is blank: all its replicas have lost their disks. */
+/** A blank log that the catalog knows to have had a record, or another id: all its replicas have lost their disks. */
 public final class LostRecord {
     private LostRecord() {}
 
     static boolean isOf(LedgerBook book) {
-        return book.isBlank()
-                && book.roster()
-                        .settings()
-                        .getRecordedLogsList()
-                        .contains(Shards.numberOf(book.head().pool()));
+        if (!book.isBlank()) {
+            return false;
+        }
+        PoolSettings settings = book.roster().settings();
+        int log = Shards.numberOf(book.head().pool());
+        long stored = LogIds.stored(settings, log);
+        return settings.getRecordedLogsList().contains(log) || (stored != 0 && stored != idOf(book));
+    }
+
+    /** Each founding draws a key. It is 0 until that is committed. */
+    static long idOf(LedgerBook book) {
+        return book.key()
+                .map(key -> Hash.of(key.getPublicKey().toByteArray()).first() | 1)
+                .orElse(0L);
     }
 
     public static String refusal(String log) {

@@ -1,0 +1,37 @@
+package tidewell.protocol;
+
+import java.util.OptionalLong;
+import tidewell.protocol.log.LogId;
+import tidewell.protocol.log.PoolSettings;
+
+/**
+ * Each founding of a log has an id of its own. A new log steers nothing until the catalog has stored that id, so the catalog knows of
+ * every log that may have a record. The logs of 0.6.0 and earlier are not listed at first.
+ */
+public final class LogIds {
+    private LogIds() {}
+
+    /** The log is new, and its id is not stored yet. */
+    public static boolean isAwaited(PoolSettings settings, int log) {
+        return listed(settings, log).equals(OptionalLong.of(0));
+    }
+
+    /** The same for the log whose settings these are. */
+    public static boolean isAwaited(PoolSettings own) {
+        return isAwaited(own, Shards.numberOf(own.getName()));
+    }
+
+    /** 0 if none is. */
+    public static long stored(PoolSettings settings, int log) {
+        return listed(settings, log).orElse(0);
+    }
+
+    private static OptionalLong listed(PoolSettings settings, int log) {
+        for (LogId listed : settings.getLogIdsList()) {
+            if (listed.getLog() == log) {
+                return OptionalLong.of(listed.getId());
+            }
+        }
+        return OptionalLong.empty();
+    }
+}
