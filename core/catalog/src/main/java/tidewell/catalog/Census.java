@@ -62,21 +62,36 @@ record Census(
         return directory.nodeRows().stream().map(NodeRow::getId).allMatch(node -> heard(node) || dead(node));
     }
 
-    /** Empty unless the node has seen the pool's row as it is now, so that nothing rests on an outdated report. */
+    /** What a node has said of one group. */
+    sealed interface Answer {
+        /** It is silent, or has not seen the group's placement as it is now. */
+        record Unknown() implements Answer {}
+
+        record NoReplica() implements Answer {}
+
+        record Reported(ReplicaReport report) implements Answer {}
+    }
+
+    Answer answer(PoolRow pool, int node) {
+        Poll poll = polls.get(node);
+        if (poll == null || poll.getVersion() < Lineups.version(pool)) {
+            return new Answer.Unknown();
+        }
+        ReplicaReport report =
+                reports.getOrDefault(node, Map.of()).get(pool.getSettings().getName());
+        return report == null ? new Answer.NoReplica() : new Answer.Reported(report);
+    }
+
+    /** For a step that waits until a replica has said something. That it is empty shows nothing. */
     Optional<ReplicaReport> report(PoolRow pool, int node) {
-        return Optional.ofNullable(polls.get(node))
-                .filter(poll -> poll.getVersion() >= pool.getVersion())
-                .map(_ -> reports.getOrDefault(node, Map.of())
-                        .get(pool.getSettings().getName()));
+        return answer(pool, node) instanceof Answer.Reported(var report) ? Optional.of(report) : Optional.empty();
     }
 
-    /** The node runs, knows the pool's row, and has no replica of it. */
     boolean holdsNothingOf(PoolRow pool, int node) {
-        return polls.getOrDefault(node, Poll.getDefaultInstance()).getVersion() >= pool.getVersion()
-                && report(pool, node).isEmpty();
+        return answer(pool, node) instanceof Answer.NoReplica;
     }
 
-    /** What the pool's hosts have lately said, however old their copies of its row. A busy pool's row changes faster than they poll. */
+    /** What the pool's hosts have lately said, however old their copies of its placement. */
     Stream<ReplicaReport> latest(PoolRow pool) {
         return Directory.hosts(pool).stream()
                 .flatMap(node -> Stream.ofNullable(reports.getOrDefault(node, Map.of())
@@ -100,10 +115,9 @@ record Census(
                 .isPresent();
     }
 
-    /** The node runs and knows the pool's row, and yet its replica is not ready. */
+    /** The node runs and knows the pool's placement, and yet its replica is not ready. */
     boolean failing(PoolRow pool, int node) {
-        return polls.getOrDefault(node, Poll.getDefaultInstance()).getVersion() >= pool.getVersion()
-                && !ready(pool, node);
+        return !(answer(pool, node) instanceof Answer.Unknown) && !ready(pool, node);
     }
 
     /** The report of the replica that says it coordinates. */
@@ -137,6 +151,9 @@ record Census(
                         .filter(own -> own.getCoordinator() == node)
                         .isPresent()) {
                     report.addCoordinates(pool.getSettings().getName());
+                } else if (answer(pool, node) instanceof Answer.Unknown
+                        && coordinator(pool).isEmpty()) {
+                    report.addMayCoordinate(pool.getSettings().getName());
                 }
             }
         }

@@ -54,10 +54,6 @@ final class ChangeQueue {
                 .build();
     }
 
-    boolean idle() {
-        return current == null;
-    }
-
     void submit(Job job) {
         if (waiting.size() >= MAX_WAITING) {
             job.done().accept(unavailable("the catalog has " + MAX_WAITING + " requests waiting. Try again."));

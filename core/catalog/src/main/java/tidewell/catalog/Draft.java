@@ -259,8 +259,17 @@ final class Draft {
         }
     }
 
+    private void datePlacement(String name, PoolRow.Builder pool) {
+        pool.setPlacementVersion(base.directory()
+                .poolRow(name)
+                .filter(old -> Lineups.arePlacedAlike(old, pool))
+                .map(Lineups::version)
+                .orElse(version()));
+    }
+
     private Delta.Builder directoryDelta() {
         List.copyOf(pools.values()).forEach(this::describeShards);
+        pools.forEach(this::datePlacement);
         var delta = Delta.newBuilder().setSince(version() - 1).setVersion(version());
         nodes.values().forEach(delta::addNodes);
         pools.values().forEach(delta::addPools);

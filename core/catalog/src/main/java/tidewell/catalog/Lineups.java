@@ -4,6 +4,7 @@ import java.util.List;
 import tidewell.catalog.wire.Move.Stage;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.PoolRow;
+import tidewell.catalog.wire.PoolRowOrBuilder;
 import tidewell.replication.Lineup;
 
 /**
@@ -25,7 +26,28 @@ public final class Lineups {
         List<Integer> learners = Directory.hosts(pool).stream()
                 .filter(node -> !voters.contains(node) && !leavers.contains(node))
                 .toList();
-        return new Lineup(voters, learners, leavers, pool.getVersion());
+        return new Lineup(voters, learners, leavers, version(pool));
+    }
+
+    /** The last that changed the group's placement. A busy pool's row changes faster than any node can follow, and this does not. */
+    static long version(PoolRowOrBuilder pool) {
+        return pool.getPlacementVersion() > 0 ? pool.getPlacementVersion() : pool.getVersion();
+    }
+
+    static boolean arePlacedAlike(PoolRowOrBuilder one, PoolRowOrBuilder other) {
+        return placement(one).equals(placement(other));
+    }
+
+    private static List<Object> placement(PoolRowOrBuilder pool) {
+        return List.of(
+                pool.getFoundersList(),
+                pool.getDepartedFoundersList(),
+                pool.getFounding(),
+                pool.getReplicasList(),
+                pool.getLastWaits(),
+                pool.hasMove(),
+                pool.getMove(),
+                pool.getLayoutVersion());
     }
 
     /** The replicas of which a commit takes a majority. */

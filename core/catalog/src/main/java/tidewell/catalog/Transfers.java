@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import tidewell.catalog.wire.FoundUnit;
 import tidewell.catalog.wire.PoolRow;
+import tidewell.catalog.wire.ReplicaReport;
 import tidewell.catalog.wire.UnitRow;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.log.Unit;
@@ -23,6 +24,9 @@ final class Transfers {
 
     private final Map<String, Confirmation> confirmations = new HashMap<>();
 
+    /** The retirement that each pool is waited for to log. Later ones must not put that off. */
+    private final Map<String, Long> awaited = new HashMap<>();
+
     void step(Draft draft, Census census) {
         var directory = draft.base().directory();
         var retiredSlots = new HashMap<String, Map<String, Integer>>();
@@ -30,8 +34,8 @@ final class Transfers {
             String name = pool.getSettings().getName();
             var confirmation = confirmations.get(name);
             if (confirmation == null) {
-                if (pool.getTransfers() > 0 && retirementsLogged(pool, census)) {
-                    confirmations.put(name, new Confirmation(directory.version(), census.nowMillis()));
+                if (pool.getTransfers() > 0) {
+                    confirm(pool, directory.version(), census);
                 }
             } else if (census.nowMillis() - confirmation.atMillis() >= QUIET_AFTER_MILLIS) {
                 confirmations.remove(name);
@@ -44,10 +48,16 @@ final class Transfers {
         }
     }
 
-    private static boolean retirementsLogged(PoolRow pool, Census census) {
-        return census.coordinator(pool)
-                .filter(report -> report.getEnrolmentVersion() >= pool.getRetirementVersion())
-                .isPresent();
+    private void confirm(PoolRow pool, long version, Census census) {
+        String name = pool.getSettings().getName();
+        long logged =
+                census.coordinator(pool).map(ReplicaReport::getEnrolmentVersion).orElse(-1L);
+        if (logged >= awaited.computeIfAbsent(name, _ -> pool.getRetirementVersion())) {
+            awaited.remove(name);
+            confirmations.put(
+                    name,
+                    new Confirmation(logged >= pool.getRetirementVersion() ? version : logged, census.nowMillis()));
+        }
     }
 
     private static void complete(

@@ -4,11 +4,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tidewell.catalog.wire.Founding;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Poll;
 import tidewell.catalog.wire.PoolRow;
+import tidewell.protocol.LogIds;
+import tidewell.protocol.Shards;
 
 /**
  * Who must have a change before it is confirmed. Pools and nodes go on without the catalog, by what they last heard, so
@@ -34,8 +37,7 @@ record Uptake(
         long slots = 0;
         for (String name : draft.concerned()) {
             PoolRow pool = next.poolRow(name).orElseThrow();
-            // One that has yet to be founded steers nothing.
-            if (pool.getFounding() == Founding.FOUNDED) {
+            if (maySteer(pool)) {
                 versions.put(name, pool.getDefinitionVersion());
                 slots = Math.max(slots, pool.getSlots());
             }
@@ -47,6 +49,13 @@ record Uptake(
                 version,
                 draft.versionForWitnesses(),
                 PATIENCE_MILLIS + slots / SLOTS_PER_MILLI);
+    }
+
+    /** That no founding has been heard of shows nothing. Only logs that await their ids are sure to take this change first. */
+    private static boolean maySteer(PoolRow pool) {
+        return pool.getFounding() == Founding.FOUNDED
+                || !IntStream.range(Shards.NONE, pool.getSettings().getShardsCount())
+                        .allMatch(log -> LogIds.isAwaited(pool.getSettings(), log));
     }
 
     /** Why the change must not even be stored: those who miss it would do what cannot be put right later. */
@@ -62,7 +71,7 @@ record Uptake(
                 .filter(name -> draft.base()
                         .directory()
                         .poolRow(name)
-                        .filter(pool -> pool.getFounding() == Founding.FOUNDED && !census.hearsCoordinator(pool))
+                        .filter(pool -> maySteer(pool) && !census.hearsCoordinator(pool))
                         .isPresent())
                 .findFirst()
                 .map(

@@ -1801,6 +1801,7 @@ components:
         process: {type: string}
         pools: {type: array, items: {type: string}}
         coordinates: {type: array, items: {type: string}}
+        may_coordinate: {type: array, items: {type: string}, description: "The pools of which the catalog cannot tell that."}
         only_replica_of: {type: array, items: {type: string}}
         load: {type: integer, format: int64}
         direct_sockets: {type: integer, format: int64}

@@ -23,6 +23,7 @@ import tidewell.input.Words;
  *
  * @param ready it is heard, and all its replicas have caught up
  * @param process changes when the node restarts
+ * @param mayCoordinate the pools of which the catalog cannot tell that
  * @param load the units that it replicates, with direct ones counting more
  */
 record NodeJson(
@@ -39,6 +40,7 @@ record NodeJson(
         @Nullable String process,
         List<String> pools,
         List<String> coordinates,
+        List<String> mayCoordinate,
         List<String> onlyReplicaOf,
         long load,
         long directSockets) {
@@ -102,7 +104,9 @@ record NodeJson(
             case "leaving" -> Optional.of("is leaving");
             case "draining" -> Optional.of("is draining").filter(_ -> !pools.isEmpty() || catalogMember);
             case "resting" ->
-                Optional.of("is handing over its pools").filter(_ -> !onlyReplicaOf.containsAll(coordinates));
+                Optional.of("is handing over its pools")
+                        .filter(_ ->
+                                !onlyReplicaOf.containsAll(coordinates) || !onlyReplicaOf.containsAll(mayCoordinate));
             default -> Optional.empty();
         };
     }
@@ -164,6 +168,7 @@ record NodeJson(
                 report.getHeard() ? Long.toHexString(report.getProcessId()) : null,
                 pools.stream().map(NodeJson::name).toList(),
                 report.getCoordinatesList(),
+                report.getMayCoordinateList(),
                 pools.stream()
                         .filter(pool -> pool.getReplicasCount() == 1)
                         .map(NodeJson::name)
