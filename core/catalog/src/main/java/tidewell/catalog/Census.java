@@ -8,11 +8,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tidewell.catalog.wire.Founding;
 import tidewell.catalog.wire.NodeReport;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Poll;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.ReplicaReport;
+import tidewell.protocol.ReplicatedLog;
 
 /**
  * What the catalog's leader has lately heard from each node.
@@ -57,9 +59,10 @@ record Census(
                 .collect(Collectors.toSet());
     }
 
-    /** No node is away that may soon be back, and should then have its part of what is placed now. */
-    boolean allRunOrAreDead(Directory directory) {
-        return directory.nodeRows().stream().map(NodeRow::getId).allMatch(node -> heard(node) || dead(node));
+    /** Enough nodes run to found its shards, and none is away that may soon be back and should then have its part of them. */
+    boolean allowsSplit(PoolRow pool, Directory directory) {
+        return homes(directory).size() >= pool.getWantedReplicas()
+                && directory.nodeRows().stream().map(NodeRow::getId).allMatch(node -> heard(node) || dead(node));
     }
 
     /** What a node has said of one group. */
@@ -130,6 +133,15 @@ record Census(
                 .findFirst();
     }
 
+    /** It is new, and waits for no node that is away. */
+    private boolean isStarting(PoolRow pool, int node) {
+        return pool.getReplicasList().stream().allMatch(this::heard)
+                && (pool.getFounding() != Founding.FOUNDED
+                        || report(pool, node)
+                                .filter(own -> own.getAwaitsCatalog() && own.getCoordinator() != ReplicatedLog.NOBODY)
+                                .isPresent());
+    }
+
     List<NodeReport> survey(Directory directory) {
         var byNode = new TreeMap<Integer, NodeReport.Builder>();
         for (var node : directory.nodeRows()) {
@@ -147,6 +159,9 @@ record Census(
             for (int node : Directory.hosts(pool)) {
                 var report = Objects.requireNonNull(byNode.get(node));
                 report.setReady(report.getReady() && ready(pool, node));
+                if (isStarting(pool, node)) {
+                    report.addStarting(pool.getSettings().getName());
+                }
                 if (report(pool, node)
                         .filter(own -> own.getCoordinator() == node)
                         .isPresent()) {

@@ -22,7 +22,9 @@ import tidewell.catalog.wire.Page;
 import tidewell.catalog.wire.Poll;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.Layout;
+import tidewell.protocol.LogIds;
 import tidewell.protocol.Shards;
+import tidewell.protocol.log.Shard;
 
 /** The nodes and pools at one version of the catalog: all of it but the units. Immutable. */
 public final class Directory {
@@ -161,6 +163,18 @@ public final class Directory {
     /** The shards that the pool has, or is about to get. A pool with one log counts as one. */
     public static int shardCount(PoolRow pool) {
         return Math.max(pool.getWantedShards(), new ShardTree(pool).buckets());
+    }
+
+    /** Nothing rests on it yet, and it may wait for long: a shard that has had no unit, or a new log that lacks a founder. */
+    public boolean isYetToServe(String log) {
+        return poolRow(log)
+                .filter(row -> row.getSettings().getShard().getStage() == Shard.Stage.WAITING
+                        || (row.getFounding() != Founding.FOUNDED
+                                && LogIds.isAwaited(row.getSettings())
+                                && row.getReplicasList().stream()
+                                        .anyMatch(node ->
+                                                nodeRow(node).orElseThrow().getSilentMs() > 0)))
+                .isPresent();
     }
 
     public static boolean isPool(PoolRow row) {

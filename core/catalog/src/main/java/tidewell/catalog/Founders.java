@@ -95,9 +95,12 @@ final class Founders {
         var homes = census.homes(directory);
         var next = new ArrayList<>(group.getReplicasList());
         next.removeAll(missing);
-        missing.forEach(_ ->
-                loads.bestHome(group, next, group.getReplicasCount(), homes).ifPresent(next::add));
-        if (next.size() < group.getReplicasCount()) {
+        // A removal may have lowered the number that is wanted, and left no spare.
+        int size = Math.min(group.getReplicasCount(), group.getWantedReplicas());
+        for (int lacking = size - next.size(); lacking > 0; lacking--) {
+            loads.bestHome(group, next, size, homes).ifPresent(next::add);
+        }
+        if (next.size() < size) {
             return;
         }
         var changed = draft.pool(group.getSettings().getName());

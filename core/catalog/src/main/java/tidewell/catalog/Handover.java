@@ -21,6 +21,9 @@ public final class Handover {
 
     private long committedMillis;
 
+    /** The last shard of which the pool's own log was seen to know that it waits no more. Until then no query reads it. */
+    private int knownToPool = Shards.NONE;
+
     public static boolean isUnderWay(ShardTree tree) {
         return Shards.isBeingSplit(tree.pool().getSettings());
     }
@@ -64,6 +67,9 @@ public final class Handover {
             step = shard;
             committedMillis = nowMillis;
         }
+        if (shard.getStage() != Shard.Stage.WAITING && epochs.apply(Shards.NONE).isPresent()) {
+            knownToPool = shard.getNumber();
+        }
         long waitedMillis = nowMillis - committedMillis;
         Shard.Builder next = shard.toBuilder();
         switch (shard.getStage()) {
@@ -96,7 +102,11 @@ public final class Handover {
                                             Math::max));
                 }
             }
-            case CLOSED -> next.setStage(Shard.Stage.OWNING);
+            case CLOSED -> {
+                if (knownToPool == shard.getNumber()) {
+                    next.setStage(Shard.Stage.OWNING);
+                }
+            }
             case OWNING, UNRECOGNIZED -> {}
         }
         return next.getStage() == shard.getStage() ? Optional.empty() : Optional.of(next.build());

@@ -151,7 +151,7 @@ final class PoolEditor {
         for (var edit : edits) {
             PoolRow pool = edited.poolRow(edit.getSettings().getName()).orElseThrow();
             int children = Splits.childrenDue(new ShardTree(pool));
-            if (children > 1 && !census.allRunOrAreDead(directory)) {
+            if (children > 1 && !census.allowsSplit(pool, directory)) {
                 tally.warn("pool %s gets its shards once every node runs"
                         .formatted(pool.getSettings().getName()));
             } else if (children > 1 && pool.getSlots() == 0) {

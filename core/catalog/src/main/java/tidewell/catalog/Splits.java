@@ -40,7 +40,7 @@ final class Splits {
 
     private static void splitIfDue(Draft draft, Census census, ShardTree tree) {
         int children = childrenDue(tree);
-        if (children == 1 || !census.allRunOrAreDead(draft.base().directory())) {
+        if (children == 1 || !census.allowsSplit(tree.pool(), draft.base().directory())) {
             return;
         }
         var directory = draft.directory();

@@ -17,7 +17,9 @@ import tidewell.dispatch.wire.Alarm;
 import tidewell.input.Words;
 import tidewell.node.api.AlarmView;
 import tidewell.planner.Figures;
+import tidewell.protocol.LogIds;
 import tidewell.protocol.Shards;
+import tidewell.protocol.log.Shard;
 
 /** Works out from the nodes' own words what is wrong with the cluster. */
 final class Diagnosis {
@@ -94,6 +96,15 @@ final class Diagnosis {
                         .thenComparingLong(it -> it.view().epoch()))
                 .map(Seen::view);
         long ready = seen.stream().filter(it -> it.view().ready()).count();
+        if (ready == 0 && LogIds.isAwaited(pool.settings())) {
+            found.add(new Finding(
+                    pool.settings().getShard().getStage() == Shard.Stage.WAITING ? Finding.WARNING : Finding.CRITICAL,
+                    "a new log starts only once all of nodes " + Text.list(pool.replicas())
+                            + " run, and the catalog has noted it",
+                    "That takes seconds. If this lasts, start the nodes that are down, or take them out with `tidewell nodes remove`.",
+                    List.of(pool.pool())));
+            return best;
+        }
         if (ready == 0) {
             found.add(Finding.critical(
                     pool.settings().hasShard()

@@ -94,7 +94,10 @@ public final class SelfCheck {
         List<HostedPool> hosted = pools.all();
         return (catalog.informed() || !hosted.isEmpty())
                 && !catalog.holdsBack()
-                && hosted.stream().allMatch(HostedPool::readyAndWhole);
+                && hosted.stream()
+                        .allMatch(pool -> pool.readyAndWhole()
+                                || catalog.directory()
+                                        .isYetToServe(pool.placement().pool()));
     }
 
     Strain strain() {

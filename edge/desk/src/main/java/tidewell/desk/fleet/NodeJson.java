@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Directory;
@@ -115,6 +117,9 @@ record NodeJson(
         var loads = new Loads(directory);
         var pools = new HashMap<Integer, List<PoolRow>>();
         var moves = new ArrayList<String>();
+        Set<String> starting = reports.stream()
+                .flatMap(report -> report.getStartingList().stream())
+                .collect(Collectors.toSet());
         for (var pool : directory.poolRows()) {
 
             Directory.hosts(pool)
@@ -125,6 +130,8 @@ record NodeJson(
             } else if (Lineups.counted(pool).size() != pool.getWantedReplicas()) {
                 moves.add("%s: has %d of %d replicas"
                         .formatted(name(pool), Lineups.counted(pool).size(), pool.getWantedReplicas()));
+            } else if (starting.contains(name(pool))) {
+                moves.add(name(pool) + ": starting");
             }
         }
         var nodes = reports.stream()

@@ -75,8 +75,10 @@ final class LiveRecord {
         return new RemoteLog(logs, shard).head(seal);
     }
 
+    /** One that waits has no record, and may have no log yet. It gets no unit until this log knows that it has stopped waiting. */
     private static List<String> shardsOf(LedgerView view) {
         return view.tail().settings().getShardsList().stream()
+                .filter(shard -> shard.getStage() != Shard.Stage.WAITING)
                 .map(shard -> Shards.group(view.head().pool(), shard.getNumber()))
                 .toList();
     }
@@ -165,6 +167,9 @@ final class LiveRecord {
             return view.tail().units();
         }
         var unsettled = HttpException.unavailable("units are on their way to the pool's shards: try again");
+        if (Shards.isBeingSplit(view.tail().settings())) {
+            throw unsettled;
+        }
         PoolRecord record = current(OptionalLong.of(0));
         var units = new ArrayList<Unit>();
         // Those that were split last have all the slots.
