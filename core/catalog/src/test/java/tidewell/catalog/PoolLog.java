@@ -32,7 +32,7 @@ final class PoolLog implements StateMachine {
             Disk disk,
             Clock clock,
             Loop loop,
-            Wire wire,
+            Wire wire, Pulse pulse,
             RandomGenerator random,
             History history) {
         this.node = node;
@@ -41,7 +41,7 @@ final class PoolLog implements StateMachine {
         this.random = random;
         var group = new RaftLog.Group(placement.pool(), node, placement.founders(), placement.joined(node));
         log = RaftLog.open(
-                group, disk, new Commons(null, Pulse.start(clock, loop, wire)), clock, loop, wire, this, random);
+                group, disk, new Commons(null, pulse), clock, loop, wire, this, random);
         log.reconcileMembers(placement.lineup());
     }
 

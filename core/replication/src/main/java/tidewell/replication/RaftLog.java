@@ -32,8 +32,13 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
      * @param founders the members that the group was created with: the same on every replica, for ever. The first is
      *     favoured as leader.
      * @param joined this replica was added after the founding, so it must never help to found the group again
-     */
-    public record Group(String name, int self, List<Integer> founders, boolean joined, Limits limits) {
+ * @param kind keeps apart the beats of two groups of one name
+ */ public record Group(String name, int self, List<Integer> founders, boolean joined, Limits limits, Kind kind) {
+public enum Kind { POOL, CATALOG }
+
+public Group(String name, int self, List<Integer> founders, boolean joined, Limits limits) { this(name, self, founders, joined, limits, Kind.POOL); }
+
+
         public Group(String name, int self, List<Integer> founders, boolean joined) {
             this(name, self, founders, joined, Limits.USUAL);
         }
@@ -42,7 +47,9 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
             this(name, self, founders, !founders.contains(self));
         }
 
-        boolean foundsAlone() {
+        public static Group ofCatalog(int self, List<Integer> founders, boolean joined) { return new Group("catalog", self, founders, joined, Limits.USUAL, Kind.CATALOG); }
+
+boolean foundsAlone() {
             return founders.equals(List.of(self));
         }
     }
