@@ -179,7 +179,8 @@ final class Engine implements RaftNodeExecutor, Transport {
             Neighbour.Arrival beat = tie.vouched();
             if (tie.side != Tie.Side.AWAITS && tie.isNews(beat)) {
                 presence.heard(tie.neighbour.node, beat.heardMillis());
-                roundTrip.is(beat.roundTripMillis());
+                if (beat.heardMillis() - beat.echoedMillis() < RoundTrip.ECHOED_FOR_MILLIS) { presence.echoed(tie.neighbour.node, beat.heardMillis()); }
+roundTrip.is(beat.roundTripMillis());
                 followers.answeredBeat(tie.neighbour.node, beat.echoMillis());
                 watchdog.vouchedFor(tie, beat);
             }
@@ -267,7 +268,7 @@ final class Engine implements RaftNodeExecutor, Transport {
         }
         Predicate<Integer> current =
                 member -> followers.matchIndex(member) >= Math.max(1, state.commitIndex() - CURRENT_WITHIN_ENTRIES);
-        new Membership(group.self(), roster(), wanted, presence::alive, current, this::dead)
+        new Membership(group.self(), roster(), wanted, presence::listens, current, this::dead)
                 .next()
                 .ifPresent(step -> {
                     switch (step) {
@@ -282,7 +283,7 @@ final class Engine implements RaftNodeExecutor, Transport {
 
     private boolean dead(int member) {
         return presence.refuses(member)
-                || (followers.unansweredMillis(member, time.runMillis()) >= ABSENT_MILLIS && !presence.alive(member));
+                || (followers.unansweredMillis(member, time.runMillis()) >= ABSENT_MILLIS && !presence.listens(member));
     }
 
     /** Its vote has been committed, and has not been taken away since. */

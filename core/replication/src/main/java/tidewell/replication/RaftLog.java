@@ -468,6 +468,7 @@ boolean foundsAlone() {
         }
         newestLineup = Math.max(newestLineup, envelope.getLineupVersion());
         presence.heard(node, time.runMillis());
+if (envelope.hasEchoMs()) { presence.echoed(node, time.runMillis()); }
         roundTrip.heard(node, envelope);
         rollCall.heard(node, envelope.getLineupVersion());
         deadlock.heard(node);

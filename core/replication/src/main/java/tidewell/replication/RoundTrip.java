@@ -14,7 +14,7 @@ final class RoundTrip {
     private static final long MOST_MILLIS = 1_500;
 
     /** Clocks drift apart, so an older reading is not echoed. */
-    private static final long ECHOED_FOR_MILLIS = 10_000;
+    static final long ECHOED_FOR_MILLIS = 10_000;
 
     private record Reading(long theirMillis, long heardMillis) {}
 
