@@ -32,7 +32,8 @@ final class PoolLog implements StateMachine {
             Disk disk,
             Clock clock,
             Loop loop,
-            Wire wire, Pulse pulse,
+            Wire wire,
+            Pulse pulse,
             RandomGenerator random,
             History history) {
         this.node = node;
@@ -40,8 +41,7 @@ final class PoolLog implements StateMachine {
         this.placement = placement;
         this.random = random;
         var group = new RaftLog.Group(placement.pool(), node, placement.founders(), placement.joined(node));
-        log = RaftLog.open(
-                group, disk, new Commons(null, pulse), clock, loop, wire, this, random);
+        log = RaftLog.open(group, disk, new Commons(null, pulse), clock, loop, wire, this, random);
         log.reconcileMembers(placement.lineup());
     }
 

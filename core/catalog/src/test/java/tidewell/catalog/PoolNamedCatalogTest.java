@@ -14,7 +14,8 @@ class PoolNamedCatalogTest {
         var cluster = new Cluster(root, 3, 1);
         cluster.realLogs = true;
         cluster.onePulse = true;
-        cluster.insist(0, CatalogRequest.newBuilder().setPools(PoolEdits.newBuilder().addEdits(Edits.pool("catalog", 1000))));
+        cluster.insist(
+                0, CatalogRequest.newBuilder().setPools(PoolEdits.newBuilder().addEdits(Edits.pool("catalog", 1000))));
         cluster.run(10_000);
 
         cluster.kill(0);

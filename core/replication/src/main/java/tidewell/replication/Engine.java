@@ -81,6 +81,7 @@ final class Engine implements RaftNodeExecutor, Transport {
     private final Elections elections;
     private final Followers followers;
     private final Watchdog watchdog;
+    private final Loans loans;
     private @Nullable RaftGroupMembers rosterSource;
     private Roster roster = Roster.getDefaultInstance();
     private int heldMessages;
@@ -119,6 +120,7 @@ final class Engine implements RaftNodeExecutor, Transport {
                 sendWhenDurable(to, request);
             }
         });
+        loans = new Loans(store, time);
         watchdog = new Watchdog(node, elections, followers, parts, random);
     }
 
@@ -167,6 +169,32 @@ final class Engine implements RaftNodeExecutor, Transport {
         }
     }
 
+    /** A sole voter lends nothing, since no other log may hold more than its disk. */
+    void lend(int asker, LogEnd theirs) {
+        if (state.leader() == null && state.leaderElectionQuorumSize() > 1) {
+            loans.offer(asker, theirs, state.log(), state.commitIndex()).ifPresent(loan -> post.send(asker, loan));
+        }
+    }
+
+    /** MicroRaft takes entries only from a leader, so the lender passes for one during this call. */
+    void borrow(int lender, Envelope loan) {
+        if (state.leader() != null
+                || state.role() == RaftRole.CANDIDATE
+                || elections.reachesFloor()
+                || !Envelopes.position(loan).equals(last())
+                || loan.getEntriesList().getLast().getTerm() > state.term()) {
+            return;
+        }
+        Envelope append = loan.toBuilder()
+                .setTerm(state.term())
+                .setAppendWithCommitIndex(loan.getLoanWithCommitIndex())
+                .build();
+        replyUnwanted = true;
+        node.handle(Messages.unwrap(group.name(), new Peer(lender), append));
+        replyUnwanted = false;
+        node.leader(null);
+    }
+
     /** Catches up on the beats that have come since the last step. */
     void beginStep() {
         ties.forEachRetired(tie -> {
@@ -179,8 +207,10 @@ final class Engine implements RaftNodeExecutor, Transport {
             Neighbour.Arrival beat = tie.vouched();
             if (tie.side != Tie.Side.AWAITS && tie.isNews(beat)) {
                 presence.heard(tie.neighbour.node, beat.heardMillis());
-                if (beat.heardMillis() - beat.echoedMillis() < RoundTrip.ECHOED_FOR_MILLIS) { presence.echoed(tie.neighbour.node, beat.heardMillis()); }
-roundTrip.is(beat.roundTripMillis());
+                if (beat.heardMillis() - beat.echoedMillis() < RoundTrip.ECHOED_FOR_MILLIS) {
+                    presence.echoed(tie.neighbour.node, beat.heardMillis());
+                }
+                roundTrip.is(beat.roundTripMillis());
                 followers.answeredBeat(tie.neighbour.node, beat.echoMillis());
                 watchdog.vouchedFor(tie, beat);
             }

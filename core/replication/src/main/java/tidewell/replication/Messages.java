@@ -69,8 +69,12 @@ final class Messages {
                 .setAppendWithCommitIndex(m.getCommitIndex())
                 .setFlow(m.getFlowControlSequenceNumber())
                 .setQuery(m.getQuerySequenceNumber());
+        return withBatch(envelope, m.getLogEntries());
+    }
+
+    static Envelope.Builder withBatch(Envelope.Builder envelope, List<LogEntry> entries) {
         long bytes = 0;
-        for (LogEntry entry : m.getLogEntries()) {
+        for (LogEntry entry : entries) {
             LogItem item = Codec.item(entry);
             envelope.addEntries(item);
             bytes += item.getPayload().size();

@@ -21,7 +21,7 @@ final class Presence {
     private final RaftTime time;
     private final Map<Integer, Long> heardMillis = new TreeMap<>();
     private final Map<Integer, Long> echoedMillis = new HashMap<>();
-private final Map<Integer, Refusals> refusals = new HashMap<>();
+    private final Map<Integer, Refusals> refusals = new HashMap<>();
 
     Presence(RaftTime time) {
         this.time = time;
@@ -44,12 +44,17 @@ private final Map<Integer, Refusals> refusals = new HashMap<>();
     }
 
     /** It has shown that it had lately heard this node. */
-void echoed(int node, long atMillis) { echoedMillis.merge(node, atMillis, Math::max); }
+    void echoed(int node, long atMillis) {
+        echoedMillis.merge(node, atMillis, Math::max);
+    }
 
-/** One that only sends is of no more use as a member than one that is silent. */
-boolean listens(int node) { Long echoed = echoedMillis.get(node); return echoed != null && time.runMillis() - echoed <= ALIVE_MILLIS; }
+    /** One that only sends is of no more use as a member than one that is silent. */
+    boolean listens(int node) {
+        Long echoed = echoedMillis.get(node);
+        return echoed != null && time.runMillis() - echoed <= ALIVE_MILLIS;
+    }
 
-List<Integer> alive() {
+    List<Integer> alive() {
         return heardMillis.keySet().stream().filter(this::alive).toList();
     }
 

@@ -32,12 +32,17 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
      * @param founders the members that the group was created with: the same on every replica, for ever. The first is
      *     favoured as leader.
      * @param joined this replica was added after the founding, so it must never help to found the group again
- * @param kind keeps apart the beats of two groups of one name
- */ public record Group(String name, int self, List<Integer> founders, boolean joined, Limits limits, Kind kind) {
-public enum Kind { POOL, CATALOG }
+     * @param kind keeps apart the beats of two groups of one name
+     */
+    public record Group(String name, int self, List<Integer> founders, boolean joined, Limits limits, Kind kind) {
+        public enum Kind {
+            POOL,
+            CATALOG
+        }
 
-public Group(String name, int self, List<Integer> founders, boolean joined, Limits limits) { this(name, self, founders, joined, limits, Kind.POOL); }
-
+        public Group(String name, int self, List<Integer> founders, boolean joined, Limits limits) {
+            this(name, self, founders, joined, limits, Kind.POOL);
+        }
 
         public Group(String name, int self, List<Integer> founders, boolean joined) {
             this(name, self, founders, joined, Limits.USUAL);
@@ -47,9 +52,11 @@ public Group(String name, int self, List<Integer> founders, boolean joined, Limi
             this(name, self, founders, !founders.contains(self));
         }
 
-        public static Group ofCatalog(int self, List<Integer> founders, boolean joined) { return new Group("catalog", self, founders, joined, Limits.USUAL, Kind.CATALOG); }
+        public static Group ofCatalog(int self, List<Integer> founders, boolean joined) {
+            return new Group("catalog", self, founders, joined, Limits.USUAL, Kind.CATALOG);
+        }
 
-boolean foundsAlone() {
+        boolean foundsAlone() {
             return founders.equals(List.of(self));
         }
     }
@@ -324,8 +331,11 @@ boolean foundsAlone() {
         }
         // One that is behind asks round after round, so the answers of those that run are always on their way.
         return rollCall.mustAsk()
-                ? rollCall.waitingFor().stream()
-                        .filter(node -> !presence.alive(node))
+                ? Stream.concat(
+                                rollCall.waitingFor().stream().filter(node -> !presence.alive(node)),
+                                rollCall.stuckAhead().stream())
+                        .distinct()
+                        .sorted()
                         .toList()
                 : deadlock.lostVoters(engine, wanted);
     }
@@ -468,7 +478,9 @@ boolean foundsAlone() {
         }
         newestLineup = Math.max(newestLineup, envelope.getLineupVersion());
         presence.heard(node, time.runMillis());
-if (envelope.hasEchoMs()) { presence.echoed(node, time.runMillis()); }
+        if (envelope.hasEchoMs()) {
+            presence.echoed(node, time.runMillis());
+        }
         roundTrip.heard(node, envelope);
         rollCall.heard(node, envelope.getLineupVersion());
         deadlock.heard(node);
@@ -484,6 +496,14 @@ if (envelope.hasEchoMs()) { presence.echoed(node, time.runMillis()); }
                     rollCall.excuse(node, envelope.getAskWithNonce());
                 } else {
                     rollCall.answer(node, envelope.getAskWithNonce());
+                }
+                if (engine != null) {
+                    engine.lend(node, envelope.getLogEnd());
+                }
+            }
+            case LOAN_WITH_COMMIT_INDEX -> {
+                if (engine != null && !rollCall.beyondRepair()) {
+                    engine.borrow(node, envelope);
                 }
             }
             case STANDING -> {

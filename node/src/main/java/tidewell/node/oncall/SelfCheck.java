@@ -278,7 +278,7 @@ public final class SelfCheck {
             case WORD_FOR_DISK ->
                 found.add(Finding.warning(
                         self + " has restarted, and takes no part in " + of + " until it hears from " + nodes,
-                        "Bring them back. If that cannot be, and this node's disk was neither replaced nor restored, run `"
+                        "Bring them back, with disks that take writes. If that cannot be, and this node's disk was neither replaced nor restored, run `"
                                 + vouch + "`.",
                         pools));
             case WORD_FOR_DAMAGE ->
