@@ -23,6 +23,7 @@ public final class NodeCommand implements Subcommand, Callable<Integer> {
         try (var _ = StartWatch.ofThisProcess()) {
             config = NodeConfig.read(file);
         }
+        NativeLibraries.load(config.data());
         FirstStart.awaitOtherNodes(config, LoggerFactory.getLogger(Node.class)::warn);
         WarmUp.before(config);
         try (var _ = StartWatch.ofThisProcess()) {

@@ -16,16 +16,18 @@ public final class Compression {
 
     private Compression() {}
 
-    /** Loads zstd through the temporary folder, or through this one if that is missing, full or {@code noexec}. */
-    public static void load(Path spareFolder) {
+    /** Loads zstd through the temporary folder, or through this one if that is missing, full or {@code noexec}. True if it took this one. */
+    public static boolean load(Path spareFolder) {
         try {
             Native.load();
+            return false;
         } catch (LinkageError | RuntimeException first) {
             try {
                 System.setProperty(
                         FOLDER_PROPERTY,
                         Durable.createFolder(spareFolder).toAbsolutePath().toString());
                 Native.load();
+                return true;
             } catch (IOException | LinkageError | RuntimeException second) {
                 throw new InputException(
                         "the record needs zstd, whose native library loads neither from the temporary folder "

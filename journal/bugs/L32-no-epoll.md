@@ -1,0 +1,13 @@
+# L32: With a `noexec` temporary folder, a change that was given up undid a confirmed one
+
+Found by: a tester of the libraries.
+
+**Showed.** A request lay in a paused node's socket. Another node confirmed a later one, and the first was then made.
+
+**Cause.** Netty could not load its epoll library, and used the JDK's sockets in silence. Those do not tell how long data has waited, so every request had age zero.
+
+**Fix.** Where zstd needs the data folder to load its library, Netty is given that folder too.
+
+**Test.** `NativeLibrariesTest`, with a temporary folder that is a file.
+
+**Cost.** None. On a system for which Netty has no epoll at all, a request with no ticket and no TLS still has age zero.
