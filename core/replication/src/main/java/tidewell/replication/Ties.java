@@ -25,7 +25,7 @@ final class Ties {
         this.pulse = pulse;
         this.sleeper = sleeper;
         self = group.self();
-        groupDigest = group.name().chars().asLongStream().reduce(group.kind().ordinal(), Ties::digest);
+        groupDigest = (group.kind() + " " + group.name()).chars().asLongStream().reduce(0, Ties::digest);
     }
 
     /** SplitMix64's step and finaliser. */
