@@ -8,8 +8,8 @@
 | --- | --- |
 | They are of the cluster's authority | An operator's revoked certificate would hold again under an older list. |
 | They are of the authority whose list has them | An admin may have posted the same number for another, and an authority could revive a certificate by listing its number. |
-| They count for every authority, for good | Nothing lapses, but an operator who joins later and counts from 1000 is locked out. |
-| **That, but one that a list explains at the upgrade counts only for the authorities of that day** | Done. |
+| **They count for every authority, for good** | Done. Nothing lapses. An operator who joins later needs certificates with other numbers. |
+| That, but one that a list explains at the upgrade counts only for the authorities of that day | Built first. A tester showed that it revives a certificate whose authority was out of `ca.pem` on that day. |
 
 ## An authority that the table does not name
 

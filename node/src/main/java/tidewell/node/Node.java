@@ -143,7 +143,7 @@ public final class Node implements AutoCloseable {
     }
 
     private static Credentials credentials(NodeConfig config, Path folder, RevokedSerials revoked) {
-        Credentials credentials = revoked.load(folder);
+        Credentials credentials = Credentials.load(folder, revoked.stored());
         Identity wanted = Identity.node(config.self().id());
         String found = credentials
                 .own()

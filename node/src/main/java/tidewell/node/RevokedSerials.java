@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.input.Durable;
-import tidewell.web.identity.Credentials;
 import tidewell.web.identity.Distrust;
 import tidewell.web.identity.Revocation;
 
@@ -21,19 +20,18 @@ import tidewell.web.identity.Revocation;
 final class RevokedSerials {
     private static final String FILE = "revoked.txt";
     private static final String HEADER = "tidewell-revoked 2";
-    private static final String HEADER_WITHOUT_ISSUERS = "tidewell-revoked 1";
     private static final String CONFINED = "confined ";
     private static final Logger LOG = LoggerFactory.getLogger(RevokedSerials.class);
 
     private final Path file;
     private Distrust stored = Distrust.NONE;
-    private boolean lacksIssuers;
+    private boolean outdated;
 
     RevokedSerials(Path data) {
         file = data.resolve(FILE);
         try {
             List<String> lines = Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
-            lacksIssuers = lines.contains(HEADER_WITHOUT_ISSUERS);
+            outdated = !lines.isEmpty() && !lines.contains(HEADER);
             stored = new Distrust(
                     lines.stream()
                             .flatMap(line -> Revocation.parse(line).stream())
@@ -51,14 +49,8 @@ final class RevokedSerials {
         return stored;
     }
 
-    /** The identity in this folder, which refuses all that is stored. */
-    Credentials load(Path tls) {
-        return Credentials.load(
-                tls, lacksIssuers ? Distrust.of(Credentials.attributed(stored.revoked(), tls)) : stored);
-    }
-
     void store(Distrust distrust) {
-        if (distrust.equals(stored) && !lacksIssuers) {
+        if (distrust.equals(stored) && !outdated) {
             return;
         }
         String text = Stream.concat(
@@ -70,7 +62,7 @@ final class RevokedSerials {
         try {
             Durable.write(file.resolveSibling(FILE + ".new"), text.getBytes(StandardCharsets.US_ASCII), file);
             stored = distrust;
-            lacksIssuers = false;
+            outdated = false;
         } catch (IOException problem) {
             LOG.warn("{} cannot be written, which is tried again later: {}", file, problem.toString());
         }

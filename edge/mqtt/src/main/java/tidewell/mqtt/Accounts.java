@@ -2,6 +2,7 @@ package tidewell.mqtt;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import tidewell.web.identity.Identity;
 import tidewell.web.identity.Role;
 
@@ -12,6 +13,9 @@ import tidewell.web.identity.Role;
 final class Accounts {
     /** A connection's place pays for this much, which is enough for one pool and one of its shards. */
     private static final int PREPAID_BYTES = 4 << 10;
+
+    /** Thousands of units with an account each would leave no room for a maker. */
+    private static final Identity ALL_UNITS = new Identity(Role.UNIT, "", Set.of());
 
     private final Map<Identity, Long> bytesByClient = new HashMap<>();
     private long freeBytes;
@@ -44,13 +48,12 @@ final class Accounts {
         private boolean closed;
 
         Account(Identity client) {
-            this.client = client;
+            this.client = client.role() == Role.UNIT ? ALL_UNITS : client;
         }
 
         /** False if there is no room. */
         synchronized boolean charge(long bytes) {
-            // A unit has few connections and pools, and thousands of them would leave no room for a maker.
-            if (closed || client.role() == Role.UNIT) {
+            if (closed) {
                 return true;
             }
             keptBytes += bytes;

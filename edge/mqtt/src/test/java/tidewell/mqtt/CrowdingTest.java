@@ -63,6 +63,19 @@ class CrowdingTest {
     }
 
     @Test
+    void allUnitsTogetherHaveOneShare() {
+        var host = new Bench();
+        var server = new Server(host, host::nowMillis, 100_000);
+        for (int unit = 0; unit < 100; unit++) {
+            host.identity = new Identity(Role.UNIT, "u" + unit, Set.of());
+            naming(client(server), 4);
+        }
+
+        assertThat(host.complaints).hasSizeBetween(45, 55);
+        assertThat(naming(client(server), 1).channel.isOpen()).isTrue();
+    }
+
+    @Test
     void namesThatADeviceInventsLeaveItsBridgeItsPools() {
         var host = new Bench();
         Bench bridge = naming(bridge(host), 2 * Allowance.CLOUD.maxPools());

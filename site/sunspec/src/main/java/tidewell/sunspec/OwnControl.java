@@ -128,13 +128,14 @@ final class OwnControl {
             fromWatts = watts;
             fromMeterWatts = meterWatts;
         }
-        if (resting || signBefore != trial.importSign()) {
+        if (signBefore != trial.importSign() || Double.isNaN(lastingHouseWatts)) {
             houseWatts = lastingHouseWatts = fromWatts + trial.importSign() * fromMeterWatts;
-        } else if (showsItsHouse()) {
+        } else if (resting || showsItsHouse()) {
             var range = lately.stream().mapToDouble(Seen::watts).summaryStatistics();
-            houseWatts = Math.clamp(houseWatts, range.getMin() + importWatts(), range.getMax() + importWatts());
-            if (lastingHouseWatts < range.getMin() + importWatts()
-                    || lastingHouseWatts > range.getMax() + importWatts()) {
+            double leastWatts = range.getMin() + importWatts();
+            double mostWatts = range.getMax() + importWatts();
+            houseWatts = Math.clamp(houseWatts, leastWatts, mostWatts);
+            if (lastingHouseWatts < leastWatts || lastingHouseWatts > mostWatts) {
                 var agreed = houseLately.stream().mapToDouble(Seen::watts).summaryStatistics();
                 agreed.accept(nowMillis - shownSinceMillis < Delivery.ASTRAY_MILLIS ? lastingHouseWatts : houseWatts);
                 lastingHouseWatts = Math.clamp(lastingHouseWatts, agreed.getMin(), agreed.getMax());
@@ -203,7 +204,7 @@ final class OwnControl {
 
     /** Its battery may serve a house that no meter shows. */
     boolean isUnseen() {
-        return !word.is(Control.NONE) && Double.isNaN(meterWatts);
+        return !word.is(Control.NONE) && Double.isNaN(liveMeterWatts());
     }
 
     boolean meterIsStill() {

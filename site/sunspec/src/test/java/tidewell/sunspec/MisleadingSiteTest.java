@@ -82,6 +82,33 @@ class MisleadingSiteTest {
     }
 
     @Test
+    void norDoesOneInWhichALoadBegins() {
+        Bench bench = followed(3_500);
+        bench.keep(2_000, 4_000);
+        bench.pass(14_000);
+        site.meter = (_, _) -> -20_000;
+        bench.pass(500);
+        bench.command(2_000, 4_000);
+        bench.pass(500);
+        site.meter = (house, inverter) -> house - inverter;
+        bench.keep(2_000, 4_000);
+
+        assertThat(bench.latestBatteryWatts(4_400)).allMatch(watts -> Math.abs(watts - 2_400) < 40);
+    }
+
+    @Test
+    void recordsAreMarkedBesideAMeterThatStandsStill() {
+        site.noiseWatts = 0;
+        site.meter = (_, _) -> 0;
+        Bench bench = Bench.ready(device);
+        bench.keep(1_000, 6_000);
+
+        assertThat(bench.journal.records())
+                .isNotEmpty()
+                .allMatch(record -> record.getCounters().getBridged());
+    }
+
+    @Test
     void aMeterWhoseModelComesLateIsFound() {
         var gateway = new ModelledInverter();
         var options = new Options(5_000, true, false, Options.Control.STEADY, 4_000, 9_000);

@@ -3,16 +3,13 @@ package tidewell.web.identity;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
 import java.io.File;
-import java.math.BigInteger;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.Executor;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -113,21 +110,6 @@ public final class Credentials {
     /** All that was ever ruled out here. */
     public Distrust distrust() {
         return keys.trust().distrust();
-    }
-
-    /**
-     * Finds issuers for numbers that were stored without. One that a list in the folder has may also have been meant for
-     * any other authority there, but not for one that comes later. Any other number stays revoked for all.
-     */
-    public static Set<Revocation> attributed(Set<Revocation> numbers, Path folder) {
-        Trust trust = load(folder).keys.trust();
-        Set<BigInteger> listed =
-                trust.distrust().revoked().stream().map(Revocation::serial).collect(Collectors.toSet());
-        return numbers.stream()
-                .flatMap(number -> listed.contains(number.serial())
-                        ? trust.issuers().all().stream().map(it -> new Revocation(it.key(), number.serial()))
-                        : Stream.of(number))
-                .collect(Collectors.toSet());
     }
 
     public Instant expiry() {

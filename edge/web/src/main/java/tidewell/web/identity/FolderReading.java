@@ -50,6 +50,7 @@ final class FolderReading {
         Distrust distrust = before.distrust().and(also).and(listed(named, before.issuers()));
         X509Certificate wanted = found.map(Own::certificate).orElse(before.own());
         IdentityTable table = attempt(() -> IdentityTable.read(folder, wanted, named.certificates()))
+                .or(() -> attempt(() -> IdentityTable.read(folder, wanted, named.certificates(), before.table())))
                 .orElse(before.table());
         var whole = new Trust(before.own(), named, table, distrust);
         Optional<Own> fit = found.flatMap(it -> attempt(() -> checkedSuccessor(it, whole)));

@@ -50,14 +50,20 @@ record IdentityTable(Map<String, Map<String, Identity>> byIssuer) {
     }
 
     static IdentityTable read(Path folder, X509Certificate own, List<X509Certificate> authorities) {
+        return read(folder, own, authorities, NONE);
+    }
+
+    /** It may also name the earlier table's authorities, since the mistake may be that of {@code ca.pem}. */
+    static IdentityTable read(
+            Path folder, X509Certificate own, List<X509Certificate> authorities, IdentityTable earlier) {
         var table = new IdentityTable(new HashMap<>());
         if (Files.exists(folder.resolve(FILE))) {
-            Table.read(folder.resolve(FILE), COLUMNS.subList(0, 4), row -> table.add(row, own, authorities));
+            Table.read(folder.resolve(FILE), COLUMNS.subList(0, 4), row -> table.add(row, own, authorities, earlier));
         }
         return table;
     }
 
-    private void add(Table row, X509Certificate own, List<X509Certificate> authorities) {
+    private void add(Table row, X509Certificate own, List<X509Certificate> authorities, IdentityTable earlier) {
         Headings.refuseUnread(row, COLUMNS, List.of(), _ -> "Or begin its heading with note_.");
         String issuer = principal(row, "issuer");
         if (issuer.equals(asText(own.getIssuerX500Principal()))) {
@@ -67,7 +73,7 @@ record IdentityTable(Map<String, Map<String, Identity>> byIssuer) {
                 .map(X509Certificate::getSubjectX500Principal)
                 .map(IdentityTable::asText)
                 .toList();
-        if (!trusted.contains(issuer)) {
+        if (!trusted.contains(issuer) && !earlier.byIssuer.containsKey(issuer)) {
             throw row.error(
                     "issuer",
                     "this authority is not in " + KeySet.AUTHORITIES + ", which has " + trusted + ". Add it there.");

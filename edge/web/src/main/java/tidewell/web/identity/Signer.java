@@ -54,7 +54,7 @@ record Signer(X509Certificate certificate, PrivateKey key) {
     }
 
     static boolean made(X509Certificate authority) {
-        return authority.getSubjectX500Principal().getName().startsWith(NAME_START);
+        return authority.getSubjectX500Principal().getName().matches(NAME_START + "[0-9a-f]{16}");
     }
 
     static Signer create() throws GeneralSecurityException, IOException {

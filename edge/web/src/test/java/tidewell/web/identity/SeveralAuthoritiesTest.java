@@ -91,7 +91,7 @@ class SeveralAuthoritiesTest {
         north.revoked.add(FIRST);
         trust(north, south);
         var stored = new Serials(List.of("1000", "7"), null).revocations();
-        node = Credentials.load(folder, Distrust.of(Credentials.attributed(stored, folder)));
+        node = Credentials.load(folder, Distrust.of(stored));
         north.revoked.clear();
         var later = new Grid("CN=East");
         trust(north, south, later);
@@ -99,7 +99,7 @@ class SeveralAuthoritiesTest {
         assertThat(who(north.scada())).isEmpty();
         assertThat(who(south.scada())).isEmpty();
         assertThat(who(later.issue("CN=scada", BigInteger.valueOf(7), 365))).isEmpty();
-        assertThat(who(later.scada())).isPresent();
+        assertThat(who(later.scada())).isEmpty();
     }
 
     @ParameterizedTest
@@ -128,6 +128,17 @@ class SeveralAuthoritiesTest {
 
         assertThat(who(north.scada())).isEmpty();
         assertThat(who(south.scada())).isPresent();
+    }
+
+    @Test
+    void norDoesAnAuthorityThatHasGoneMissing() throws Exception {
+        trust(north, south);
+        put(KeySet.AUTHORITIES, ownAuthority + north.pem());
+        node.refresh();
+        put(IdentityTable.FILE, HEADER + south.row());
+        node.refresh();
+
+        assertThat(who(north.scada())).isEmpty();
     }
 
     @Test
