@@ -12,6 +12,7 @@ A receipt answers the list of the boot that it goes to (`DueReceipts`). A record
 
 A tester of this fix found two more ways. The spare's receipt could reach the controller that had just been put back, so receipts now name their boot, and agents ignore another's.
 And a unit could call its own record last heard, and rewrite it later, so nodes clear that flag in what they are sent.
+The same tester showed that a leader may have missed the spare, and that judging a command by the nearest later record, and not by the first in the log, broke exports of 0.6.0. That was taken back.
 
 **Test.** `AReceiptMeansStoredTest`, `AgentTest`, `LateRecordsTest`.
 

@@ -6,7 +6,7 @@ Found by: a tester of the record.
 
 **Cause.** A segment aged by its last revision, and one without any by the last before it. A statement took a revision that was past retention for one with no order.
 
-**Fix.** A segment [ages by the next revisions](../decisions/age-of-a-segment.md) (`Shelf`), whichever release sealed it. Where the order or the schedule of a time is already gone, its cells are empty (`Overrides`, `PoolDay`).
+**Fix.** A segment [ages by the next revisions](../decisions/age-of-a-segment.md) (`Shelf`), whichever release sealed it. Where the order or the schedule of a time is already gone, its cells are empty (`Overrides`, `PoolDay`). A day in which a target that is gone may have stood is refused.
 
 **Test.** `LongRestTest`.
 

@@ -48,6 +48,9 @@ final class RecordQueue {
     private final PoolState state;
     private final Ledger ledger;
     private final BootChanges boots;
+    /** Until then this replica may have been paused or cut off, and so have missed a boot. */
+    private final long termBeganStamp;
+
     private final RecordsUnderWay underWay = new RecordsUnderWay();
     private final Map<Integer, Long> overdrawnMillis = new HashMap<>();
     private final Map<Tenure, Long> queuedOfFormer = new HashMap<>();
@@ -61,6 +64,7 @@ final class RecordQueue {
     RecordQueue(PoolState state, Ledger ledger, BootChanges boots) {
         this.ledger = ledger;
         this.boots = boots;
+        termBeganStamp = state.lastStamp();
         this.state = state;
     }
 
@@ -173,6 +177,7 @@ final class RecordQueue {
                         && source == Source.UNIT
                         && maker.equals(FormerMakers.BY_STAMP)
                         && stamp > Math.max(queuedThrough[slot], state.storedThrough(slot))
+                        && mark > termBeganStamp
                         && boots.noneBetween(slot, mark, stamp));
         Counted.of(record).addTo(entry);
         raiseMark(slot, stamp, maker);

@@ -105,6 +105,26 @@ class AReceiptMeansStoredTest {
     }
 
     @Test
+    void norDoesALeaderThatWasCutOffWhileTheSpareServed() {
+        serve(controller, 3);
+        controller.report(3);
+        bench.run(1_200);
+        bench.node(2).cutOff = true;
+        serve(spare, 1);
+        serve(controller, 1);
+        bench.run(3_000);
+        bench.node(2).cutOff = false;
+        bench.run(500);
+        bench.elect(2);
+        bench.run(500);
+        controller.report(5);
+        bench.run(1_200);
+
+        assertThat(storedEpochs()).containsExactly(3L, 5L);
+        assertThat(spare.send(firstOfBoot(4)).receiptEpochs()).isEmpty();
+    }
+
+    @Test
     void aClosedRecordIsStoredThoughTheOpenOneHasStoodInForIt() {
         serve(controller, 1);
         var record = DeliveryRecord.newBuilder()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +27,22 @@ class LateRecordsTest {
         return books.rows(Document.COMMANDS).stream()
                 .map(row -> row.getOrDefault(name, ""))
                 .toList();
+    }
+
+    /** Sealed exports have judged so, and are checked by making them again. */
+    @Test
+    void theFirstInTheLogShowsTheFateOfASealedCommand() {
+        var books = new Books(root, Books.POOL, "Ada");
+        books.command(1, 0, 3_000, 1_000);
+        books.replicas.sealAll();
+        books.command(2, 2_000, 3_000, 1_000);
+        books.command(3, 4_000, 3_000, 1_000);
+        books.replicas.sealAll();
+        books.report(0, 3, 1_000, 2_000, true);
+        books.report(0, 2, 1_000, 2_000, false);
+        books.replicas.sealAll();
+
+        assertThat(column(books, "outcome")).containsExactly("unheard", "applied", "applied");
     }
 
     @ParameterizedTest

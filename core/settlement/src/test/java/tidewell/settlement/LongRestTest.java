@@ -1,6 +1,7 @@
 package tidewell.settlement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
@@ -160,7 +161,7 @@ class LongRestTest {
 
     private Books tradedDuringAStop(boolean sealedBeforeTheRest) {
         var books = new Books(root, soldForAnHour(0), "Ada");
-        stop(books, -20 * HOUR);
+        stop(books, -40 * HOUR);
         books.replicas.pass(3_000);
         if (sealedBeforeTheRest) {
             books.replicas.sealAll();
@@ -173,7 +174,7 @@ class LongRestTest {
     }
 
     @Test
-    void aTargetThatStandsThroughAnOutageIsRequestedAfterMidnightToo() {
+    void aTargetThatStandsThroughAnOutageIsRequestedAfterMidnightToo() throws IOException {
         var books = new Books(
                 root, Books.POOL.toBuilder().setKeepTargetMs((int) (2 * HOUR)).build(), "Ada");
         books.revise(Books.epoch(1, -9 * HOUR)
@@ -189,5 +190,8 @@ class LongRestTest {
 
         assertThat(books.sum(Document.STATEMENT, "requested_up_kwh")).isCloseTo(80, within(1e-3));
         assertThat(books.sum(Document.STATEMENT, "shortfall_kwh")).isCloseTo(77.6, within(0.1));
+
+        books.replicas.folder(2).cutToStub(books.replicas.view(2).link(1));
+        assertThatThrownBy(() -> books.rows(Document.STATEMENT)).hasMessageContaining("past retention");
     }
 }

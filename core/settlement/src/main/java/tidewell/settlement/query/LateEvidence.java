@@ -57,7 +57,7 @@ final class LateEvidence {
         return List.copyOf(bySegment.values());
     }
 
-    /** Of a unit's records between two of its commands, only the lowest says anything: the fate of the commands before it. */
+    /** Of a unit's records between two of its commands, only the first says anything: the fate of the commands before it. */
     private Deliveries thinned(Deliveries records) throws IOException {
         int count = records.getSlotsCount();
         if (count == 0 || held + count < LEAST_THINNED) {
@@ -71,8 +71,7 @@ final class LateEvidence {
             if (i == 0
                     || places[i] % 2 == 1
                     || places[i] != places[i - 1]
-                    || records.getSlots(i) != records.getSlots(i - 1)
-                    || records.getStamps(i) < records.getStamps(i - 1)) {
+                    || records.getSlots(i) != records.getSlots(i - 1)) {
                 kept.addSlots(records.getSlots(i))
                         .addStamps(records.getStamps(i))
                         .addDeliveredW(records.getDeliveredW(i))

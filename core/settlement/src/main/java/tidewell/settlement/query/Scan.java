@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
+import tidewell.input.InputException;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Change;
@@ -17,6 +18,9 @@ import tidewell.settlement.wire.Revision;
 
 /** A selection of a pool's record, read log by log: the pool's own first, and then each shard's. */
 public final class Scan {
+    /** The most that a pool's settings allow. */
+    private static final long LONGEST_KEEP_MICROS = 86_400 * Times.SECOND_MICROS;
+
     /** Takes one thing after another. */
     public interface Visitor<T> {
         void visit(T value) throws IOException;
@@ -142,9 +146,18 @@ public final class Scan {
         }
     }
 
-    /** The period, from as far back as the target that stands at its start. */
+    /** The period, from as far back as the target that stands at its start. It is refused if retention may have taken that. */
     public Scan withStandingTarget() throws IOException {
-        long fromMicros = new RevisionFinder(record.own()).standingSince(selection.fromMicros());
+        var revisions = new RevisionFinder(record.own());
+        Optional<Allocation> lost =
+                revisions.lastBefore(selection.fromMicros()).filter(RevisionFinder::isPastRetention);
+        if (lost.isPresent() && lost.get().getProposedUs() + LONGEST_KEEP_MICROS > selection.fromMicros()) {
+            throw new InputException(
+                    "the last revision of pool " + pool() + " before this period, from "
+                            + Times.text(lost.get().getProposedUs())
+                            + ", is past retention or was not exported, and its target may have stood: ask for a later period, or read a backup");
+        }
+        long fromMicros = revisions.standingSince(selection.fromMicros());
         return new Scan(record, Selection.period(fromMicros, selection.toMicros()));
     }
 
