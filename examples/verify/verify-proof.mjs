@@ -41,6 +41,7 @@ const counted = (text) => Buffer.concat([integer(4, Buffer.byteLength(text)), Bu
 
 /** A stamp, and then the row's other values in these widths. @type {(row: number[], widths: number[]) => Buffer} */
 function packed([epoch, revision, ...values], widths) {
+  check([epoch, revision, ...values].every(Number.isSafeInteger), "a row has a cell that is no whole number");
   check(values.length === widths.length && revision >= 0 && revision < 65536, "a row has the wrong shape");
   const stamp = integer(8, (BigInt(epoch) << 16n) + BigInt(revision));
   return Buffer.concat([stamp, ...values.map((value, i) => integer(widths[i], value))]);

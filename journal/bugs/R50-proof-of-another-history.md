@@ -8,6 +8,8 @@ Found by: a tester of the desk's tools, on real processes.
 
 **Fix.** Every path must lead to the kept checkpoint's own tree, and that file's signature must hold. Any other proof fails, with what to ask for. `prove` takes the kept file as `--checkpoint`. The key no longer has to be the same, so a checkpoint from before a restore can be used after it.
 
+A tester of the fix found an older fault beside it. The text `"0"` hashed like the number, but counted as a report, so a true proof could be made to show 0 W. Every cell must now be a whole number.
+
 A proof could instead carry enough hashes to be tied to any earlier checkpoint. That takes one for each segment that the pool ever sealed.
 
 **Cost.** Whoever made a proof against a new checkpoint, and checked it by an older one, must now give `--checkpoint`.

@@ -8,6 +8,8 @@ Found by: a tester of the operator's tools, on real processes.
 
 **Fix.** A restore cannot know that either still holds, so neither moves a battery. A test that was running ends at the time of the backup, and counts as stopped. A manual target with time left is followed by a stop, which is the restored pool's first epoch. `restore` names both, and a saved stop too.
 
+A tester of the fix found that it missed a lost pool whose catalog had lived: the test was in that, and the stop in the lost log. That test ends too (`SavedFleetTest.soDoesThatOfALostPoolWhoseCatalogLives`).
+
 Giving the pool back to its operator was the other choice. But the control room had taken it away, and may have had cause.
 
 **Cost.** Someone must resume the pool, or give the order again.

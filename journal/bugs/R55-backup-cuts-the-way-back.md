@@ -6,6 +6,6 @@ Found by: a tester of the operator's tools, on real processes.
 
 **Cause.** A backup writes its list in the newest format as it opens the folder. The runbook also put the backup before an upgrade into the routine folder, which the next run brings up to date.
 
-**Fix.** A folder of an earlier format is left as it is while the nodes run a release that could not read the new one. The runbook names a folder of its own.
+**Fix.** `backup` refuses nodes of a release that could not restore what it writes. The first fix did that only for a folder that existed, which a tester showed to be too little. The runbook names a folder of its own.
 
 **Test.** `WholeBackupTest.aFolderStaysReadableForTheReleaseThatTheNodesRun`.

@@ -8,4 +8,6 @@ Found by: a tester of the operator's tools, on real processes.
 
 **Fix.** With `--pools`, every blank pool is held back until the table is in force.
 
+A tester of the fix found that one damaged pool still let all others run by the backup's sign, since the table was then left out. It is now applied as long as every pool could be made. If not, none is released (`BackupTest.norWhenAnotherPoolsBackupIsDamaged`).
+
 **Test.** `BackupTest.norByThatOfAPoolWithNoRecordWhenTheRestoreEndsMidway`.

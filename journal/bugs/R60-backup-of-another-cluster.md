@@ -6,8 +6,10 @@ Found by: a tester of the operator's tools, on real processes.
 
 **Cause.** A pool counted as unchecked only from when its copy began. One whose seal had failed never got so far, and passed for checked.
 
-**Fix.** A pool that has a record in the folder is unchecked until its history has been compared.
+**Fix.** The settings of a pool that is down are saved only once some pool's record has been shown to go on from the folder's.
 
-**Cost.** While a pool is down, changes of its settings and units are not saved. `backup` exits with 1 then.
+The first fix kept every pool that was down as it was. A tester of that fix showed that a unit which had moved into such a pool was then in none.
 
-**Test.** `WholeBackupTest.aPoolWhoseHistoryCannotBeComparedKeepsItsSavedFleet`.
+**Cost.** While all pools that the folder has a record of are down, changes of their settings and units are not saved. `backup` exits with 1 then.
+
+**Test.** `WholeBackupTest.aPoolWhoseHistoryCannotBeComparedKeepsItsSavedFleet` and `BackupTest.aPoolThatIsDownHasItsUnitsSavedWithTheOthers`.

@@ -103,6 +103,35 @@ class BackupTest extends BackupFixture {
     }
 
     @Test
+    void norWhenAnotherPoolsBackupIsDamaged() throws Exception {
+        succeed(new BackupCommand(), backup());
+        Files.delete(backup().resolve("b/0000000001.segment"));
+        loseEverything();
+        Path today = Files.writeString(folder.resolve("today.csv"), "pool,offtake_positive\na,true\n");
+
+        assertThat(fail(new RestoreCommand(), backup(), "--pools", today)).contains("FAILED pool b");
+
+        long epoch = cluster.accepted(0, "a", 9, 5);
+        assertThat(read("/v1/pools/a/revisions.csv")).contains("a," + epoch + ",0,9,-5,");
+    }
+
+    @Test
+    void aPoolThatIsDownHasItsUnitsSavedWithTheOthers() throws Exception {
+        succeed(new BackupCommand(), backup());
+        apply("units", UNITS + units("b", 6, 7));
+        Path data = NodeConfig.read(cluster.config(0)).data();
+        cluster.stop(0);
+        Folders.delete(data.resolve("pools/b"));
+        Folders.delete(data.resolve("archive/b"));
+        cluster.start(0);
+        awaitLost("b");
+
+        assertThat(fail(new BackupCommand(), backup())).contains("FAILED pool b");
+
+        assertThat(backup().resolve("b/units.csv")).content().contains("b-6,");
+    }
+
+    @Test
     void aMoveAndASplitThatWereUnderWayAreFinished() throws Exception {
         apply("pools", "pool,shards\nb,2\n");
         Eventually.holds(

@@ -17,6 +17,7 @@ import tidewell.catalog.wire.UnitRow;
 import tidewell.input.Names;
 import tidewell.input.Replicas;
 import tidewell.protocol.BackupMarks;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
@@ -82,6 +83,9 @@ final class FleetRestorer {
         for (SavedPool pool : taken) {
             PoolSettings saved = pool.getSettings();
             saved.getRecordedLogsList().forEach(log -> LogMarks.mark(draft, name(pool), log));
+            if (saved.getRecordedLogsList().contains(Shards.NONE) || filled.contains(pool)) {
+                endTrial(name(pool), pool.getOrigin().getSavedUs() / 1_000_000);
+            }
             if (saved.getRecordedLogsCount() > 0 || filled.contains(pool)) {
                 leapTo(name(pool), saved.getLeap());
             }
@@ -197,7 +201,6 @@ final class FleetRestorer {
                 .addAllLogIds(present.getLogIdsList())
                 .clearRecordedLogs()
                 .addAllRecordedLogs(present.getRecordedLogsList());
-        endTrial(settings, saved.getOrigin().getSavedUs() / 1_000_000);
         // No command of the old logs is in force, so a split ends here. All their epochs lie below the leap.
         settings.getShardsBuilderList().stream()
                 .filter(shard -> shard.getStage() != Shard.Stage.OWNING)
@@ -221,12 +224,17 @@ final class FleetRestorer {
     }
 
     /** It may have been stopped since, and nobody is watching it now. Its record ends with the backup in any case. */
-    private void endTrial(PoolSettings.Builder settings, long savedSecond) {
-        if (settings.getTrial().getUntilS() > savedSecond) {
-            settings.getTrialBuilder().setUntilS(savedSecond).setStopped(true);
+    private void endTrial(String name, long savedSecond) {
+        PoolRow.Builder pool = draft.pool(name);
+        if (pool.getSettings().getTrial().getUntilS() > savedSecond) {
+            pool.setDefinitionVersion(draft.version())
+                    .getSettingsBuilder()
+                    .getTrialBuilder()
+                    .setUntilS(savedSecond)
+                    .setStopped(true);
             tally.warn(
-                    "pool %s had a test running when the backup was taken. It is ended: run `tidewell prequalify` again if it is still needed"
-                            .formatted(settings.getName()));
+                    "pool %s had a test that was not over when the backup was taken. It is ended: run `tidewell prequalify` again if it is still needed"
+                            .formatted(name));
         }
     }
 

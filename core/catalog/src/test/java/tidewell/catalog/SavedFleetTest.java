@@ -18,9 +18,11 @@ import tidewell.catalog.wire.FoundUnit;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.PoolEdit;
 import tidewell.catalog.wire.PoolEdits;
+import tidewell.catalog.wire.TrialEdit;
 import tidewell.catalog.wire.UnitEdit;
 import tidewell.catalog.wire.UnitQuery;
 import tidewell.catalog.wire.UnitRow;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Taking;
 import tidewell.protocol.log.Trial;
@@ -88,6 +90,27 @@ class SavedFleetTest {
                 .extracting(pool -> pool.getSettings().getTrial())
                 .containsExactly(
                         running.toBuilder().setUntilS(2_000).setStopped(true).build(), over);
+    }
+
+    @Test
+    void soDoesThatOfALostPoolWhoseCatalogLives() throws InterruptedException {
+        var begin = TrialEdit.newBuilder().setPool("p0").setNowS(1_000);
+        begin.getBeginBuilder()
+                .getStepsBuilder()
+                .addFromS(0)
+                .addWatts(50)
+                .addFromS(1_800)
+                .addWatts(0);
+        cluster.insist(0, CatalogRequest.newBuilder().setTrial(begin));
+        var fleet = save(() -> {}).toBuilder();
+        fleet.getPoolsBuilder(0).getSettingsBuilder().addRecordedLogs(Shards.NONE);
+        fleet.getPoolsBuilder(0).getOriginBuilder().setSavedUs(1_100_000_000L);
+
+        cluster.insist(0, CatalogRequest.newBuilder().setRestore(fleet));
+
+        assertThat(cluster.pool("p0").getSettings().getTrial())
+                .returns(1_100L, Trial::getUntilS)
+                .returns(true, Trial::getStopped);
     }
 
     @Test

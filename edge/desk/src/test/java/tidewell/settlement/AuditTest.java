@@ -251,6 +251,7 @@ class AuditTest {
 
         for (String forged : List.of(
                 json.replaceFirst(",4020,", ",4021,"),
+                json.replaceFirst(",4020,", ",\"4020\","),
                 json.replace("u20", "u19"),
                 json.replaceFirst("rows ", "rows 1"),
                 json.replace("segments ", "segments 1"))) {

@@ -103,6 +103,7 @@ class WholeBackupTest {
         desk.release = "0.6.0";
         expect(2, desk.run("backup", backup), "the nodes run an earlier release");
         assertThat(file).hasContent(earlier);
+        expect(2, desk.run("backup", root.resolve("new")), "the nodes run an earlier release");
 
         desk.release = "0.10.0";
         expect(0, desk.run("backup", backup), "pool p01");

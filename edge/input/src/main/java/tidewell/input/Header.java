@@ -5,10 +5,14 @@ import java.io.Reader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The line of a table that names its columns. It may stand below a title, and it shows which separator is in use. */
-record Header(long line, char separator, List<String> names) {
+/** The line of a table that names its columns. It may stand below a title, and it shows which separator is in use.
+ *
+ * @param rowAbove the first line before it that looks like a row, as after a whole file is sorted, or 0
+ */
+record Header(long line, char separator, List<String> names, long rowAbove) {
     static final int MAX_TITLE_LINES = 50;
     static final int MAX_LINE_CHARS = 1 << 16;
 
@@ -26,8 +30,7 @@ record Header(long line, char separator, List<String> names) {
             for (char separator : SEPARATORS) {
                 Header candidate = new Header(number, separator, split(line, separator));
                 if (candidate.missing(required).isEmpty()) {
-                    candidate.refuseRowsIn(source, title);
-                    return candidate;
+                    return candidate.below(title, required);
                 }
                 int lacksMore = candidate.missing(required).size()
                         - nearest.missing(required).size();
@@ -46,19 +49,27 @@ record Header(long line, char separator, List<String> names) {
                                 + ", and has: " + TextFiles.quote(String.join(",", nearest.names)));
     }
 
-    /** Sorting a whole file puts its header among the rows. A line that fills most columns is no title. */
-    private void refuseRowsIn(String source, List<String> title) {
-        for (int i = 0; i < title.size(); i++) {
-            String text = title.get(i);
-            long cells = new Header(i + 1, separator, split(text, separator)).filled();
-            boolean isRow =
-                    cells == filled() || (2 * cells > filled() && text.chars().anyMatch(Character::isDigit));
-            if (cells > 1 && isRow && !text.startsWith("#")) {
-                throw new InputException(
-                        "%s line %d: this looks like a row, but stands above the header in line %d. Move it below, or begin it with # if it is a title."
-                                .formatted(source, i + 1, line));
-            }
-        }
+    private Header(long line, char separator, List<String> names) {
+        this(line, separator, names, 0);
+    }
+
+    private Header below(List<String> title, List<String> required) {
+        int row = IntStream.range(0, title.size())
+                .filter(i -> looksLikeARow(title.get(i), required))
+                .findFirst()
+                .orElse(-1);
+        return new Header(line, separator, names, row + 1);
+    }
+
+    /** A title has one cell, or is short of the header's and has few of them. */
+    private boolean looksLikeARow(String text, List<String> required) {
+        var row = new Header(0, separator, split(text, separator));
+        return row.filled() > 1
+                && !text.startsWith("#")
+                && (row.names.size() >= names.size() || 2 * row.filled() > filled())
+                && required.stream()
+                        .mapToInt(names::indexOf)
+                        .allMatch(i -> i < row.names.size() && !row.names.get(i).isEmpty());
     }
 
     private List<String> missing(List<String> required) {

@@ -219,4 +219,16 @@ class TableTest {
         Table.read("t.csv", new StringReader(text), PoolRow.COLUMNS, row -> pools.add(parser.parse(row)));
         return pools;
     }
+
+    /** A node reads some as it starts, and must not stop at one that it has run with. */
+    @Test
+    void aTableThatChangesNoFleetMayHaveATitleOfManyCells() {
+        var pools = new ArrayList<String>();
+        Table.read(
+                "t.csv",
+                new StringReader("Point list,revision 3\npool,sold_kw\na,1\n"),
+                List.of("pool"),
+                row -> pools.add(row.text("pool")));
+        assertThat(pools).containsExactly("a");
+    }
 }

@@ -56,7 +56,7 @@ final class Sheets {
     static PoolEdits.Builder pools(Sheet sheet) {
         var edits = PoolEdits.newBuilder();
         Table.read(sheet.source(), sheet.text(), List.of("pool"), row -> {
-            row.refuseCellsWithoutHeading();
+            row.refuseUnreadParts();
             if (edits.getEditsCount() == 0) {
                 sheet.checkColumns(
                         row,
@@ -76,7 +76,7 @@ final class Sheets {
         var edits = UnitEdits.newBuilder();
         var labels = new ArrayList<String>();
         Table.read(sheet.source(), sheet.text(), List.of("unit"), row -> {
-            row.refuseCellsWithoutHeading();
+            row.refuseUnreadParts();
             if (edits.getEditsCount() == 0) {
                 row.columns().stream().filter(Labels::isColumn).forEach(labels::add);
                 checkUnitColumns(sheet, row, labels);

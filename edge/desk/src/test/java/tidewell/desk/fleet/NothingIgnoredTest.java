@@ -37,6 +37,14 @@ class NothingIgnoredTest extends DeskFixture {
     }
 
     @Test
+    void norAreThoseWithFewCells() throws IOException {
+        run("units", "apply", file(UNITS + "\na,north,acme,cloud,5,5,10\nz,north,acme,cloud,5,5,10\n"));
+
+        assertThat(run("units", "apply", file("a,suspended,,\nunit,standing,owner,charge_kw\nz,,Bob,\n")))
+                .contains("refused", "above the header");
+    }
+
+    @Test
     void aSaleWhoseTimeLacksItsHeadingDoesNotBeginNow() throws IOException {
         run("units", "apply", file("," + UNITS + "\n0,a,north,acme,cloud,5,5,10\n"));
 

@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tidewell.input.Durable;
@@ -49,12 +48,18 @@ public final class BackupCommand extends ClusterCommand {
     /** The pools whose rows in the catalog may not fit the backup's record. */
     private final Set<String> unchecked = new HashSet<>();
 
+    private final Set<String> hadARecord = new HashSet<>();
+
+    /** Some pool's record goes on from the folder's. Until then, one that is down may be another cluster's of that name. */
+    private boolean isFoldersCluster;
+
     @Override
     void run(NodeClient client) throws IOException {
         List<JsonNode> pools = pools(client);
         if (pools.isEmpty()) {
             throw new InputException("the cluster has no pools, so there is nothing to back up");
         }
+        keepTheWayBack(client);
         try (var _ = lock(Durable.createFolder(folder.resolve(".lock")))) {
             // Earlier releases held a file that has the name of a possible pool.
             if (Files.isRegularFile(folder.resolve("lock"))) {
@@ -62,7 +67,6 @@ public final class BackupCommand extends ClusterCommand {
                     Files.delete(folder.resolve("lock"));
                 }
             }
-            keepTheWayBack(client);
             BackupFolder backup = BackupFolder.open(folder);
             // They would not list what they add, so a folder in that file's place keeps them out.
             Durable.createFolder(folder.resolve("lock"));
@@ -73,12 +77,12 @@ public final class BackupCommand extends ClusterCommand {
         attempts.problems().forEach((pool, problem) -> fail("pool " + pool + ": " + problem));
     }
 
-    private void keepTheWayBack(NodeClient client) throws IOException {
-        Supplier<String> release =
-                () -> client.get("/v1/status", JsonNode.class).path("version").asString("0.1.0");
-        if (BackupList.read(folder).filter(list -> list.wouldShutOut(release)).isPresent()) {
-            throw new InputException("the nodes run an earlier release, which could no longer restore " + folder
-                    + ". Nothing was changed: use that release's `tidewell backup` until they are upgraded");
+    private static void keepTheWayBack(NodeClient client) {
+        String release =
+                client.get("/v1/status", JsonNode.class).path("version").asString("0.1.0");
+        if (!BackupList.canBeReadBy(release)) {
+            throw new InputException("the nodes run an earlier release, which could not restore this one's backup."
+                    + " Nothing was changed: use that release's `tidewell backup` until they are upgraded");
         }
     }
 
@@ -89,6 +93,9 @@ public final class BackupCommand extends ClusterCommand {
     }
 
     private void update(NodeClient client, List<JsonNode> pools, BackupFolder backup) throws IOException {
+        backup.pools().stream()
+                .filter(pool -> !backup.pool(pool).entry().logs().isEmpty())
+                .forEach(hadARecord::add);
         // A seal is mostly waiting.
         List<Optional<Checkpoint>> checkpoints =
                 Parallel.map(pools, pool -> attempts.of(name(pool), () -> new RemotePool(client, name(pool)).seal()));
@@ -97,10 +104,6 @@ public final class BackupCommand extends ClusterCommand {
         for (int i = 0; i < pools.size(); i++) {
             JsonNode listed = pools.get(i);
             var remote = new RemotePool(client, name(listed));
-            if (!backup.pool(remote.name()).entry().logs().isEmpty()) {
-                // Until its history has been compared, it may be another cluster's pool of this name.
-                unchecked.add(remote.name());
-            }
             checkpoints
                     .get(i)
                     .ifPresent(checkpoint -> attempts.of(
@@ -137,6 +140,7 @@ public final class BackupCommand extends ClusterCommand {
         unchecked.add(remote.name());
         backup.checkHistory(remote, checkpoint);
         unchecked.remove(remote.name());
+        isFoldersCluster |= held > 0;
         Optional<SavedPool> inCatalog = fleet.map(all ->
                 poolIn(all, remote.name()).orElseThrow(() -> new InputException("the catalog does not have it")));
         if (inCatalog.isPresent()) {
@@ -201,7 +205,8 @@ public final class BackupCommand extends ClusterCommand {
         for (SavedPool pool : fleet.getPoolsList()) {
             String name = pool.getSettings().getName();
             boolean isNew = !backup.pools().contains(name);
-            if (isNew || !unchecked.contains(name)) {
+            // All of the folder's own catalog is saved at one moment, or a unit that has moved would be in no pool.
+            if (isNew || (!unchecked.contains(name) && (isFoldersCluster || !hadARecord.contains(name)))) {
                 attempts.of(name, () -> {
                     backup.putFromCatalog(pool, fleet);
                     return pool;

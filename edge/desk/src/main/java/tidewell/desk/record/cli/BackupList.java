@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidewell.input.Durable;
 import tidewell.input.Names;
@@ -132,9 +131,9 @@ record BackupList(int format, boolean updating, SortedMap<String, Entry> pools, 
                         .allMatch(log -> log != null && log.head() != null && log.stubs() != null);
     }
 
-    /** Whether writing it again would keep that release from restoring it. The release is asked for only if that may be. */
-    boolean wouldShutOut(Supplier<String> release) {
-        return format < FORMAT && Version.parse(release.get()).compareTo(FIRST_RELEASE_OF_FORMAT) < 0;
+    /** Whether that release reads what this one writes. */
+    static boolean canBeReadBy(String release) {
+        return Version.parse(release).compareTo(FIRST_RELEASE_OF_FORMAT) >= 0;
     }
 
     void write(Path root) throws IOException {

@@ -105,8 +105,15 @@ public final class RestoreCommand extends ClusterCommand {
         load(client, restores);
         // Before any pool takes a target, which it would read by the backup's sign and address. If an earlier run has
         // stored the table, nothing waits for it here: a pool that is half restored may confirm no change.
-        pools.filter(table -> attempts.problems().isEmpty() && table.changesAnything(client))
-                .ifPresent(table -> table.send(client, this::say));
+        if (pools.isPresent() && pools.get().changesAnything(client)) {
+            SavedFleet made = fleet(client);
+            if (backups.stream().anyMatch(backup -> poolIn(made, backup.pool()).isEmpty())) {
+                // The table would make that pool anew, and it could then not be restored.
+                fail("no pool takes targets, since --pools needs them all: mend the backup, or restore without it");
+                return;
+            }
+            pools.get().send(client, this::say);
+        }
         sendRecords(restores);
         for (Backup backup : backups) {
             if (!attempts.problems().containsKey(backup.pool())) {
@@ -114,9 +121,9 @@ public final class RestoreCommand extends ClusterCommand {
             }
         }
         if (!attempts.problems().isEmpty()) {
-            if (pools.isPresent() || units.isPresent()) {
+            if (units.isPresent()) {
                 fail(
-                        "today's tables were not all applied, since not every pool was restored: use `tidewell pools apply` and `tidewell units apply --move`");
+                        "today's units were not applied, since not every pool was restored: use `tidewell units apply --move`");
             }
             return;
         }
