@@ -83,6 +83,18 @@ public sealed interface UnitFault {
     /** Commands are acknowledged, but the inverter does not follow them. */
     record Ignore() implements UnitFault {}
 
+    /** The agents lose the link to their inverters, which go on as they were. Reports come with no readings. */
+    record InverterLost() implements UnitFault {}
+
+    /** With no setpoint, the units draw this share of their nameplate beyond their baseline. */
+    record Standby(@Default("0.5") @Range(max = 100) double drawPct) implements UnitFault {}
+
+    /** Whatever they are told, the units deliver this share of their nameplate. It is negative if they charge. */
+    record OwnPower(@Range(min = -100, max = 100) double toPct) implements UnitFault {}
+
+    /** Charge and limits are this old when they are reported. Metered power stays prompt. */
+    record LateCharge(@Range double delaySeconds) implements UnitFault {}
+
     /** The owners take their batteries back, and the reports say so. */
     record Withdraw() implements UnitFault {}
 

@@ -164,8 +164,11 @@ final class Battery {
 
     /** Where delivery is heading. The minimum and the rounding act on total power, and only while it is steered. */
     private double goalWatts() {
+        if (condition.ownPower != null) {
+            return within(condition.ownPower.toPct() / 100 * nameplateWatts());
+        }
         if (!condition.follows || setpointWatts == 0) {
-            return 0;
+            return within(0 - condition.standbyShare * nameplateWatts());
         }
         double goalWatts = within(gain * setpointWatts);
         double totalWatts = baselineWatts + goalWatts;

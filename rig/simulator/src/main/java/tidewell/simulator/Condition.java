@@ -23,9 +23,13 @@ final class Condition {
 
     boolean follows = true;
     boolean withdrawn;
+    boolean inverterLost;
+    double standbyShare;
+    UnitFault.@Nullable OwnPower ownPower;
     double powerShare = 1;
     double backupPct;
 
+    long chargeLateMicros;
     boolean chargeStuck;
     boolean limitsStuck;
     boolean meterStuck;
@@ -81,6 +85,10 @@ final class Condition {
                 follows = false;
                 withdrawn = true;
             }
+            case UnitFault.InverterLost _ -> inverterLost = true;
+            case UnitFault.Standby standby -> standbyShare += standby.drawPct() / 100;
+            case UnitFault.OwnPower own -> ownPower = own;
+            case UnitFault.LateCharge late -> chargeLateMicros += Timeline.micros(late.delaySeconds());
             case UnitFault.StuckCharge _ -> chargeStuck = true;
             case UnitFault.Freeze _ -> chargeStuck = limitsStuck = true;
             case UnitFault.Repeat _ -> chargeStuck = limitsStuck = meterStuck = true;

@@ -192,6 +192,36 @@ class UnitEventsTest {
     }
 
     @Test
+    void aLostInverterGoesOnUnreadUntilItsAgentReachesItAgain() {
+        Rig rig = working(new UnitFault.InverterLost()).until(14.9);
+        assertThat(rig.truth().deliveredWatts()).isCloseTo(3_000, within(1.0));
+        assertThat(rig.lastReport().getSetpointW()).isZero();
+        assertThat(rig.reports(6, 15)).isNotEmpty().noneMatch(Report::hasDeliveredW);
+        assertThat(rig.until(20).truth().deliveredWatts()).isCloseTo(0, within(1.0));
+    }
+
+    @Test
+    void aUnitCanGivePowerThatItWasNotToldToAndItsMeterSaysSo() {
+        Rig own = working(new UnitFault.OwnPower(-60));
+        assertThat(own.truth().deliveredWatts()).isCloseTo(-3_000, within(1.0));
+        assertThat(own.lastReport().getDeliveredW()).isCloseTo(-3_000, within(60));
+
+        Rig standby = working(new UnitFault.Standby(4));
+        assertThat(standby.truth().deliveredWatts()).isCloseTo(3_000, within(1.0));
+        assertThat(standby.until(14.9).truth().deliveredWatts()).isCloseTo(-200, within(5.0));
+    }
+
+    @Test
+    void chargeAndLimitsCanComeLate() {
+        var drain = new Event.OnUnits(7, 0, Rig.ALL, new UnitFault.Drain(0));
+        Rig rig = rig(Link.CLOUD, Rig.event(Rig.ALL, new UnitFault.LateCharge(4)), drain);
+        Report before = rig.until(10.5).lastReport();
+        Report after = rig.until(12.5).lastReport();
+        assertThat(List.of(before.getChargePct(), before.getDischargeLimitW())).containsExactly(50, 5_000);
+        assertThat(List.of(after.getChargePct(), after.getDischargeLimitW())).containsExactly(0, 0);
+    }
+
+    @Test
     void aMeterCanLie() {
         Rig flipped = working(new UnitFault.Misscale(-1));
         assertThat(flipped.lastReport().getDeliveredW()).isCloseTo(-3_000, within(60));
