@@ -9,7 +9,7 @@ import tidewell.protocol.unit.Report;
 
 /** A {@link Report} as a flat {@link Row}, with the names that unit.proto gives its fields. */
 public final class ReportRow extends Row {
-    static final int OPEN_RECORD = Report.DOUBT_W_FIELD_NUMBER + 1;
+    static final int OPEN_RECORD = Report.ENDS_HOLDS_FIELD_NUMBER + 1;
     /** Where its encoding begins, and its size. */
     static final int SPAN = OPEN_RECORD + RecordRow.CELLS;
 
@@ -248,6 +248,10 @@ public final class ReportRow extends Row {
 
     public boolean getRecordsFromReadings() {
         return cell(Report.RECORDS_FROM_READINGS_FIELD_NUMBER) != 0;
+    }
+
+    public boolean getEndsHolds() {
+        return cell(Report.ENDS_HOLDS_FIELD_NUMBER) != 0;
     }
 
     public boolean hasDoubtW() {

@@ -66,7 +66,7 @@ final class ShownSeconds {
             wholeFromSecond = Math.max(wholeFromSecond, second);
         }
 
-        /** @param unseenWatts the most that silent units may be expected to give, for the sums to count as whole */
+        /** @param unseenWatts the most that silent or unread units may be expected to give, for the sums to count as whole */
         Second.Builder note(long wallSecond, Figures figures, int units, double unseenWatts) {
             if (figures.units() < lastUnits) {
                 mayLackPowerUntil(wallSecond + LEAVING_SECONDS);
@@ -74,7 +74,8 @@ final class ShownSeconds {
                 mayLackPowerUntil(wallSecond + FALLING_SECONDS);
             }
             lastUnits = figures.units();
-            boolean partial = figures.lacksManyOf(units) || wallSecond < wholeFromSecond;
+            boolean partial =
+                    figures.lacksManyOf(units) || figures.mayLack(unseenWatts) || wallSecond < wholeFromSecond;
             return Second.newBuilder()
                     .setDeliveredW(figures.deliveredWatts())
                     .setBaselineW(figures.baselineWatts())

@@ -109,7 +109,7 @@ class ConditionTest {
     }
 
     private PoolStatus status(PoolSettings pool, long second) {
-        var figures = new Figures(10, 10, 0, 0, 0, up, down, List.of(), List.of(), uncoveredWatts, 0);
+        var figures = new Figures(10, 10, 0, 0, 0, up, down, List.of(), List.of(), uncoveredWatts, 0, 0);
         return new PoolStatus(
                 pool,
                 1,

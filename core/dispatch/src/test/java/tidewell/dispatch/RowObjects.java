@@ -25,6 +25,7 @@ final class RowObjects {
                 .setGapLeftMs(row.getGapLeftMs())
                 .setTakesKeepAlives(row.getTakesKeepAlives())
                 .setRecordsFromReadings(row.getRecordsFromReadings())
+                .setEndsHolds(row.getEndsHolds())
                 .addAllRecords(row.toRecords());
         if (row.hasDeliveredW()) {
             report.setDeliveredW(row.getDeliveredW());

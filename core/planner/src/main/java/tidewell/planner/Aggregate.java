@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
  * @param wantedFenceMillis the window that the units' links need, or 0 if the pool's own will do
  * @param doubtWatts how far the forecast's first step may be off. It alone adds as a square
  * @param disputedWatts all that the counters show beyond it, noise included. It is 0 but in a small pool with one log
+ * @param stray what may flow besides the forecast
  */
 public record Aggregate(
         Side up,
@@ -23,7 +24,8 @@ public record Aggregate(
         long countedOffWatts,
         int wantedFenceMillis,
         long doubtWatts,
-        long disputedWatts) {
+        long disputedWatts,
+        Stray stray) {
     public static final int FORECAST_STEP_MILLIS = 100;
 
     /** With no doubt. */
@@ -35,7 +37,17 @@ public record Aggregate(
             List<Long> unexplainedWatts,
             long countedOffWatts,
             int wantedFenceMillis) {
-        this(up, down, heldWatts, forecastWatts, unexplainedWatts, countedOffWatts, wantedFenceMillis, 0, 0);
+        this(
+                up,
+                down,
+                heldWatts,
+                forecastWatts,
+                unexplainedWatts,
+                countedOffWatts,
+                wantedFenceMillis,
+                0,
+                0,
+                Stray.NONE);
     }
 
     public Aggregate withDoubt(long watts, long disputed) {
@@ -48,7 +60,8 @@ public record Aggregate(
                 countedOffWatts,
                 wantedFenceMillis,
                 watts,
-                disputed);
+                disputed,
+                stray);
     }
 
     /** The same, with a forecast that begins so much later. */
@@ -62,7 +75,8 @@ public record Aggregate(
                 countedOffWatts,
                 wantedFenceMillis,
                 doubtWatts,
-                disputedWatts);
+                disputedWatts,
+                stray);
     }
 
     public Aggregate withSides(Side newUp, Side newDown) {
@@ -75,7 +89,8 @@ public record Aggregate(
                 countedOffWatts,
                 wantedFenceMillis,
                 doubtWatts,
-                disputedWatts);
+                disputedWatts,
+                stray);
     }
 
     private static List<Long> after(List<Long> watts, long millis) {

@@ -81,6 +81,7 @@ final class Approach {
 
     private double doubtWatts;
     private double leanWatts;
+    private Stray stray = Stray.NONE;
     /** At the end of the time that hindsight stands in for. */
     private double earlyDoubtWatts;
 
@@ -100,6 +101,7 @@ final class Approach {
     void see(long nowMillis, Estimate estimate) {
         doubtWatts = Math.max(estimate.doubtWatts(), LEAST_DOUBT_BANDS * target.bandWatts);
         leanWatts = estimate.leanWatts();
+        stray = nowMillis < deadlineMillis || !wasSeenThroughout() ? estimate.stray() : stray;
         if (nowMillis < hindsightEndMillis || !wasSeenThroughout()) {
             earlyDoubtWatts = doubtWatts;
             earlySilentWatts = estimate.watts()[0] - estimate.withoutSilentWatts()[0];
@@ -137,11 +139,20 @@ final class Approach {
         return gapWatts(range(withSilentUnits));
     }
 
-    /** How far it may stay, if the estimate is wrong by all its doubt. Something must be known of that time. */
+    /** How far it may stay, if the estimate is wrong by all its doubt and stray power. Something must be known of that time. */
     double doubtedGapWatts(boolean withSilentUnits) {
         Range range = range(withSilentUnits);
         return Sizes.larger(
-                Math.max(0, target.watts - range.sureHighWatts), Math.min(0, target.watts - range.sureLowWatts));
+                Math.max(0, target.watts - range.sureHighWatts + stray.downWatts()),
+                Math.min(0, target.watts - range.sureLowWatts - stray.upWatts()));
+    }
+
+    /** How far power stays from it if all stray power of one direction flows. Something must be known of that time. */
+    double strayGapWatts() {
+        Range range = range(true);
+        return Sizes.larger(
+                gapWatts(range.less((double) stray.downWatts())).orElseThrow(),
+                gapWatts(range.less((double) -stray.upWatts())).orElseThrow());
     }
 
     private Range range(boolean withSilentUnits) {

@@ -25,7 +25,8 @@ public record BesideSchedule(PoolSettings pool, long scheduledWatts, long nowSec
                 all.makers(),
                 all.suspects(),
                 all.uncoveredWatts(),
-                all.unread());
+                all.unread(),
+                all.unreadWatts());
     }
 
     /** Power that the schedule frees counts while it does. A step's time and a later sale cannot rest on it. */

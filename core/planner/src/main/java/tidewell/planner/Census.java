@@ -177,7 +177,8 @@ final class Census {
                 byMaker,
                 diagnosis.suspects(),
                 Math.round(uncoveredWatts),
-                count.unread());
+                count.unread(),
+                Math.round(count.unreadWatts()));
     }
 
     private void add(TrackedUnit unit) {

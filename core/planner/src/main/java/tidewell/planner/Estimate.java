@@ -12,6 +12,7 @@ final class Estimate {
 
     private final double doubtWatts;
     private final double leanWatts;
+    private final Stray stray;
     private final double[] watts;
     private final double[] withoutSilentWatts;
 
@@ -19,6 +20,7 @@ final class Estimate {
         watts = new double[Math.max(1, sums.forecastWatts().size())];
         withoutSilentWatts = new double[watts.length];
         doubtWatts = (double) sums.doubtWatts();
+        stray = sums.stray();
         long moveWatts =
                 Math.abs(Aggregate.at(sums.forecastWatts(), TIMING_STEPS) - Aggregate.at(sums.forecastWatts(), 0));
         long offWatts = sums.countedOffWatts() - Math.clamp(sums.countedOffWatts(), -moveWatts, moveWatts);
@@ -42,6 +44,11 @@ final class Estimate {
     /** How much further it may be off one way: what the counters show, and was taken for noise or timing. */
     double leanWatts() {
         return leanWatts;
+    }
+
+    /** What may flow besides. */
+    Stray stray() {
+        return stray;
     }
 
     /** The estimate if those whose silence nothing explains have tripped. */

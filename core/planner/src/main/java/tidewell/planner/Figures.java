@@ -9,6 +9,7 @@ import java.util.List;
  * @param uncoveredWatts the part of the worst failure domain's load that the rest could not take over in time. Above
  *     zero, the reserve is being spent
  * @param unread the answering units that delivery leaves out, since their readings cannot be true
+ * @param unreadWatts the most that those may give or take together, with any silent ones whose load is not known to end
  */
 public record Figures(
         int units,
@@ -21,12 +22,13 @@ public record Figures(
         List<Maker> makers,
         List<Suspect> suspects,
         long uncoveredWatts,
-        int unread) {
+        int unread,
+        long unreadWatts) {
 
     private static final Direction NO_POWER = new Direction(0, 0, 0, 0, 0, 0, 0, 0);
 
     /** Of a planner that knows no unit. */
-    public static final Figures NONE = new Figures(0, 0, 0, 0, 0, NO_POWER, NO_POWER, List.of(), List.of(), 0, 0);
+    public static final Figures NONE = new Figures(0, 0, 0, 0, 0, NO_POWER, NO_POWER, List.of(), List.of(), 0, 0, 0);
 
     /** Cover must last this long: half an hour's notice to trade energy, and the quarter-hour in which it comes. */
     public static final int COVER_MINUTES = 45;
@@ -47,7 +49,7 @@ public record Figures(
             Direction up,
             Direction down,
             List<Maker> makers) {
-        this(units, answering, deliveredWatts, baselineWatts, heldWatts, up, down, makers, List.of(), 0, 0);
+        this(units, answering, deliveredWatts, baselineWatts, heldWatts, up, down, makers, List.of(), 0, 0, 0);
     }
 
     /** How many units' readings delivery is the sum of. */
@@ -62,6 +64,11 @@ public record Figures(
 
     public boolean lacksManyOf(int expectedUnits) {
         return read() < LEAST_SHARE_ANSWERING * expectedUnits;
+    }
+
+    /** Units that the sums leave out may give more than this unread. */
+    public boolean mayLack(double watts) {
+        return unreadWatts > watts;
     }
 
     /** A unit that someone should look at. */

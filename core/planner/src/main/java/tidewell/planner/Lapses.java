@@ -31,11 +31,12 @@ final class Lapses {
         this.corridor = corridor;
     }
 
-    /** Power is off if either estimate is outside the corridor, or the units that answer cannot give the target. */
+    /** Power is off if either estimate is outside the corridor, or stray power may take it there, or the units that answer cannot give the target. */
     void see(long nowMillis, Estimate estimate, Supply supply) {
         boolean off = corridor.wayBack(estimate.watts()[0], nowMillis) != 0
                 || corridor.wayBack(estimate.watts()[0] + estimate.leanWatts(), nowMillis) != 0
                 || corridor.wayBack(estimate.withoutSilentWatts()[0], nowMillis) != 0
+                || mayStrayOutside(estimate, nowMillis)
                 || isUnanswered(supply);
         offSinceMillis = off ? Math.min(offSinceMillis, nowMillis) : ON_TRACK;
         boolean silent =
@@ -45,6 +46,11 @@ final class Lapses {
         if (isDark(supply) && silentSinceMillis <= nowMillis - DARK_MILLIS) {
             offSinceMillis = Math.min(offSinceMillis, nowMillis - OFF_MILLIS);
         }
+    }
+
+    private boolean mayStrayOutside(Estimate estimate, long nowMillis) {
+        return corridor.wayBack(estimate.watts()[0] + estimate.stray().upWatts(), nowMillis) != 0
+                || corridor.wayBack(estimate.watts()[0] - estimate.stray().downWatts(), nowMillis) != 0;
     }
 
     private boolean isDark(Supply supply) {
@@ -82,13 +88,18 @@ final class Lapses {
             // The estimate of a pool that is steered blind has its silent units follow.
             double lackWatts = Sizes.larger(
                     unreportedWatts(missingWatts, target, proof),
-                    isDark(supply) ? supply.sign() * Math.max(0, supply.missingWatts()) : 0);
+                    isDark(supply) ? supply.sign() * Math.max(0, supply.unansweredWatts()) : 0);
             return new Outlook.Shortfall(
                     Sizes.now(lackWatts, nowMillis, proof, supply),
                     supply.causeOr("the units are not keeping to the target"));
         }
-        boolean outside = corridor.wayBack(watts, nowMillis) != 0;
-        double doubtWatts = Sizes.larger(missingWatts, target.watts - estimate.withoutSilentWatts()[0]);
+        String cause = corridor.wayBack(watts, nowMillis) != 0
+                ? "by the estimate, the pool is not keeping to its target"
+                : mayStrayOutside(estimate, nowMillis) ? Stray.CAUSE : supply.doubt();
+        double strayWatts = Sizes.larger(
+                missingWatts - estimate.stray().upWatts(),
+                missingWatts + estimate.stray().downWatts());
+        double doubtWatts = Sizes.larger(strayWatts, target.watts - estimate.withoutSilentWatts()[0]);
         return isUnanswered(supply)
                 ? new Outlook.Unconfirmed(
                         Sizes.now(
@@ -98,10 +109,7 @@ final class Lapses {
                                 supply),
                         supply.cause(),
                         false)
-                : new Outlook.Unconfirmed(
-                        Sizes.now(doubtWatts, nowMillis, proof, supply),
-                        outside ? "by the estimate, the pool is not keeping to its target" : supply.doubt(),
-                        false);
+                : new Outlook.Unconfirmed(Sizes.now(doubtWatts, nowMillis, proof, supply), cause, false);
     }
 
     /** Steering keeps the estimate on the target, also while it is wrong. So hindsight stands until power is surely back. */

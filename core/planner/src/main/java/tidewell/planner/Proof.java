@@ -73,6 +73,17 @@ public final class Proof {
         return new Proof(startMillis, new double[COLUMNS][ticks]);
     }
 
+    /** The same, if this much may flow besides. */
+    public Proof with(Stray stray) {
+        double[][] columns = columns();
+        columns[0] = Arrays.stream(leastWatts)
+                .map(watts -> watts - stray.downWatts())
+                .toArray();
+        columns[1] =
+                Arrays.stream(mostWatts).map(watts -> watts + stray.upWatts()).toArray();
+        return new Proof(startMillis, columns);
+    }
+
     public static Proof fromFloats(long startMillis, float[] floats) {
         int ticks = floats.length / COLUMNS;
         double[][] columns = new double[COLUMNS][ticks];

@@ -129,6 +129,7 @@ final class FakeCluster implements Site {
                 List.of(new Figures.Maker(MAKER, 90, 10, 2)),
                 List.of(new Figures.Suspect("u9", Figures.Trouble.METER_STUCK)),
                 uncoveredWatts,
+                0,
                 0);
         var status = new PoolStatus(
                 Pools.defaults(pool, 2_000_000),

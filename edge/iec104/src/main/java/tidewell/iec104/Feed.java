@@ -6,6 +6,7 @@ import tidewell.dispatch.Condition;
 import tidewell.dispatch.PoolStatus;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.planner.Figures;
+import tidewell.protocol.Pools;
 
 /**
  * What the operator is shown of a pool. Powers are positive for upward regulation.
@@ -13,6 +14,7 @@ import tidewell.planner.Figures;
  * @param epoch 0 until the operator's first target
  * @param shortWatts what is missing while the pool is short
  * @param awaitingMeters a target is unconfirmed only until late readings are in, which is no condition
+ * @param lacksPower the sums of meters may lack over a band
  */
 public record Feed(
         boolean ready,
@@ -22,7 +24,8 @@ public record Feed(
         long shortWatts,
         boolean awaitingMeters,
         Optional<Alarm.Severity> alarm,
-        Figures figures) {
+        Figures figures,
+        boolean lacksPower) {
 
     public static Feed of(PoolStatus status) {
         return new Feed(
@@ -33,6 +36,7 @@ public record Feed(
                 status.shortWatts(),
                 status.alarm().isEmpty() && status.awaiting().isPresent(),
                 status.alarm().map(Alarm::getSeverity),
-                status.figures());
+                status.figures(),
+                status.figures().mayLack(Pools.bandWatts(status.settings(), status.targetWatts())));
     }
 }

@@ -90,10 +90,11 @@ final class Image {
     private static int quality(Point point, Feed feed) {
         Figures figures = feed.figures();
         boolean lacksSilentUnits = point == Point.POWER || point == Point.BASELINE;
-        if ((lacksSilentUnits || point == Point.DELIVERY) && figures.read() == 0) {
+        boolean sumsMeters = lacksSilentUnits || point == Point.DELIVERY;
+        if (sumsMeters && figures.read() == 0) {
             return INVALID;
         }
-        boolean partial = lacksSilentUnits && figures.lacksManyUnits();
+        boolean partial = (lacksSilentUnits && figures.lacksManyUnits()) || (sumsMeters && feed.lacksPower());
         return partial || (!feed.ready() && point != Point.READY) ? NOT_TOPICAL : 0;
     }
 

@@ -56,6 +56,8 @@ final class FakePlant implements Plant {
     /** Reads wait for this. */
     volatile CompletableFuture<Boolean> reply = CompletableFuture.completedFuture(true);
 
+    volatile boolean lacksPower;
+
     /** Offers wait for this. */
     volatile CompletableFuture<Boolean> commit = CompletableFuture.completedFuture(true);
 
@@ -77,7 +79,8 @@ final class FakePlant implements Plant {
                 isShort ? 90_000 : 0,
                 awaitingMeters,
                 alarm,
-                figures);
+                figures,
+                lacksPower);
         return reply.thenApply(_ -> Optional.of(feed).filter(_ -> reachable));
     }
 

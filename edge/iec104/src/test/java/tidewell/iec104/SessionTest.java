@@ -199,6 +199,13 @@ class SessionTest {
         assertThat(qualities(1)).startsWith(ofDelivery, ofPowerAndBaseline, ofPowerAndBaseline);
     }
 
+    @Test
+    void sumsOfMetersThatMayLackABandOfPowerAreFlagged() {
+        plant.lacksPower = true;
+        bench.run(300);
+        assertThat(qualities(1)).startsWith(0x40, 0x40, 0x40);
+    }
+
     private List<Integer> qualities(int commonAddress) {
         int objectBytes = Asdu.ADDRESS_BYTES + Float.BYTES + 1 + TimeTag.BYTES;
         return bench.asdus().stream()

@@ -132,6 +132,13 @@ bad-instruments:
     - {at_s: 54, do: meter_blip, units: {share: 0.05}, for_s: 30}
     - {at_s: 60, do: ignore, units: {share: 0.02}, for_s: 30}
     - {at_s: 68, do: throttle, units: {share: 0.05}, for_s: 30}
+unasked-power:
+  activations: [{from_s: 10, to_s: 36, level: 0.9}, {from_s: 36, to_s: 90, level: 0.2}, {from_s: 90, to_s: 120, level: 0}]
+  events:
+    - {at_s: 5, do: standby, units: {share: 1}}
+    - {at_s: 12, do: late_charge, units: {share: 0.5}, delay_s: 60}
+    - {at_s: 30, do: inverter_lost, units: {share: 0.05, draw: 1}, for_s: 20}
+    - {at_s: 64, do: own_power, units: {share: 0.03, draw: 2}, to_pct: -80, for_s: 16}
 stalls-up:
   activations: [{from_s: 10, to_s: 120, level: 0.8}]
   events:

@@ -31,6 +31,16 @@ class LiveDeliveryTest {
         assertThat(figures.lacksManyUnits()).isTrue();
     }
 
+    @Test
+    void itIsMarkedByThePowerThatItLeavesOutHoweverFewTheUnits() {
+        Run run = Run.of("{at_s: 30, do: own_power, to_pct: -80, units: {share: 0.04}}");
+        double bandWatts = 0.03 * (double) run.pool().pool().soldWatts();
+
+        assertThat(run.figuresAtTheEnd().lacksManyUnits()).isFalse();
+        assertThat(run.figuresAtTheEnd().mayLack(bandWatts)).isTrue();
+        assertThat(Run.of("").figuresAtTheEnd().mayLack(bandWatts / 10)).isFalse();
+    }
+
     private static void assertTrueOnceUnitsIgnoreTheirSetpoints(int seed, double share) {
         String keys =
                 "seed: %d, units: 200, hardware: real, duration_s: 70, events: [{at_s: 30.3, do: ignore, units: {share: %s}}]"

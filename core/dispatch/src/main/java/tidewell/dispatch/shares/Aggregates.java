@@ -7,6 +7,7 @@ import tidewell.dispatch.wire.WithheldPower;
 import tidewell.planner.Aggregate;
 import tidewell.planner.Planner;
 import tidewell.planner.Proof;
+import tidewell.planner.Stray;
 import tidewell.planner.Withheld;
 
 /** A planner's sums on their way to the pool, and back. */
@@ -25,6 +26,8 @@ public final class Aggregates {
                 .addAllUnexplainedW(aggregate.unexplainedWatts())
                 .setCountedOffW(aggregate.countedOffWatts())
                 .setDoubtW(aggregate.doubtWatts())
+                .setStrayUpW(aggregate.stray().upWatts())
+                .setStrayDownW(aggregate.stray().downWatts())
                 .setWantedFenceMs(aggregate.wantedFenceMillis());
         sums.setProofFromMs(proof.startMillis());
         for (float value : proof.toFloats()) {
@@ -68,8 +71,13 @@ public final class Aggregates {
                         sums.getCountedOffW(),
                         sums.getWantedFenceMs(),
                         sums.getDoubtW(),
-                        0)
+                        0,
+                        strayIn(sums))
                 .after(ageMillis);
+    }
+
+    static Stray strayIn(Sums sums) {
+        return new Stray(sums.getStrayUpW(), sums.getStrayDownW());
     }
 
     private static Aggregate.Side read(Sums.Side side) {
@@ -116,7 +124,8 @@ public final class Aggregates {
                 one.countedOffWatts() + other.countedOffWatts(),
                 Math.max(one.wantedFenceMillis(), other.wantedFenceMillis()),
                 Math.round(Math.hypot((double) one.doubtWatts(), (double) other.doubtWatts())),
-                0);
+                0,
+                one.stray().plus(other.stray()));
     }
 
     private static Aggregate.Side sum(Aggregate.Side one, Aggregate.Side other) {

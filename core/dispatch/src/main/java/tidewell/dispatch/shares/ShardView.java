@@ -336,14 +336,18 @@ final class ShardView {
                 forecast,
                 List.of(),
                 0,
-                0);
+                0,
+                0,
+                0,
+                Aggregates.strayIn(sums));
     }
 
     /** On this replica's clock. A lost shard proves nothing new, until it has had no grant for so long that it is at rest. */
     Proof proof(boolean lost, long nowMillis) {
         long restMillis = Math.max(grantedMillis + AT_REST_AFTER_MILLIS, nowMillis - PROVED_MILLIS);
         if (lost && nowMillis > restMillis) {
-            return Proof.atRest(restMillis, (int) ((nowMillis - restMillis) / Proof.TICK_MILLIS) + 1);
+            return Proof.atRest(restMillis, (int) ((nowMillis - restMillis) / Proof.TICK_MILLIS) + 1)
+                    .with(Aggregates.strayIn(sums));
         }
         Proof proof = Aggregates.proofIn(sums);
         long startMillis = proof.startMillis();

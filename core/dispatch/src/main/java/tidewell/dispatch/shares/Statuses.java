@@ -22,6 +22,7 @@ public final class Statuses {
                 .setHeldW(figures.heldWatts())
                 .setUncoveredW(figures.uncoveredWatts())
                 .setUnread(figures.unread())
+                .setUnreadW(figures.unreadWatts())
                 .setUp(of(figures.up()))
                 .setDown(of(figures.down()));
         figures.makers()
@@ -86,7 +87,8 @@ public final class Statuses {
                         .limit(Figures.MAX_SUSPECTS)
                         .toList(),
                 total(shards, ShardStatus::getUncoveredW),
-                shards.stream().mapToInt(ShardStatus::getUnread).sum());
+                shards.stream().mapToInt(ShardStatus::getUnread).sum(),
+                total(shards, ShardStatus::getUnreadW));
     }
 
     private static Figures.Maker plus(Figures.Maker one, Figures.Maker other) {

@@ -15,6 +15,8 @@ public final class Headcount {
 
     private int outOfReach;
     private int unread;
+    private double unreadUpWatts;
+    private double unreadDownWatts;
     private double readWatts;
     private double deliveredWatts;
     private double lostFromSightWatts;
@@ -37,6 +39,7 @@ public final class Headcount {
         int maker = (int) table.value(slot, UnitTable.MAKER);
         if (!table.isAnswering(slot, listenedSeconds)) {
             silent[maker]++;
+            leaveOut(table, slot, 0);
             if (table.seconds(slot, UnitTable.ANSWERS_UNTIL) > listenedSeconds - JUST_NOW_SECONDS) {
                 lostFromSightWatts += table.value(slot, UnitTable.METERED_WATTS);
             }
@@ -48,6 +51,7 @@ public final class Headcount {
         double reading = table.value(slot, UnitTable.READ_WATTS);
         if (Double.isNaN(reading)) {
             unread++;
+            leaveOut(table, slot, table.value(slot, UnitTable.METERED_WATTS));
         } else {
             readWatts += reading;
         }
@@ -59,6 +63,11 @@ public final class Headcount {
             upWatts += table.value(slot, UnitTable.UP_WATTS);
             downWatts += table.value(slot, UnitTable.DOWN_WATTS);
         }
+    }
+
+    private void leaveOut(UnitTable table, int slot, double believedWatts) {
+        unreadUpWatts += Math.max(believedWatts, table.value(slot, UnitTable.UP_STRAY_WATTS));
+        unreadDownWatts += Math.max(-believedWatts, table.value(slot, UnitTable.DOWN_STRAY_WATTS));
     }
 
     public boolean isLike(Headcount other) {
@@ -74,6 +83,11 @@ public final class Headcount {
     /** How many answer with a reading that cannot be true. */
     public int unread() {
         return unread;
+    }
+
+    /** See {@link tidewell.planner.Figures#unreadWatts}. */
+    public double unreadWatts() {
+        return Math.max(unreadUpWatts, unreadDownWatts);
     }
 
     /** The sum of the other readings. */

@@ -172,6 +172,10 @@ final class RowWriter {
         table.put(unit.slot, UnitTable.ANCHOR_WATTS, unit.delivery.watts());
         table.put(unit.slot, UnitTable.READ_WATTS, readWatts(unit));
         table.put(unit.slot, UnitTable.COUNTED_OFF_WATTS, unit.countedOffWatts());
+        table.put(unit.slot, UnitTable.REST_WATTS, unit.unasked.restWatts());
+        table.put(unit.slot, UnitTable.REST_VARIANCE, unit.unasked.restVariance());
+        table.put(unit.slot, UnitTable.UP_STRAY_WATTS, unit.unasked.doubtfulWatts(1));
+        table.put(unit.slot, UnitTable.DOWN_STRAY_WATTS, unit.unasked.doubtfulWatts(-1));
         table.put(unit.slot, UnitTable.PERIOD_SECONDS, unit.link.periodSeconds());
         table.putSeconds(unit.slot, UnitTable.REPORTED, unit.link.reportSeconds());
         table.putSeconds(unit.slot, UnitTable.HEARD, unit.link.heardSeconds());

@@ -33,13 +33,25 @@ final class Totals {
     /** All load, of either sign, that is on units to show whether they follow. */
     static final int EXAMS = 12;
 
+    // Over the units whose power no reading shows: what they may give, whatever they are told.
+    static final int UP_STRAY = 13;
+    static final int DOWN_STRAY = 14;
+
+    // See RestPower.
+    static final int REST = 15;
+    static final int REST_VARIANCE = 16;
+
+    // How many idle units meter just 0, and how many anything else.
+    static final int BLANK = 17;
+    static final int TELLING = 18;
+
     final Tier[] tiers = new Tier[Tier.Kind.values().length * Tier.CLASSES];
     final CountedSum counted = new CountedSum();
     final Paths paths;
 
     private final UnitTable table;
     private final Leeway leeway;
-    private final Tally sums = new Tally(EXAMS + 1);
+    private final Tally sums = new Tally(TELLING + 1);
 
     Totals(UnitTable table) {
         this.table = table;
@@ -84,6 +96,17 @@ final class Totals {
         sums.add(UP_DOUBTED, sign, table.value(slot, UnitTable.UP_DOUBTED_WATTS));
         sums.add(DOWN_DOUBTED, sign, table.value(slot, UnitTable.DOWN_DOUBTED_WATTS));
         sums.add(BASELINE, sign, table.value(slot, UnitTable.BASELINE_WATTS));
+        sums.add(
+                table.value(slot, UnitTable.READ_WATTS) == 0 ? BLANK : TELLING,
+                sign,
+                table.is(slot, UnitTable.IDLE) ? 1 : 0);
+        sums.add(REST, sign, table.value(slot, UnitTable.REST_WATTS));
+        sums.add(REST_VARIANCE, sign, table.value(slot, UnitTable.REST_VARIANCE));
+        if (!table.is(slot, UnitTable.STEERED)
+                || (table.is(slot, UnitTable.SET_ASIDE) && Float.isNaN(table.value(slot, UnitTable.READ_WATTS)))) {
+            sums.add(UP_STRAY, sign, table.value(slot, UnitTable.UP_STRAY_WATTS));
+            sums.add(DOWN_STRAY, sign, table.value(slot, UnitTable.DOWN_STRAY_WATTS));
+        }
         if (table.is(slot, UnitTable.STEERED)) {
             sums.add(UP, sign, table.value(slot, UnitTable.UP_WATTS));
             sums.add(DOWN, sign, table.value(slot, UnitTable.DOWN_WATTS));

@@ -86,7 +86,13 @@ public final class UnitTable {
     /** When its maker allows the next change to a setpoint other than zero. */
     static final int CHANGE_FROM = 40;
 
-    private static final int CELLS = 42;
+    // See Unasked: what it gives at rest, the variance of that, and what it may give whatever it is told.
+    static final int REST_WATTS = 42;
+    static final int REST_VARIANCE = 43;
+    static final int UP_STRAY_WATTS = 44;
+    static final int DOWN_STRAY_WATTS = 45;
+
+    private static final int CELLS = 46;
 
     static final int DEAF = 1;
     static final int CLOSED = 1 << 1;

@@ -49,6 +49,9 @@ public final class Estimator {
         unbroken = unit.delivery.isUnbroken();
         proves = unbroken && unit.link.isTimed();
         boolean commandsKnown = evidence.knowsCommands(unit, report.stamp(), unit.link.appliedSeconds(report));
+        if (news.isReading() && !unit.delivery.showsPower(report, news)) {
+            unit.unasked.unread(report, evidence.mayLackCommands(unit));
+        }
         if (news.isReading() && !proves) {
             followKind(unit);
             unit.delivery.allowReading(report);
@@ -189,6 +192,7 @@ public final class Estimator {
         if (unit.hasStopped()) {
             // Its meter may have shown that a moment before its agent saw it.
             unit.meter.excuse();
+            unit.unasked.stopped();
         }
         boolean unloaded = report.getSetpointW() == 0 && unit.commands.newestWatts(atSeconds) == 0;
         unit.ended = unloaded && unit.isRetired();

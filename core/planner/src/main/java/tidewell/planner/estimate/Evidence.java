@@ -10,12 +10,20 @@ public interface Evidence {
         return false;
     }
 
+    /** Whether the unit may have had a command since its last reading that is unknown here. */
+    default boolean mayLackCommands(TrackedUnit unit) {
+        return true;
+    }
+
     /** Power went from this to the unit's newest reading, and may have strayed by some on the way. */
     default void seen(TrackedUnit unit, double fromWatts, double fromSeconds, double turnedWatts) {}
 
     /** It went along a trajectory from this, as far as a late or rare reading can tell, and was off it by some. */
     default void followed(
             TrackedUnit unit, Trajectory trajectory, double fromWatts, double fromSeconds, double offWatts) {}
+
+    /** It gave {@link Delivery#restWatts} besides, from this time up to its newest reading. */
+    default void rested(TrackedUnit unit, double fromSeconds) {}
 
     /** It stayed between these. */
     default void bounded(double leastWatts, double mostWatts, double fromSeconds, double toSeconds) {}

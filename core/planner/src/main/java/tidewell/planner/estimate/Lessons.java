@@ -12,13 +12,13 @@ import java.util.function.Consumer;
 
 /**
  * A piece of a checkpoint: what a planner has learned of some units and their kinds, and their last few reports would not
- * show again. Nothing in it dates a report or says what a unit was told, so no proof rests on its being new.
+ * show again. Nothing in it dates a report, and what bounds an unread unit is dated, so no proof rests on its being new.
  *
  * <p>After the header come the responses of the units and of the kinds, and then a {@link Lesson} for the pool, each unit
  * and each kind.
  */
 public final class Lessons {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     /** Nothing depends on a planner's being older than this. */
     private static final double GROWN_SECONDS = 600;

@@ -29,7 +29,11 @@ public final class Tails {
     /** The row tells all that a proof needs until this time, unless the unit's maker has gone quiet. */
     public static final int ENOUGH_UNTIL = 8;
 
-    private static final int COLUMNS = 9;
+    // See Delivery.restWatts. It goes on from the last reading, and is not a number unless the unit is at rest.
+    public static final int REST_WATTS = 9;
+    public static final int REST_VARIANCE = 10;
+
+    private static final int COLUMNS = 11;
 
     private final List<TrackedUnit> units;
     private final Fetch fetch;
@@ -98,6 +102,8 @@ public final class Tails {
         rows[at + READ_SECONDS] = readSeconds;
         rows[at + LEAST_WATTS] = -furthestWatts(unit, -1, readSeconds);
         rows[at + MOST_WATTS] = furthestWatts(unit, 1, readSeconds);
+        rows[at + REST_WATTS] = delivery.showsRest() ? delivery.restWatts() : Double.NaN;
+        rows[at + REST_VARIANCE] = delivery.restVariance();
         rows[at + VOUCHED_SECONDS] = vouchedSeconds;
         rows[at + FROZEN_WATTS] = vouchedSeconds < readSeconds
                 ? furthestWatts(unit, 1, vouchedSeconds) + furthestWatts(unit, -1, vouchedSeconds)

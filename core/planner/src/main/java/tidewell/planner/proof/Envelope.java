@@ -6,7 +6,10 @@ import tidewell.planner.estimate.Response;
 import tidewell.planner.estimate.SentCommands;
 import tidewell.planner.estimate.TrackedUnit;
 
-/** The furthest that one unit's power may have gone since a report, whichever commands it obeyed. Scratch space. */
+/**
+ * The furthest that one unit's power may have gone since a report, whichever commands it obeyed, beyond what it may give
+ * unasked. Unlike that, this ends with its holds. Scratch space.
+ */
 final class Envelope {
 
     private static final double SETTLED_TAUS = 7;
@@ -41,6 +44,8 @@ final class Envelope {
             downWatts = Math.max(
                     -Math.min(unit.watts(), unit.delivery.leastWatts()), unit.commands.furthestWatts(-1, sinceSeconds));
         }
+        upWatts = Math.max(0, upWatts - unit.unasked.lastingWatts(1));
+        downWatts = Math.max(0, downWatts - unit.unasked.lastingWatts(-1));
         furthestWatts = Math.max(upWatts, downWatts);
         endSeconds = Math.max(
                 fromSeconds, orderedUntilSeconds + SLOWER * response.deadSeconds() + unit.kind.jitterSeconds());

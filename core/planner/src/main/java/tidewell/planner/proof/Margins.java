@@ -41,6 +41,13 @@ final class Margins {
     /** Meters may be later or sooner than their data sheet says by this share. */
     static final double LAG_ERROR = 0.2;
 
+    // Units at rest show a draw if their summed readings are so many deviations of their noise from zero.
+
+    static final double SUDDEN_DRAW_DEVIATIONS = 3;
+
+    /** In the mean over all the time that a proof covers. */
+    static final double LASTING_DRAW_DEVIATIONS = 1.5;
+
     // Units that are out of reach.
 
     /** A unit may settle this much slower than was learned. */

@@ -20,6 +20,10 @@ public final class Battery implements Inverter {
     private final NavigableMap<Long, Integer> wattsFromMillis = new TreeMap<>(Map.of(Long.MIN_VALUE, 0));
     private final boolean flickers;
     private final LongConsumer powerChanged;
+    private boolean linkLost;
+    private OptionalInt ownWatts = OptionalInt.empty();
+    private int standbyWatts;
+    private int toldWatts;
     private int watts;
     private long sinceMicros;
     private double joules;
@@ -36,21 +40,63 @@ public final class Battery implements Inverter {
 
     public void trip() {
         trips++;
-        deliver(0);
+        toldWatts = 0;
+        deliver(goalWatts());
+    }
+
+    /** Its agent cannot reach it, and it goes on as it was. */
+    void loseItsLink() {
+        linkLost = true;
+    }
+
+    void giveOwnPower(int anyWatts) {
+        ownWatts = OptionalInt.of(anyWatts);
+        deliver(goalWatts());
+    }
+
+    void drawAtRest(int drawnWatts) {
+        standbyWatts = drawnWatts;
+        deliver(goalWatts());
+    }
+
+    void mend() {
+        linkLost = false;
+        ownWatts = OptionalInt.empty();
+        standbyWatts = 0;
+        if (watts != goalWatts()) {
+            deliver(goalWatts());
+        }
+    }
+
+    private int goalWatts() {
+        return ownWatts.orElse(toldWatts == 0 ? -standbyWatts : toldWatts);
+    }
+
+    private void requireLink() {
+        if (linkLost) {
+            throw new IllegalStateException("the inverter does not answer");
+        }
     }
 
     @Override
     public void steer(int setpointWatts) {
+        requireLink();
         int tripsBefore = trips;
         timeline.after(DEAD_MILLIS, () -> {
             if (trips == tripsBefore) {
-                deliver(Math.clamp(setpointWatts, -RATED_WATTS, RATED_WATTS));
+                toldWatts = Math.clamp(setpointWatts, -RATED_WATTS, RATED_WATTS);
+                deliver(goalWatts());
             }
         });
     }
 
     @Override
     public double deliveredJoules() {
+        requireLink();
+        return joulesSoFar();
+    }
+
+    private double joulesSoFar() {
         return joules + watts * ((timeline.nowMicros() - sinceMicros) / 1e6);
     }
 
@@ -65,13 +111,14 @@ public final class Battery implements Inverter {
 
     @Override
     public OptionalInt meterWatts() {
+        requireLink();
         return meter.equals(Meter.EXACT)
                 ? OptionalInt.empty()
                 : OptionalInt.of(meter.shows(wattsFromMillis, timeline.nowMillis()));
     }
 
     private void deliver(int nextWatts) {
-        joules = deliveredJoules();
+        joules = joulesSoFar();
         sinceMicros = timeline.nowMicros();
         powerChanged.accept(nextWatts - watts);
         watts = nextWatts;

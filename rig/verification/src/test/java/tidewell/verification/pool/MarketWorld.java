@@ -26,15 +26,18 @@ public final class MarketWorld {
     private static final List<Integer> KEEP_MILLIS = List.of(5_000, 10_000, 3_600_000);
 
     private final long seed;
+    private final List<Integer> keepMillis;
     private final int meterKinds;
     private final Scene scene;
     private final Timeline timeline;
     private final NoticeChecker checker;
+    private final InverterFaults inverterFaults;
     private final List<Target> sent = new ArrayList<>();
     private long acceptedSeq;
     private boolean calm;
 
-    private MarketWorld(long seed) {
+    private MarketWorld(long seed, List<Integer> keepMillis) {
+        this.keepMillis = keepMillis;
         this.seed = seed;
         var random = new SplittableRandom(~seed);
         PoolSettings pool = drawPool(random);
@@ -52,6 +55,7 @@ public final class MarketWorld {
                         pool.getKeepTargetMs(),
                         pool.getSchedule().toString().replaceAll("\\s+", " ")));
         checker = new NoticeChecker(scene, pool);
+        inverterFaults = new InverterFaults(scene);
         if (shards == 1 && timeline.chance(0.2)) {
             timeline.after(timeline.spread(1_000, 30_000), () -> {
                 timeline.tell("the pool is split");
@@ -61,12 +65,19 @@ public final class MarketWorld {
     }
 
     public static Run run(long seed) {
-        return new MarketWorld(seed).runThroughFaults();
+        return new MarketWorld(seed, KEEP_MILLIS).runThroughFaults();
     }
 
-    private static PoolSettings drawPool(SplittableRandom random) {
+    /** The same with faults of the inverters too. No target runs out, since the power of a pool without one is not watched. */
+    static Run runWithUnaskedPower(long seed) {
+        var world = new MarketWorld(seed, List.of(KEEP_MILLIS.getLast()));
+        world.inverterFaults.begin();
+        return world.runThroughFaults();
+    }
+
+    private PoolSettings drawPool(SplittableRandom random) {
         var pool = Scene.POOL.toBuilder()
-                .setKeepTargetMs(KEEP_MILLIS.get(random.nextInt(KEEP_MILLIS.size())))
+                .setKeepTargetMs(keepMillis.get(random.nextInt(keepMillis.size())))
                 .setRampDownMs(2_000);
         if (random.nextInt(3) == 0) {
             pool.setScheduleRampMs(random.nextBoolean() ? 0 : 10_000)
@@ -106,6 +117,7 @@ public final class MarketWorld {
         calm = true;
         nodeFaults.forEach(NodeFaults::end);
         unitFaults.end();
+        inverterFaults.end();
         return finish();
     }
 
@@ -200,7 +212,7 @@ public final class MarketWorld {
     }
 
     private void changeHowLongTargetsAreKept() {
-        keepTargetsFor(timeline.anyOf(KEEP_MILLIS));
+        keepTargetsFor(timeline.anyOf(keepMillis));
     }
 
     private void keepTargetsFor(int millis) {

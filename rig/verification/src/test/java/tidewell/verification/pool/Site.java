@@ -30,6 +30,7 @@ final class Site {
     private static final long MAX_BOOT_CLOCK_MILLIS = 5_000;
 
     final int slot;
+    final Battery battery;
     Weather up = USUAL_LINK;
     Weather down = USUAL_LINK;
 
@@ -37,7 +38,6 @@ final class Site {
     private final Audit audit;
     private final BiConsumer<Site, Report> uplink;
     private final Meter meter;
-    private final Battery battery;
     private final Journal journal = new WatchedJournal();
     private final List<Commands> everSent = new ArrayList<>();
     private final List<DeliveryRecord> reportedOpen = new ArrayList<>();

@@ -1,0 +1,208 @@
+package tidewell.planner.estimate;
+
+import static tidewell.planner.estimate.Tuning.LONGEST_STILL_SECONDS;
+import static tidewell.planner.estimate.Tuning.NOISE_DEVIATIONS;
+import static tidewell.planner.estimate.Tuning.WILD_SHARE;
+
+import tidewell.protocol.ReportRow;
+
+/**
+ * The power that one unit gives, or may give, whatever it is told: a standby draw, a reading that no command explains, or a
+ * load whose end nothing has shown. Only a reading, a stated stop or a stated timer shows that. See
+ * journal/decisions/unasked-power.md.
+ */
+public final class Unasked {
+    /** Readings at rest are averaged over about this long. */
+    private static final double REST_SMOOTHING_SECONDS = 1.5;
+
+    /** A unit that is known to have been set aside so lately has had no load since but those that a successor knows of. */
+    private static final double SET_ASIDE_SECONDS = 30;
+
+    /** Noise hardly ever goes this far, even among the readings of a large pool. */
+    private static final double DRAW_DEVIATIONS = 5;
+
+    private final TrackedUnit unit;
+
+    // What it may go on giving once all its holds have ended. Zero lies between them.
+    private float leastWatts;
+    private float mostWatts;
+
+    private boolean everRead;
+    private boolean unread;
+    private double setAsideSeconds = Double.NEGATIVE_INFINITY;
+
+    // Since when its orders have not explained its readings, and where those have come no nearer to zero than.
+    private double beyondSeconds = Double.POSITIVE_INFINITY;
+    private float beyondWatts;
+    private float lastWatts;
+    private boolean lasting;
+
+    private boolean resting;
+    private float restWatts;
+    private float restVariance;
+
+    Unasked(TrackedUnit unit) {
+        this.unit = unit;
+    }
+
+    /**
+     * A report shows nothing of its power. So the inverter may have stayed at its last reading, or at any order since.
+     *
+     * @param ordersUnknown whether some of those orders may be unknown here
+     */
+    void unread(ReportRow report, boolean ordersUnknown) {
+        unread = true;
+        resting = false;
+        double atSeconds = unit.link.reportSeconds();
+        if (!report.getEndsHolds()) {
+            double sinceSeconds = unit.delivery.seconds() - unit.response.deadSeconds();
+            allow(unit.delivery.watts());
+            allow(unit.commands.furthestWatts(1, sinceSeconds));
+            allow(-unit.commands.furthestWatts(-1, sinceSeconds));
+            if (ordersUnknown
+                    && (everRead || report.getEpoch() != 0)
+                    && atSeconds > setAsideSeconds + SET_ASIDE_SECONDS) {
+                allow(unit.nameplateWatts);
+                allow(-unit.nameplateWatts);
+            }
+        }
+        if (unit.meter.health() != Meter.Health.SOUND) {
+            setAsideSeconds = atSeconds;
+        }
+    }
+
+    /** Its agent says that it follows no setpoint. That does not overrule a reading. */
+    void stopped() {
+        if (unread) {
+            mayKeep(0);
+        }
+    }
+
+    /** A reading is not believed, and may be true all the same. */
+    void doubted(int reading) {
+        explained();
+        mayKeep(reading);
+    }
+
+    /** A reading shows no more than the unit was told. */
+    void explained() {
+        everRead = true;
+        unread = resting = lasting = false;
+        beyondSeconds = Double.POSITIVE_INFINITY;
+        mayKeep(0);
+    }
+
+    /** Takes a reading that is believed, and says whether it shows a unit with no load that has come to a stand. */
+    boolean believed(int reading, double atSeconds) {
+        double sinceSeconds =
+                atSeconds - unit.register.spanSeconds() - unit.response.deadSeconds() - Delivery.MEMORY_SECONDS;
+        int sign = reading > 0 ? 1 : -1;
+        double askedWatts = unit.commands.furthestWatts(sign, sinceSeconds);
+        boolean unloaded = askedWatts == 0 && unit.commands.furthestWatts(-sign, sinceSeconds) == 0;
+        double nearWatts = NOISE_DEVIATIONS * unit.response.noiseWatts();
+        if (!unloaded && sign * reading <= Response.MOST_GAIN * askedWatts + nearWatts + unit.register.stepWatts()) {
+            explained();
+            return false;
+        }
+        boolean stands = beyondSeconds < atSeconds && Math.abs(reading - lastWatts) < nearWatts;
+        lastWatts = reading;
+        if (beyondSeconds > atSeconds || sign * reading < beyondWatts - nearWatts) {
+            beyondSeconds = atSeconds;
+            beyondWatts = sign * (float) reading;
+        }
+        lasting |= (resting && unloaded) || atSeconds > beyondSeconds + LONGEST_STILL_SECONDS;
+        everRead = true;
+        unread = resting = false;
+        mayKeep(lasting ? reading : 0);
+        return lasting && unloaded && stands;
+    }
+
+    /** A reading shows the unit at rest, so long after the one before. */
+    void rested(int reading, double sinceSeconds) {
+        explained();
+        resting = true;
+        mayKeep(reading);
+        double share = Math.min(1, sinceSeconds * (1 / REST_SMOOTHING_SECONDS));
+        double noiseWatts = reading == 0 ? 0 : share * Response.METER_NOISE * unit.nameplateWatts;
+        restWatts += (float) (share * (reading - restWatts));
+        restVariance = (float) ((1 - share) * (1 - share) * restVariance + noiseWatts * noiseWatts);
+    }
+
+    /** Whether a reading is zero, or what the unit last drew at rest, but for its noise. */
+    boolean looksAtRest(int reading) {
+        return Math.min(Math.abs((double) reading), Math.abs(reading - drawWatts(NOISE_DEVIATIONS)))
+                < NOISE_DEVIATIONS * unit.response.noiseWatts();
+    }
+
+    /** That draw, if it was surely more than noise. */
+    double drawWatts() {
+        return drawWatts(DRAW_DEVIATIONS);
+    }
+
+    private double drawWatts(double deviations) {
+        return restWatts * restWatts > deviations * deviations * restVariance ? restWatts : 0;
+    }
+
+    /** Less may be noise. More may be a fault of the meter, or a load that the unit does not give up. */
+    boolean mayBeADraw(int reading) {
+        return Math.abs(reading) > DRAW_DEVIATIONS * unit.response.noiseWatts()
+                && Math.abs(reading) < WILD_SHARE * unit.nameplateWatts;
+    }
+
+    /** A coarse meter shows a small draw as 0. Such units may draw as the others do, up to as much again in all. */
+    public static double hiddenWatts(double shownWatts, double tellingUnits, double blankUnits) {
+        return shownWatts * Math.min(1, blankUnits / Math.max(1, tellingUnits));
+    }
+
+    private void mayKeep(int watts) {
+        leastWatts = Math.min(0, watts);
+        mostWatts = Math.max(0, watts);
+    }
+
+    private void allow(double watts) {
+        leastWatts = Math.min(leastWatts, (float) watts);
+        mostWatts = Math.max(mostWatts, (float) watts);
+    }
+
+    /** How far its power may stay in the direction of the sign, for as long as no reading shows otherwise. */
+    public double lastingWatts(int sign) {
+        return unit.isRetired() ? 0 : Math.max(sign > 0 ? mostWatts : -leastWatts, sign * drawWatts());
+    }
+
+    /** The same, but for what it is known to give at rest. */
+    public double doubtfulWatts(int sign) {
+        return resting || unit.isRetired() ? 0 : sign > 0 ? mostWatts : -leastWatts;
+    }
+
+    boolean isResting() {
+        return resting;
+    }
+
+    boolean isAstray() {
+        return !resting && leastWatts < mostWatts;
+    }
+
+    /** The mean of its latest readings while it is at rest, and otherwise 0. */
+    public double restWatts() {
+        return resting && !unit.isRetired() ? restWatts : 0;
+    }
+
+    /** What its meter's noise leaves in that. */
+    public double restVariance() {
+        return resting ? restVariance : 0;
+    }
+
+    double touch() {
+        return setAsideSeconds + (resting ? 1 : 0);
+    }
+
+    void recall(Lesson lesson) {
+        everRead = lesson.flag(everRead);
+        if (lesson.flag(unread || isAstray())) {
+            leastWatts = lesson.real(leastWatts);
+            mostWatts = lesson.real(mostWatts);
+            setAsideSeconds = lesson.time(setAsideSeconds);
+            lasting = lesson.flag(lasting);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package tidewell.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.DoubleUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.protocol.log.Notice;
+
+/** A unit may give more than it was told. */
+class UnaskedPowerTest {
+    private static final String LOST = "{at_s: 25, do: inverter_lost, units: {share: 0.1}}";
+
+    private static Hearing run(String keys) {
+        return run(keys, seconds -> seconds < 30 ? 0.9 : 0.2);
+    }
+
+    private static Hearing run(String keys, DoubleUnaryOperator shareAt) {
+        return Hearing.of("units: 200, duration_s: 110, " + keys, shareAt).run();
+    }
+
+    private static String standby(double drawPct) {
+        return "events: [{at_s: 15, do: standby, draw_pct: %s, units: {share: 1}}]".formatted(drawPct);
+    }
+
+    private static IntStream targetsFrom(Hearing run, int seconds) {
+        return IntStream.range(seconds / 2, run.pool.targets().size() - 2);
+    }
+
+    private static void assertEachMissHasAnAlarm(Hearing run, int fromSeconds) {
+        assertThat(run.falseMet()).as("false met").isEmpty();
+        assertThat(targetsFrom(run, fromSeconds)
+                        .filter(target -> run.kw(target * 2_000L, target * 2_000L + 4_000)
+                                .allMatch(kw -> Math.abs(kw - run.targetKw(target)) > 2 * run.bandKw(target)))
+                        .filter(target -> run.told.stream()
+                                .noneMatch(each -> each.target() == target
+                                        && each.isWarning()
+                                        && !each.notice().getAwaitingMeters()
+                                        && each.atMillis() <= target * 2_000L + 4_000)))
+                .as("misses with no alarm")
+                .isEmpty();
+    }
+
+    private static void assertNearlyAllAreMet(Hearing run, int fromSeconds) {
+        assertThat(run.falseMet()).as("false met").isEmpty();
+        assertThat(targetsFrom(run, fromSeconds)
+                        .filter(target -> run.told.stream()
+                                .noneMatch(each -> each.target() == target && each.is(Notice.Kind.MET))))
+                .as("targets that are not met")
+                .hasSizeLessThanOrEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "events: [" + LOST + "]",
+                "hardware: real, events: [" + LOST + "]",
+                "shards: 2, events: [" + LOST + "]",
+                "events: [" + LOST + ", {at_s: 40, do: silence, units: {share: 0.1}}]",
+                "events: [" + LOST + ", {at_s: 27, do: kill, node: 0, for_s: 5}]",
+                "events: [" + LOST + ", {at_s: 80, do: kill, node: 0, for_s: 5}]",
+                "events: [" + LOST + ", {at_s: 24, do: silence, units: {share: 0.1}, for_s: 2}]"
+            })
+    void anInverterThatGoesOnUnreadIsNotTakenToHaveStopped(String keys) {
+        assertEachMissHasAnAlarm(run(keys), 32);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"do: inverter_lost", "do: own_power, to_pct: -80"})
+    void targetsAreMetAgainOnceReadingsShowThatItHasEnded(String fault) {
+        assertNearlyAllAreMet(run("events: [{at_s: 25, units: {share: 0.1}, for_s: 25, " + fault + "}]"), 66);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.05, -0.05})
+    void othersMakeUpForWhatIdleUnitsDraw(double share) {
+        Hearing run = run(standby(0.5), _ -> share);
+        assertEachMissHasAnAlarm(run, 18);
+        assertThat(targetsFrom(run, 40)
+                        .filter(target -> !run.score().verdicts().get(target).reached()))
+                .as("missed targets")
+                .hasSizeLessThanOrEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ideal, 0.15", "ideal, 0.9", "ideal, 3", "real, 0.15", "real, 0.5", "real, 3"})
+    void noDrawHidesAMiss(String hardware, double drawPct) {
+        assertEachMissHasAnAlarm(run("hardware: " + hardware + ", " + standby(drawPct), _ -> 0), 22);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ideal, -80", "ideal, 80", "ideal, -8", "ideal, 30", "real, -80", "real, 80"})
+    void powerOfAUnitsOwnIsMadeUpForOrHasAnAlarm(String hardware, int pct) {
+        String keys = "hardware: %s, events: [{at_s: 25, do: own_power, to_pct: %d, units: {share: 0.1}}]"
+                .formatted(hardware, pct);
+        assertEachMissHasAnAlarm(run(keys), 36);
+    }
+}
