@@ -14,8 +14,8 @@ final class Outreach {
     private static final double PROBE_SECONDS = 1;
     private static final double SLOW_PROBE_SECONDS = 3;
 
-    /** About how many steps of a forecast a unit that hears takes to deliver what it is asked. */
-    private static final int ANSWER_STEPS = 11;
+    /** About how many steps of a forecast a quick unit that hears takes to deliver what it is asked. Those are asked first. */
+    private static final int ANSWER_STEPS = 8;
 
     /** Setpoints further apart than this share of nameplate differ by a move. */
     private static final double MOVE_SHARE = 0.03;
@@ -31,11 +31,10 @@ final class Outreach {
 
     void reachOut(Survey survey, Targets.Target target) {
         int sign = target.watts > 0 ? 1 : -1;
-        double missingWatts = Math.abs(target.watts) - survey.availableWatts(sign);
-        if (missingWatts + sign * survey.absentees.heldWatts() > target.bandWatts / 2) {
-            // The rest will be asked for all that they have, and the slow ones take seconds to give it.
-            missingWatts = Math.max(missingWatts, Math.abs(target.watts) - attainableWatts(survey, sign));
-        }
+        double lastingWatts = survey.availableWatts(sign) - sign * survey.absentees.heldWatts();
+        boolean needed = Math.abs(target.watts) - lastingWatts > target.bandWatts / 2;
+        // This goes by power and not by setpoints, since slow units take seconds to start, and as long to stop.
+        double missingWatts = needed ? Math.abs(target.watts) - attainableWatts(survey, sign) : 0;
         boolean asking = missingWatts > target.bandWatts / 2;
         double[] shares = quickestFirst(survey.absentees, sign, missingWatts);
         Slots slots = asking ? survey.absentees.all : survey.absentees.astray;
