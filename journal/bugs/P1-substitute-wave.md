@@ -23,18 +23,19 @@ Found by: the outside review of 0.4.0.
 
 With delays of 1.2, 1.35, 1.6 and 2.5 s, and of 1.3 s on the way down alone, the worst of 60 runs is now 2%. Tests: `evenAtTheWorstPhase`, `norWhenTheyAreLaterThanTheFenceWindow`, `CommandDelaysTest`.
 
-**Still open.** When every unit's commands are 2 s late for 10 s, power falls to nearly nothing until the window has widened, and can overshoot on its way back: in 5 of 12 runs, by up to 10% (before: 9 of 12, 14%).
-Each unit is steered as a prompt one until a command of its own has been timed. On the real fleet, with 60% of the units 1.3 s late, the worst of 12 runs is 3.0% (before: 13% in 16). Test: `norWhenEveryUnitsAre`, expected to fail.
+**All commands late.** When every unit's commands are 2 s late for 10 s, power falls to nearly nothing until the window has widened, and overshot on its way back: in 5 of 12 runs, by up to 10% (before: 9 of 12, 14%).
+Each unit is steered as a prompt one until a command of its own has been timed. On the real fleet, with 60% of the units 1.3 s late, the worst of 12 runs is 3.0% (before: 13% in 16).
+While the window is wide, [each revision is now harmless as the last](../decisions/harmless-as-the-last.md). Test: `norWhenEveryUnitsAre`.
 
-If the target jumps in the first seconds of late commands, power can pass it by 13% of what was sold ([P1d](P1d-standing-orders-in-a-fall.md)). Prompt units are turned against load that the late ones then drop sooner than foreseen.
+**Still open.** If the target jumps in the first seconds of late commands, power can pass it by 13% of what was sold ([P1d](P1d-standing-orders-in-a-fall.md)). Prompt units are turned against load that the late ones then drop sooner than foreseen.
 Test: `aFallToZeroAsCommandsTurnLateDoesNotPassIt`, expected to fail.
 
 The forecast renews those units' holds, though their commands are void. Steering clear of what their lapse would leave took that fall's median from 10 to 8% of what was sold, with all 16 runs still failing, and was not kept.
 
-**Silent units that hear (open).** When the reports of 40% of a tight pool were lost and its commands arrived, 4 of 16 runs overshot by over 3%. The silent units were asked for all that the setpoints lacked, while slow ones still delivered part of it.
-A fix asked them for what the forecast lacks when they would answer. Taking that as 1.1 s left 1 of 16 runs, and 0.9 or 0.7 s none of 24, so it took 0.8 s. A run missed 0.6 targets, and not 2.1.
-It was taken back: with flapping links and no counters, stated energy was then 1.2% off the truth, where `StatedEnergyThroughFaultsTest` allows 1%. Why is not traced.
-Test: `silentUnitsThatHearDoNotCarryATightPoolPastItsTarget`, expected to fail.
+**Silent units that hear (mended).** When the reports of 40% of a tight pool were lost and its commands arrived, 4 of 16 runs overshot by over 3%. The silent units were asked for all that the setpoints lacked, while slow ones still delivered part of it.
+They are now asked for what the forecast lacks when they would answer. Taking that as 1.1 s left 1 of 16 runs, and 0.9 or 0.7 s none of 24, so it is 0.8 s. A run misses 0.6 targets, where it missed 2.1.
+This was once taken back, since stated energy then moved by 1.2%. That was [a bug of settlement](M30-a-reversal-taken-for-not-following.md).
+Test: `silentUnitsThatHearDoNotCarryATightPoolPastItsTarget`.
 
 **Tried, and not kept.** With no probation for late units, 1.6 s gave 13.8%. Waiting out the whole window for every unit with late reports gave 10%.
 Leaving such units their load gave 3.3% with every unit late, but 6.7% with 60% of them 1.35 s late, and cost up to five points more.

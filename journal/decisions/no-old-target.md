@@ -16,7 +16,7 @@ Killing all three nodes gave 1.4%. So there were two causes. A node that had not
 **The rule** is in `Replacement`. A starved replica whose target came on the beat takes it for replaced when the next is due. It then commands nothing, and holds run out.
 A holder that knows of a newer target sends none of the old one's commands. That was not measured alone.
 
-**What failed.** Ending all holds together undid the planner's work of letting opposed loads run out in step.
+**What failed.** Ending all holds together undid the planner's work of letting opposed loads run out in step. It does no harm once a starved pool [keeps no such loads](harmless-as-the-last.md).
 One revision for every target overshot by 120% on a sharp signal, and by 66% in a drill: a plan may ask for twice the target, counting on the next.
 So the second is left out only while setpoints are within two bands of the target, and no jump is recent. That halves revisions on a smooth signal, for 99.6% delivered against 100.
 

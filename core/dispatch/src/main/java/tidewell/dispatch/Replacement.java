@@ -25,6 +25,12 @@ final class Replacement {
     /** A hold begins about this long after a starved node has planned it. */
     private static final int COMMIT_MILLIS = 300;
 
+    /** No hold outlasts the next target's due time by more, which leaves units the rest of its deadline to stop. */
+    private static final int OUTLASTS_MILLIS = 2_500;
+
+    private static final int SLOWEST_COMMIT_MILLIS = 700;
+    private static final int SHORTEST_HOLD_MILLIS = 500;
+
     private static final double SETTLED_BANDS = 2;
 
     private final LongPredicate starved;
@@ -98,14 +104,20 @@ final class Replacement {
                         <= SETTLED_BANDS * aim.bandWatts(pool);
     }
 
-    /**
-     * What to take off each hold, so that it counts from the target's due time however late its revision is. Holds are
-     * not cut to one length, since opposed loads must run out in step.
-     */
+    /** What to take off each hold, so that it counts from the target's due time however late its revision is. */
     int holdCutMillis(long nowMillis) {
         return isExpected(nowMillis)
                 ? Math.clamp(nowMillis - nextDueMillis + BRIDGED_MILLIS + COMMIT_MILLIS, 0, BRIDGED_MILLIS)
                 : 0;
+    }
+
+    /** A starved pool keeps no opposed loads, so its holds may end together. */
+    int longestHoldMillis(long nowMillis, long commitMillis) {
+        if (!isExpected(nowMillis)) {
+            return Integer.MAX_VALUE;
+        }
+        long beginsMillis = nowMillis + Math.min(commitMillis, SLOWEST_COMMIT_MILLIS);
+        return Math.clamp(nextDueMillis + OUTLASTS_MILLIS - beginsMillis, SHORTEST_HOLD_MILLIS, Integer.MAX_VALUE);
     }
 
     private boolean isExpected(long nowMillis) {

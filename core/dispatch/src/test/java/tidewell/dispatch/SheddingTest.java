@@ -125,18 +125,41 @@ class SheddingTest {
     }
 
     @Test
-    void nothingIsPlannedOnAStalePicture() {
+    void noTargetIsTakenOnAStalePicture() {
         strain(0, STARVED_MILLIS);
         leader.paused = true;
         bench.run(3_500);
         leader.paused = false;
         bench.run(1);
-        accept(1);
-        assertThat(bench.allocations().getLast().getSetpoints().getSlotsList()).isEmpty();
+        assertThat(bench.answer(0, 1, 5_000)).isInstanceOf(Answer.Refused.class);
+        assertThat(bench.allocations()).isEmpty();
 
         bench.run(1_500);
+        accept(2);
         assertThat(bench.allocations().getLast().getSetpoints().getSlotsList()).isNotEmpty();
-        assertThat(leader.notices).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, false, true", "300, true, false", "900, false, false"})
+    void aSlowCommitIsSentOnlyOnAFreshProofOfTheMajority(int proofMillis, boolean cutOff, boolean sent) {
+        strain(0, STARVED_MILLIS);
+        var link = new TestLink(bench, 0, TestLink.ANY_MAKER);
+        link.send(Report.newBuilder());
+        bench.run(100);
+        leader.planner.fenceMillis = 3_000;
+        bench.readMillis = proofMillis;
+        bench.node(1).mute = bench.node(2).mute = true;
+        bench.committing = false;
+        leader.offer(1, 5_000, 0);
+        bench.run(1_000);
+        bench.committing = true;
+        bench.run(100);
+        assertThat(link.commands()).isEmpty();
+
+        leader.cutOff = cutOff;
+        bench.run(2_000);
+
+        assertThat(link.commands()).hasSize(sent ? 1 : 0);
     }
 
     @Test

@@ -34,6 +34,17 @@ final class Lever {
         this.drift = within(drift);
     }
 
+    private Lever(Lever other, double least, double most) {
+        tier = other.tier;
+        answer = other.answer;
+        abandoned = other.abandoned;
+        bandWatts = other.bandWatts;
+        effortWeight = other.effortWeight;
+        this.least = least;
+        this.most = most;
+        drift = within(other.drift);
+    }
+
     /** How far a tier can go in the direction of the sign. If it is kept to a side, it goes the other way only to zero. */
     private static double roomWatts(Tier tier, int sign, int side) {
         double roomWatts = tier.side(sign).roomWatts;
@@ -93,6 +104,16 @@ final class Lever {
     /** Whether a move would have it do that. */
     boolean turnsAgainst(int sign, double bands) {
         return -sign * bands * bandWatts > Math.max(0, sign * tier.levelWatts) + 1;
+    }
+
+    /** The same tier, if it must give up all load against a target of this sign. */
+    Lever oneWay(int sign) {
+        return sign > 0 ? new Lever(this, within(toRest()), most) : new Lever(this, least, within(toRest()));
+    }
+
+    /** The move that leaves it with no net load. */
+    private double toRest() {
+        return -tier.levelWatts / bandWatts;
     }
 
     Answer answer() {

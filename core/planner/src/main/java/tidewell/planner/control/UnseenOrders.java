@@ -3,6 +3,7 @@ package tidewell.planner.control;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntToDoubleFunction;
+import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.UnitLink;
 
 /**
@@ -32,6 +33,14 @@ public final class UnseenOrders {
         slots.clear(slot);
     }
 
+    /** The setpoint that a unit has if such a command did leave, or 0. */
+    double watts(TrackedUnit unit, double nowSeconds) {
+        int slot = unit.slot;
+        return slots.get(slot) && nowSeconds < leftBySeconds[slot] + unit.link.latencySeconds() + holdSeconds[slot]
+                ? watts[slot]
+                : 0;
+    }
+
     /** What they were told beyond what each is counted with, unless this revision commands it anew. */
     double beyondWatts(IntToDoubleFunction countedWatts, Commands commands, UnitTable table, double nowSeconds) {
         double beyondWatts = 0;
@@ -40,8 +49,7 @@ public final class UnseenOrders {
             if (link.reportSeconds() > leftBySeconds[slot] + link.fenceSeconds()) {
                 slots.clear(slot);
             } else if (!commands.has(slot)) {
-                boolean lasts = nowSeconds < leftBySeconds[slot] + link.latencySeconds() + holdSeconds[slot];
-                beyondWatts += (lasts ? watts[slot] : 0) - countedWatts.applyAsDouble(slot);
+                beyondWatts += watts(table.unit(slot), nowSeconds) - countedWatts.applyAsDouble(slot);
             }
         }
         return beyondWatts;
