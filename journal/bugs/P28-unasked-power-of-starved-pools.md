@@ -11,4 +11,7 @@ Opposed loads ran out unevenly when the renewal of one side was dropped. And hol
 
 **Cost.** See the decision.
 
+**What is left.** In one run of that case on a busy machine, 3 of the 60 pools still gave over 3% unasked, and the worst 7.3%. That was 7 s after the processor was cut, and the other two were within 6 s of its return.
+They are not traced. Loads that were opposed before a node knew of its strain ([P34](P34-opposed-loads-have-no-bound.md)) would fit the first. That run accepted 47% of its targets, and gave 25% of the power ([P33](P33-targets-have-no-priority.md)).
+
 **Test.** `HarmlessAsTheLastTest`.
