@@ -10,4 +10,6 @@ Found by: a tester of the operator's tools, on real processes.
 
 **A second bug**, which the test showed. Such a backup took the pool's settings from the node's listing, which is that of the catalog in doubt. A confirmed change that only the log still had, such as of the sign, was lost. They now come from the record, as the manual says.
 
+A tester of the fix found that a unit which had moved since the last whole backup still lost its labels, as they stood in its former slot. A restore now gives them to the slot that serves (`SavedFleetTest.whichFollowAUnitThatHasMovedSince`).
+
 **Test.** `BackupTest.aBackupWithoutTheCatalogKeepsWhatOnlyThatKnew`.

@@ -1,5 +1,6 @@
 package tidewell.catalog;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,7 +45,12 @@ final class FleetRestorer {
         }
     }
 
-    private record Slot(String pool, int number, Claim claim) {}
+    /** @param labelled the saved row that has its labels. One that was made from a roster has none, but the unit's former may */
+    private record Slot(String pool, int number, Claim claim, Optional<ByteString> labelled) {
+        Slot over(Slot weaker) {
+            return new Slot(pool, number, claim, labelled.or(weaker::labelled));
+        }
+    }
 
     private final Draft draft;
     private final Tally tally;
@@ -273,6 +279,11 @@ final class FleetRestorer {
                 } else if (row.hasTransfer()) {
                     row.getTransferBuilder().setVersion(draft.version());
                 }
+                if (holder != null && !row.getSuperseded() && row.getLabelsCount() == 0) {
+                    holder.labelled()
+                            .ifPresent(former -> row.putAllLabels(
+                                    Codec.decode(UnitRow.parser(), former).getLabelsMap()));
+                }
                 draft.enrol(name(pool), unit);
                 draft.rewrite(name(pool), row.build());
             });
@@ -291,8 +302,13 @@ final class FleetRestorer {
                 if (!row.getSuperseded()) {
                     holders.merge(
                             row.getUnit().getName(),
-                            new Slot(name(pool), number, Claim.of(row)),
-                            (first, later) -> first.claim().compareTo(later.claim()) > 0 ? first : later);
+                            new Slot(
+                                    name(pool),
+                                    number,
+                                    Claim.of(row),
+                                    Optional.of(pool.getSlots(number)).filter(_ -> row.getLabelsCount() > 0)),
+                            (first, later) ->
+                                    first.claim().compareTo(later.claim()) > 0 ? first.over(later) : later.over(first));
                 }
             }
         }

@@ -125,6 +125,24 @@ class SavedFleetTest {
                 .isEqualTo(Map.of("group", "g1"));
     }
 
+    /** A backup without the catalog makes the new slot from its pool's roster, which has no labels. */
+    @Test
+    void whichFollowAUnitThatHasMovedSince() throws InterruptedException {
+        var fleet = save(() -> {}).toBuilder();
+        var left = Codec.decode(UnitRow.parser(), fleet.getPools(0).getSlots(0)).toBuilder();
+        fleet.getPoolsBuilder(1).addSlots(left.build().toByteString());
+        left.putLabels("group", "g1").getUnitBuilder().setStanding(Unit.Standing.RETIRED);
+        fleet.getPoolsBuilder(0).setSlots(0, left.build().toByteString());
+
+        restore(fleet.build());
+
+        assertThat(Codec.decode(
+                                UnitRow.parser(),
+                                save(() -> {}).getPools(1).getSlotsList().getLast())
+                        .getLabelsMap())
+                .isEqualTo(Map.of("group", "g1"));
+    }
+
     @Test
     void onlySlotsThatAreGivenOutAfterwardsMayHaveBeenAnothers() throws InterruptedException {
         restore(save(() -> {}));
