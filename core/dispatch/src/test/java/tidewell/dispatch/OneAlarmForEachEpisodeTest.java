@@ -282,6 +282,52 @@ class OneAlarmForEachEpisodeTest {
                 .isBetween(500L, 1_000L);
     }
 
+    @Test
+    void aWarningThatStandsAsTheMajorityIsLostTurnsCritical() {
+        lapse(OFF_TRACK, 1_000);
+        long id = streamed(2).orElseThrow().getId();
+
+        bench.node(0).paused = bench.node(1).paused = true;
+        bench.run(15_000);
+
+        assertThatNoCoordinatorIsCritical(2, id);
+    }
+
+    @Test
+    void soDoesOneWhoseEndNoMajorityHeard() {
+        lapse(OFF_TRACK, 1_000);
+        long id = streamed(0).orElseThrow().getId();
+        while (bench.node(0).replica.watchdog().episode().open().isPresent()) {
+            lapse(ScriptedPlanner.ON_TRACK, 1);
+        }
+
+        bench.node(0).cutOff = true;
+        bench.run(15_000);
+
+        assertThatNoCoordinatorIsCritical(0, id);
+    }
+
+    @Test
+    void andACriticalAlarmNeverTurnsIntoAWarningThen() {
+        lapse(new Outlook.Shortfall(9_000, "derated"), 1_000);
+
+        bench.node(0).paused = bench.node(1).paused = true;
+
+        for (int second = 0; second < 15; second++) {
+            bench.run(1_000);
+            assertThat(streamed(2).orElseThrow().getSeverity()).isEqualTo(Alarm.Severity.CRITICAL);
+        }
+    }
+
+    private void assertThatNoCoordinatorIsCritical(int node, long id) {
+        assertThat(streamed(node).orElseThrow())
+                .returns(id, Alarm::getId)
+                .returns(false, Alarm::hasEndUs)
+                .returns(Alarm.Cause.NO_COORDINATOR, Alarm::getCause)
+                .returns(Alarm.Severity.CRITICAL, Alarm::getSeverity)
+                .returns(50_000L, Alarm::getWatts);
+    }
+
     private void lapse(Outlook outlook, long millis) {
         bench.nodes.forEach(node -> node.planner.lapse = outlook);
         bench.run(millis);

@@ -44,9 +44,16 @@ public final class Episode {
     public synchronized void raise(Alarm.Builder reason) {
         raisedMillis = clock.nowMillis();
         boolean unjudged = reason.getCause() == Alarm.Cause.NO_COORDINATOR;
+        // No coordinator has been heard for so long that what it last knew says nothing of the present.
+        boolean abandoned = unjudged && reason.getSeverity() == Alarm.Severity.CRITICAL;
         if (unjudged && newest != null && newest.hasEndUs() && settled != null && !settled.hasEndUs()) {
             // Other nodes may have shown the end, so it stays proposed. Here the alarm stands until that is known.
             endIsDoubted = true;
+            if (abandoned) {
+                settled = reason.setId(settled.getId())
+                        .setStartUs(settled.getStartUs())
+                        .build();
+            }
             return;
         }
         newest = unjudged ? settled : newest;
@@ -56,10 +63,11 @@ public final class Episode {
             // Ids rise, however the clocks that they come from differ.
             reason.setId(Math.max(reason.getId(), newest == null ? 0 : newest.getId() + 1))
                     .setStartUs(clock.wallMicros());
-        } else if (unjudged && before.get().getCause() != reason.getCause()) {
+        } else if (unjudged && !abandoned && before.get().getCause() != reason.getCause()) {
             // The coordinator may still have this alarm, and knows more of it.
             return;
-        } else if (reason.getCauseValue() >= before.get().getCauseValue()
+        } else if (abandoned
+                || reason.getCauseValue() >= before.get().getCauseValue()
                 || raisedMillis - causedMillis >= CALM_MILLIS) {
             reason.setId(before.get().getId()).setStartUs(before.get().getStartUs());
         } else {
