@@ -45,7 +45,8 @@ final class Dating {
         long earliestMillis = -PeerClock.UNBOUNDED_MILLIS;
         long latestMillis = arrivedMillis;
         for (ClockEcho echo : allocation.getEchoesList()) {
-            earliestMillis = Math.max(earliestMillis, earliestMillis(echo));
+            long heldMillis = (long) (echo.getHeldS() * 1e3 * (1 - ClockPairs.DRIFT));
+            earliestMillis = Math.max(earliestMillis, earliestMillis(echo) + heldMillis);
         }
         if (allocation.getEchoesCount() > 0) {
             ClockEcho proposers = allocation.getEchoes(0);
