@@ -21,8 +21,6 @@ final class ControlRoom {
     ControlRoom(Parts parts) {
         this.parts = parts;
         state = parts.state();
-        // A predecessor may have been lost before it could say that the operator is overridden.
-        toldNumber = Orders.overrides(state.order()) ? 0 : state.order().getNumber();
     }
 
     /** The newest. A restored log has its backup's, until its first epoch repeats that. */
@@ -161,21 +159,22 @@ final class ControlRoom {
         return first;
     }
 
-    /** Tells the operator of each order once. */
+    /** Tells the operator of each order once. The log knows what a predecessor has told. */
     void committed(Allocation revision) {
         Order order = revision.getOrder();
-        if (revision.hasOrder() && order.getNumber() != toldNumber) {
+        if (revision.hasOrder() && order.getNumber() != toldNumber && state.isOrderUntold()) {
             toldNumber = order.getNumber();
             Notices notices = parts.notices();
-            notices.raise(
-                    Orders.overrides(order)
-                            ? notices.draft(revision.getEpoch(), Notice.Kind.OVERRIDDEN, order.getWatts(), cause(order))
-                            : notices.draft(
-                                    revision.getEpoch(),
-                                    Notice.Kind.OPERATOR_SILENT,
-                                    revision.getTargetW(),
-                                    "the pool is under its operator again, and has no target: send one"));
+            String cause = Orders.overrides(order)
+                    ? cause(order)
+                    : "the pool is under its operator again, and has no target: send one";
+            long watts = Orders.overrides(order) ? order.getWatts() : revision.getTargetW();
+            notices.raise(notices.draft(revision.getEpoch(), noticeOf(order), watts, cause));
         }
+    }
+
+    static Notice.Kind noticeOf(Order order) {
+        return Orders.overrides(order) ? Notice.Kind.OVERRIDDEN : Notice.Kind.OPERATOR_SILENT;
     }
 
     private long wallMicros() {

@@ -54,6 +54,7 @@ final class PoolState {
     private final RunningSums recentWatts = new RunningSums(MAX_RECENT_TARGETS);
     private Allocation last = Allocation.getDefaultInstance();
     private Order order = Order.getDefaultInstance();
+    private boolean orderIsUntold;
     /** Where the target ran out, until a notice of that follows. No snapshot has it, since the notice is only a commit behind. */
     private long untoldEndEpoch;
 
@@ -110,7 +111,10 @@ final class PoolState {
         reenrolments.apply(allocation);
         retirements.apply(allocation);
         issued.add(allocation);
-        order = allocation.hasOrder() && !settings().hasShard() ? allocation.getOrder() : order;
+        if (allocation.hasOrder() && !settings().hasShard()) {
+            orderIsUntold |= allocation.getOrder().getNumber() != order.getNumber();
+            order = allocation.getOrder();
+        }
         boolean newTarget = allocation.getRevision() == 0 && allocation.getKeptMs() == 0 && !allocation.hasOrder();
         if (newTarget && allocation.getSeq() <= last.getSeq()) {
             // Up to 0.5.0 an operator could start counting again, so the former count's seqs will mean other targets.
@@ -140,6 +144,9 @@ final class PoolState {
     }
 
     private void apply(Notice notice) {
+        if (notice.getKind() == ControlRoom.noticeOf(order) && notice.getEpoch() >= order.getNumber()) {
+            orderIsUntold = false;
+        }
         boolean tellsTheEnd = last.getRunOut().getGivenUp() || notice.getKind() == Notice.Kind.OPERATOR_SILENT;
         if (tellsTheEnd && notice.getEpoch() >= untoldEndEpoch) {
             untoldEndEpoch = 0;
@@ -291,6 +298,11 @@ final class PoolState {
         return hasHadTarget() && last.getSeq() <= MAX_SEQ ? OptionalLong.of(last.getSeq()) : OptionalLong.empty();
     }
 
+    /** No notice in the log tells of the newest order. */
+    boolean isOrderUntold() {
+        return orderIsUntold;
+    }
+
     /** A revision has ended the target, and no notice in the log says so. */
     boolean isEndUntold() {
         return untoldEndEpoch > 0 && hasHadTarget();
@@ -409,7 +421,7 @@ final class PoolState {
                 .setIssued(issued.snapshot())
                 .setLargestFenceMs(largestFenceMillis);
         if (order.getNumber() > 0) {
-            head.setOrder(order);
+            head.setOrder(order).setOrderIsUntold(orderIsUntold);
         }
         Arrays.stream(storedThrough).forEach(head::addStoredThrough);
         return Stream.concat(Stream.of(head.build().toByteString()), roster.chunks().stream())
@@ -432,6 +444,7 @@ final class PoolState {
         last = Timeline.complete(head.getLast(), settings(), Allocation.getDefaultInstance());
         untoldEndEpoch = 0;
         order = head.getOrder();
+        orderIsUntold = head.getOrderIsUntold();
         formerMakers.restore(head.getFormerMakersList(), head.getNamedMarksList());
         reenrolments.restore(head.getReenrolmentsList());
         retirements.restore(head.getRetiredStampsList(), lastStamp());

@@ -220,6 +220,36 @@ class ControlRoomTest {
     }
 
     @Test
+    void aResumeThatASuccessorCommitsIsTold() {
+        bench.answer(0, 1, 50_000);
+        give(order(Order.Kind.STOP));
+        bench.run(20_000);
+        bench.committing = false;
+        bench.node(0).replica.order(order(Order.Kind.RESUME).build(), _ -> {});
+        bench.run(50);
+
+        bench.node(0).paused = true;
+        bench.elect(2);
+        bench.committing = true;
+        bench.run(5_000);
+
+        assertThat(bench.heard).extracting(Notice::getKind).containsOnlyOnce(Notice.Kind.OPERATOR_SILENT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noSuccessorTellsOfAManualTargetAgain(boolean fromSnapshots) {
+        give(manual(50_000, 600));
+        bench.run(5_000);
+
+        bench.elect(1);
+        bench.run(5_000);
+        restartAll(fromSnapshots);
+
+        assertThat(bench.heard).extracting(Notice::getKind).containsOnlyOnce(Notice.Kind.OVERRIDDEN);
+    }
+
+    @Test
     void mistakesChangeNothing() {
         for (var order : List.of(manual(100_001, 60), manual(1, 0), manual(1, 90_000), order(Order.Kind.RESUME))) {
             assertRefused(give(order), Answer.Cause.INVALID);
