@@ -12,6 +12,7 @@ import tidewell.protocol.log.Order;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
+import tidewell.testkit.ExpectedToFail;
 
 /** A target or a manual order that is over only ever falls, and its ramp counts from its own end. */
 class WhatHasEndedStaysEndedTest {
@@ -90,6 +91,27 @@ class WhatHasEndedStaysEndedTest {
 
         assertThat(followedWatts().get(before)).isEqualTo(leftWatts);
         assertThatItOnlyFell();
+    }
+
+    @Test
+    @ExpectedToFail("P32")
+    void aLongerRampBringsNoTradeBack() {
+        long nowSecond = bench.node(0).wallSeconds();
+        var pool = Bench.POOL.toBuilder().setScheduleRampMs(10_000);
+        pool.getScheduleBuilder()
+                .getEnergyBuilder()
+                .addAllFromS(List.of(nowSecond + 10, nowSecond + 70))
+                .addAllWatts(List.of(100_000L, 0L));
+        bench = new Bench(pool.build());
+        bench.run(80_000);
+
+        bench.nodes.forEach(
+                node -> node.replica.define(2, pool.setScheduleRampMs(120_000).build(), Bench.UNITS));
+        bench.run(3_000);
+
+        assertThat(bench.allocations().getLast().getScheduledW())
+                .as("watts after the trade")
+                .isZero();
     }
 
     private void standStill(int millis) {

@@ -3,9 +3,12 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collection;
+import java.util.DoubleSummaryStatistics;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.Metronome;
 import tidewell.protocol.Shards;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** While the next revision is in doubt, none asks for power that only a later one would take back. */
@@ -64,6 +67,29 @@ class HarmlessAsTheLastTest {
                     .isNotEmpty()
                     .allMatch(beyondWatts ->
                             beyondWatts < LIMIT_SHARE * (double) run.pool.pool().soldWatts());
+        });
+    }
+
+    /** Any revision turns out to be the last if the majority is lost, and power can then stray by the opposed load. */
+    @Test
+    @ExpectedToFail("P34")
+    void opposedLoadsHaveABoundWithProcessorToSpareToo() {
+        ManySeeds.upTo(12).allPass(seed -> {
+            Hearing run = Hearing.of(
+                    "units: 120, hardware: real, duration_s: 26, seed: " + seed, seconds -> seconds < 20 ? 0.8 : 0.03);
+            var opposedWatts = new DoubleSummaryStatistics();
+            for (int millis = 20_000; millis < 26_000; millis += 250) {
+                run.at(
+                        millis,
+                        () -> opposedWatts.accept(IntStream.range(0, 120)
+                                .mapToDouble(slot -> Math.max(0, -run.trial.trueWatts(slot)))
+                                .sum()));
+            }
+            run.run();
+
+            assertThat(opposedWatts.getMax() / (double) run.pool.pool().soldWatts())
+                    .as("opposed share of what was sold")
+                    .isLessThan(0.05);
         });
     }
 
