@@ -25,6 +25,7 @@ final class ControlRoom {
     private final List<String> reasons = new ArrayList<>();
     private final long begunMicros;
     private long confirmedMicros;
+    private long restFromMicros;
     private long manualWatts;
     private boolean testing;
 
@@ -75,14 +76,25 @@ final class ControlRoom {
         town.did("orders to " + action, books.name + " has the order " + reason);
         reasons.add(reason);
         confirmedMicros = timeline.nowMicros();
+        restFromMicros = confirmedMicros + AT_REST_MICROS;
+    }
+
+    /** A manual target must come back as a stop, which is judged as if it had been given at the loss. */
+    void expectARestore() {
+        if (manualWatts != 0) {
+            town.count("restores under a manual target");
+            manualWatts = 0;
+            reasons.add("a restore does not take up a manual target");
+            restFromMicros = timeline.nowMicros() + AT_REST_MICROS;
+        }
     }
 
     /** Once all faults are over. Whatever they were, the last order has stood all along. */
     void giveBack() {
         long fromMicros = timeline.nowMicros();
         if (manualWatts == 0) {
-            person.waitUntil(() -> timeline.nowMicros() > confirmedMicros + 3 * AT_REST_MICROS, PATIENCE_MILLIS);
-            LongSummaryStatistics power = books.power(confirmedMicros + AT_REST_MICROS, timeline.nowMicros());
+            person.waitUntil(() -> timeline.nowMicros() > restFromMicros + 2 * AT_REST_MICROS, PATIENCE_MILLIS);
+            LongSummaryStatistics power = books.power(restFromMicros, timeline.nowMicros());
             require(
                     Math.max(power.getMax(), -power.getMin()) < REST_WATTS,
                     Check.STAYS_OUT,

@@ -149,10 +149,14 @@ public final class NodeWorld {
         if (!inTime(Check.RECOVERS, "the catching up", () -> calm.isDone() && allAreWhole())) {
             return;
         }
-        if (timeline.chance(0.3)
-                && !(inTime(Check.BACKED_UP, "the failing of backups", () -> archivist.backUp(boss))
-                        && loseAllAndRestore())) {
-            return;
+        if (timeline.chance(0.3)) {
+            if (!inTime(Check.BACKED_UP, "the failing of backups", () -> archivist.backUp(boss))) {
+                return;
+            }
+            room.expectARestore();
+            if (!loseAllAndRestore()) {
+                return;
+            }
         }
         room.giveBack();
         room.checkChanges();
@@ -260,6 +264,7 @@ public final class NodeWorld {
         boolean restored = inTime(Check.BACKED_UP, "the restore", () -> worked.test(boss.ask(command)));
         over.complete(true);
         town.troubles.add(new Spell(lostMicros, timeline.nowMicros()));
+        lost.forEach(books -> books.restoredMicros = Math.min(books.restoredMicros, timeline.nowMicros()));
         return restored && inTime(Check.BACKED_UP, "the copying of what was restored", this::allAreWhole);
     }
 

@@ -81,13 +81,42 @@ final class Tester {
     Books steering(int slot) {
         long sinceMicros = town.timeline.nowMicros() - fromMicros + Trials.AT_ZERO_SECONDS * SECOND;
         long lengthMicros = (2L * PHASE_SECONDS + 3 * Trials.AT_ZERO_SECONDS) * SECOND;
-        return slots.contains(slot) && sinceMicros >= 0 && sinceMicros < lengthMicros ? group : pool;
+        return slots.contains(slot) && sinceMicros >= 0 && sinceMicros < lengthMicros && !mayBeEndedByARestore()
+                ? group
+                : pool;
+    }
+
+    /** From then on the group's power is the pool's, whose checkers would find a load of the test. */
+    private boolean mayBeEndedByARestore() {
+        return pool.restoredMicros != Books.NEVER
+                && pool.losses.getFirst().meets(0, fromMicros + 2 * PHASE_SECONDS * SECOND);
+    }
+
+    private boolean isStopped(Person boss) {
+        return boss.insist(() -> boss.getJson(town.nodes.any(), "/v1/pools/" + pool.name + "/test"))
+                .path("stopped")
+                .asBoolean();
     }
 
     /** Once the faults are over. A command that was killed, or lost its node, is run again. */
     void check(Person boss) {
+        if (!isVerdict(result.join()) && mayBeEndedByARestore() && isStopped(boss)) {
+            town.count("tests that a restore ended");
+        } else {
+            checkVerdict(boss);
+        }
+        LongSummaryStatistics after = group.power(fromMicros + 4 * PHASE_SECONDS * SECOND, Books.NEVER);
+        town.timeline.require(
+                after.getMax() == 0 && after.getMin() == 0, Check.FLEET, "a test's load outlasted it: %s", after);
+    }
+
+    private static boolean isVerdict(Person.Result result) {
+        return result.text().matches(".*(PASSED|FAILED): see.*");
+    }
+
+    private void checkVerdict(Person boss) {
         Person.Result last = result.join();
-        for (int run = 0; !last.text().matches(".*(PASSED|FAILED): see.*"); run++) {
+        for (int run = 0; !isVerdict(last); run++) {
             boss.sleep(1_000);
             last = boss.ask(command + town.folder.resolve("report-" + run));
             town.timeline.require(
@@ -108,9 +137,6 @@ final class Tester {
                     "a group that followed its test did not pass: %s",
                     last.text());
         }
-        LongSummaryStatistics after = group.power(fromMicros + 4 * PHASE_SECONDS * SECOND, Books.NEVER);
-        town.timeline.require(
-                after.getMax() == 0 && after.getMin() == 0, Check.FLEET, "a test's load outlasted it: %s", after);
     }
 
     /** Nothing kept the pool from hearing the group. */
