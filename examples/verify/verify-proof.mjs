@@ -10,8 +10,8 @@ import { readFileSync } from "node:fs";
 
 const STATES_DOUBT = 8;
 const AS_LAST_HEARD = 16;
-/** The commands whose record is only as a node last heard it, and gives way to the unit's own. */
-const lastHeard = new Set();
+/** The marks of each command's record, or 0 if the proof shows none. @type {Map<string, number>} */
+const marksOf = new Map();
 
 /** @typedef {{link: string, segment_path: string[], unit_path: string[], salt: string, owner: string,
  *             commands: number[][], late: number[][], seed?: string, counters?: number[][]}} Leaf */
@@ -108,20 +108,23 @@ for (const leaf of proof.leaves) {
 
   const counters = [...(leaf.counters ?? [])];
   /** Counters are in the order of their records. @param {string} key */
-  const isAsLastHeard = (key) => counters[0]?.slice(0, 2).join() === key && ((counters.shift()?.[2] ?? 0) & AS_LAST_HEARD) > 0;
+  const takeMarks = (key) => (counters[0]?.slice(0, 2).join() === key ? counters.shift()?.[2] ?? 0 : 0);
   for (const [epoch, revision, proposed, setpoint, , report, ...record] of leaf.commands) {
     const key = `${epoch},${revision}`;
     rows.set(key, [epoch, revision, proposed, setpoint, ...(report ? record : ["", ""])]);
-    if (report && isAsLastHeard(key)) lastHeard.add(key);
+    if (report) marksOf.set(key, takeMarks(key));
   }
   for (const [epoch, revision, , ...record] of leaf.late) {
     const key = `${epoch},${revision}`;
     const row = rows.get(key);
-    const standsIn = isAsLastHeard(key);
-    if (row && (row[4] === "" || (lastHeard.has(key) && record[1] >= Number(row[5])))) {
+    const marks = takeMarks(key);
+    if (!row) continue;
+    const before = marksOf.get(key);
+    // Counters can be cut from a proof, and only they say which of two records counts.
+    check(before !== 0 || row.slice(4).join() === record.join(), `command ${key} has two records, and no counters`);
+    if (row[4] === "" || ((before ?? 0) & AS_LAST_HEARD && record[1] >= Number(row[5]))) {
       row.splice(4, 2, ...record);
-      if (standsIn) lastHeard.add(key);
-      else lastHeard.delete(key);
+      marksOf.set(key, marks);
     }
   }
 }
