@@ -9,7 +9,7 @@ import tidewell.protocol.unit.Report;
 /**
  * A record's {@link Counters}, as the log and the archive keep them.
  *
- * @param marks 0 if the record has none. Otherwise 1, plus 2 if it was bridged, 4 if it was cut short, 8 if it states a doubt, and 16 if it is as last heard
+ * @param marks 0 if the record has none. Otherwise 1, plus 2 if it was bridged, 4 if it was cut short, 8 if it states a doubt, 16 if it is as last heard, and 32 if it has nothing but the doubt
  * @param startClockMillis the low bits of the unit's clock, of which only differences are used
  * @param upJoules unsigned, like the rest
  */
@@ -52,6 +52,7 @@ public record Counted(
     private static final int CUT_SHORT = 4;
     private static final int STATES_DOUBT = 8;
     private static final int AS_LAST_HEARD = 16;
+    private static final int DOUBT_ALONE = 32;
 
     /** Of a record that states no doubt. */
     public Counted(
@@ -77,7 +78,9 @@ public record Counted(
                         record.getFallUpJ(),
                         record.getFallDownJ(),
                         record.getDoubtJ())
-                : NONE;
+                : record.hasDoubtJ()
+                        ? new Counted(PRESENT | DOUBT_ALONE, 0, 0, 0, 0, 0).stating(record.getDoubtJ())
+                        : NONE;
     }
 
     public static Counted of(Deliveries records, int i) {
@@ -120,6 +123,11 @@ public record Counted(
 
     public boolean isPresent() {
         return marks != 0;
+    }
+
+    /** A node gives a record without counters the doubt of its meter's error. */
+    public boolean hasCounters() {
+        return isPresent() && (marks & DOUBT_ALONE) == 0;
     }
 
     public boolean isBridged() {

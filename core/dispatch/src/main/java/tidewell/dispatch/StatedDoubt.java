@@ -26,9 +26,12 @@ final class StatedDoubt {
             }
             Counted counted = Counted.of(record);
             OptionalLong joules = counted.knownDoubtJoules();
-            if (joules.isPresent()) {
+            if (record.hasCounters() && joules.isPresent()) {
                 long errorJoules = (long) Math.ceil(share * (double) counted.grossJoules());
                 record.setDoubtJ((int) Math.min(joules.getAsLong() + errorJoules, MOST_JOULES));
+            } else if (!record.hasCounters() && share > 0) {
+                double grossJoules = Math.abs((double) record.getDeliveredW() * record.getInForceMs()) / 1_000;
+                record.setDoubtJ((int) Math.min((long) Math.ceil(share * grossJoules), MOST_JOULES));
             }
         }
     }

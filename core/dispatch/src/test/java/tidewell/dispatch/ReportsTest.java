@@ -324,6 +324,23 @@ class ReportsTest {
     }
 
     @Test
+    void soIsOneWithoutCounters() {
+        bench.answer(0, 1, 5_000);
+        first.send(Report.newBuilder()
+                .setMeterErrorPermille(50)
+                .addRecords(DeliveryRecord.newBuilder()
+                        .setEpoch(1)
+                        .setDeliveredW(-3_000)
+                        .setInForceMs(2_000)));
+        bench.run(700);
+
+        assertThat(bench.log())
+                .filteredOn(entry -> entry.hasDeliveries())
+                .extracting(entry -> Counted.of(entry.getDeliveries(), 0).knownDoubtJoules())
+                .containsExactly(OptionalLong.of(300));
+    }
+
+    @Test
     void aReceiptIsGivenOnlyForWhatIsCommitted() {
         bench.answer(0, 1, 5_000);
         bench.committing = false;

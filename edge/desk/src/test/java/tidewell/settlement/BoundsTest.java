@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.protocol.Counted;
+import tidewell.testkit.ExpectedToFail;
 
 /** What each kind of doubt adds to a statement's bounds. One unit gives 9 kW, in records of 2 s. */
 class BoundsTest {
@@ -22,6 +23,7 @@ class BoundsTest {
     private static final int BRIDGED = 3;
     private static final int CUT_SHORT = 5;
     private static final int AS_LAST_HEARD = 21;
+    private static final int DOUBT_ALONE = 33;
     private static final int RECORD_JOULES = 18_000;
 
     /** What is allowed for the model, where the power rises from zero and falls back. */
@@ -87,6 +89,68 @@ class BoundsTest {
         double moreKwh = books.sum(STATEMENT, "delivered_up_kwh_high") - books.sum(STATEMENT, "delivered_up_kwh");
         assertThat(moreKwh * 3.6e6).as("for five records").isBetween(5.0 * RECORD_JOULES, 25.0 * RECORD_JOULES);
         assertThat(books.sum(STATEMENT, "doubtful_counters")).isOne();
+    }
+
+    private static void expectWithinBounds(Books books, double trueJoules) {
+        for (Document document : List.of(STATEMENT, OWNERS)) {
+            assertThat(trueJoules / 3.6e6)
+                    .as("the truth in %s", document)
+                    .isBetween(
+                            books.sum(document, "delivered_up_kwh_low"), books.sum(document, "delivered_up_kwh_high"));
+        }
+    }
+
+    @Test
+    void aMetersErrorCountsWithoutCountersToo() {
+        var books = new Books(root, Books.POOL, "Ash");
+        for (int epoch = 1; epoch <= 50; epoch++) {
+            books.command(epoch, epoch * 2_000L, 4_000, 9_000);
+            books.report(0, epoch, 9_000, 2_000, epoch == 1, new Counted(DOUBT_ALONE, 0, 0, 0, 0, 0).stating(900));
+        }
+        books.replicas.sealAll();
+
+        expectWithinBounds(books, 0.96 * 50 * RECORD_JOULES);
+        assertThat(books.sum(STATEMENT, "doubtful_counters")).isZero();
+    }
+
+    /** It fades from 9 kW with a time constant of 15 s, for 45 s. */
+    @Test
+    void aSlowFallOutlastsItsCounters() {
+        var books = new Books(root, Books.POOL, "Ash");
+        books.command(1, 0, 10_000, 9_000);
+        books.report(0, 1, 9_000, 10_000, true, new Counted(COUNTED, 0, 90_000, 0, 0, 0));
+        books.command(2, 55_000, 1_000, 0);
+        books.report(0, 2, 0, 1_000, false, new Counted(COUNTED, 55_000, 0, 0, 65_690, 0));
+
+        expectWithinBounds(books, 90_000 + 128_280);
+    }
+
+    /** The last record says that all but the first fifth may not have been delivered. */
+    private Books doubtedAfter(int records) {
+        var books = new Books(root, Books.POOL, "Ash");
+        for (int epoch = 1; epoch <= records; epoch++) {
+            var counted = new Counted(COUNTED, epoch * 2_000, RECORD_JOULES, 0, 0, 0);
+            books.command(epoch, epoch * 2_000L, 10_000, 9_000);
+            books.report(
+                    0,
+                    epoch,
+                    9_000,
+                    2_000,
+                    epoch == 1,
+                    epoch < records ? counted : counted.stating(records * RECORD_JOULES / 5 * 4));
+        }
+        return books;
+    }
+
+    @Test
+    void aLateDoubtIsCarriedBack() {
+        expectWithinBounds(doubtedAfter(50), 11 * RECORD_JOULES);
+    }
+
+    @Test
+    @ExpectedToFail("M29")
+    void soIsOneThatComesHalfAnHourLate() {
+        expectWithinBounds(doubtedAfter(1_000), 220 * RECORD_JOULES);
     }
 
     /** Each may have come at the end of the widest fence, and they replace each other. */

@@ -204,7 +204,7 @@ class CountersTest {
         SegmentFile file = sealed(books);
         file.checkHashes();
 
-        assertThat(file.contents().getFormat()).isEqualTo(Segment.NEWEST_FORMAT);
+        assertThat(file.contents().getFormat()).isEqualTo(Segment.SERIES_FORMAT);
         assertThat(books.rows(Document.COMMANDS))
                 .extracting(row -> row.get("doubt_j"))
                 .containsExactly("0", "777", "", "");

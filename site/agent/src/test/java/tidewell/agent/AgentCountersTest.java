@@ -15,6 +15,7 @@ import tidewell.protocol.unit.Report;
 /** The unit has no link, so nothing but its looks at the meter makes the agent count. */
 class AgentCountersTest implements Inverter {
     private final MemoryJournal journal = new MemoryJournal(10);
+    private boolean hasOwnTimer = true;
     private double joules = 1e9;
     private double doubtJoules = 5e6;
     private long nowMillis = 7_000;
@@ -28,6 +29,11 @@ class AgentCountersTest implements Inverter {
                 .setHoldMs(holdMillis);
         assertThat(agent.handle(1, Stamp.of(epoch, 0), command.build(), nowMillis))
                 .isEqualTo(Outcome.APPLIED);
+    }
+
+    private void shareTheBatterysPower() {
+        hasOwnTimer = false;
+        agent = new Agent(1, this, journal);
     }
 
     private void give(int watts, int millis) {
@@ -107,6 +113,7 @@ class AgentCountersTest implements Inverter {
 
     @Test
     void aRebootLosesOnlyWhatFollowedTheLastNote() {
+        shareTheBatterysPower();
         command(1, 10_000);
         give(2_000, 1_500);
         joules += 900;
@@ -124,6 +131,7 @@ class AgentCountersTest implements Inverter {
 
     @Test
     void aRebootLosesNothingThatWasReported() {
+        shareTheBatterysPower();
         command(1, 10_000);
         nowMillis += 100;
         joules += 200;
@@ -187,6 +195,18 @@ class AgentCountersTest implements Inverter {
     }
 
     @Test
+    void aCrashPutsTheRestOfTheHoldInDoubtSinceTheInverterGoesOn() {
+        command(1, 9_000);
+        give(2_000, 1_000);
+        agent = new Agent(2, this, journal);
+
+        assertThat(journal.records())
+                .singleElement()
+                .satisfies(
+                        record -> assertThat(record.getCounters().getDoubtJ()).isBetween(2 * 8_000, 2 * 12_000));
+    }
+
+    @Test
     void aFallWaitsForAsLongAsItTakesACommandToCome() {
         command(1, 3_000);
         give(2_000, 3_000);
@@ -203,7 +223,7 @@ class AgentCountersTest implements Inverter {
 
     @Override
     public boolean endsHolds() {
-        return true;
+        return hasOwnTimer;
     }
 
     @Override

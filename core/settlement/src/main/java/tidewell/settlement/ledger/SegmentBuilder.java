@@ -62,6 +62,7 @@ final class SegmentBuilder {
     private long reachStamp;
     private boolean hasCounters;
     private boolean hasLaterMarks;
+    private boolean hasDoubtAlone;
 
     SegmentBuilder(Tail tail, Tail.Range range, Purpose purpose) {
         this.tail = tail;
@@ -115,7 +116,7 @@ final class SegmentBuilder {
                 .setSalt(salt)
                 .setFormat(
                         hasLaterMarks || hasSeconds
-                                ? Segment.NEWEST_FORMAT
+                                ? hasDoubtAlone ? Segment.NEWEST_FORMAT : Segment.SERIES_FORMAT
                                 : newest ? Segment.COUNTED_FORMAT : scheduled ? Segment.SCHEDULED_FORMAT : format)
                 .addAllSpanW(
                         format == 0
@@ -255,6 +256,7 @@ final class SegmentBuilder {
     private Counted counters(Deliveries records, int i) {
         Counted counted = mayBeNewest || purpose == Purpose.QUERY ? Counted.of(records, i) : Counted.NONE;
         hasCounters |= counted.isPresent();
+        hasDoubtAlone |= counted.isPresent() && !counted.hasCounters();
         hasLaterMarks |= counted.hasLaterMarks();
         return counted;
     }

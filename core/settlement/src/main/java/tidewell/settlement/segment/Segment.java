@@ -19,7 +19,10 @@ public interface Segment {
     int COUNTED_FORMAT = 4;
 
     /** For a segment with a part of the series, or a record that states its doubt or is as last heard. */
-    int NEWEST_FORMAT = 5;
+    int SERIES_FORMAT = 5;
+
+    /** For a segment with a record that has a doubt and no counters. */
+    int NEWEST_FORMAT = 6;
 
     Contents contents() throws IOException;
 

@@ -83,7 +83,7 @@ record Command(
 
     /** Whether its counters may be paid: they agree with its mean, and the unit's ratings allow them. */
     boolean hasSoundCounters() {
-        return counted.isPresent()
+        return counted.hasCounters()
                 && counted.fitsMean(deliveredWatts, inForceMillis)
                 && counted.inForce().gross() <= mostWattMillis(inForceMillis)
                 && counted.fall().gross() <= mostWattMillis(Commanding.LONGEST_HOLD_MILLIS);
@@ -91,7 +91,7 @@ record Command(
 
     /** Bridged ones are paid all the same, since the mean is made of the same readings and cancels at a reversal. */
     boolean hasDoubtfulCounters() {
-        return counted.isPresent()
+        return counted.hasCounters()
                 && (counted.isBridged()
                         || !hasSoundCounters()
                         || counted.knownDoubtJoules().orElse(0) * 1_000
@@ -118,8 +118,8 @@ record Command(
     OptionalLong gapAfter(Command previous) {
         int millis = counted.startClockMillis() - previous.counted.startClockMillis() - previous.inForceMillis;
         return continuesRecords()
-                        && counted.isPresent()
-                        && previous.counted.isPresent()
+                        && counted.hasCounters()
+                        && previous.counted.hasCounters()
                         && millis >= -Counted.ROUNDING_MILLIS
                 ? OptionalLong.of(millis <= Counted.ROUNDING_MILLIS ? 0 : millis)
                 : OptionalLong.empty();

@@ -45,7 +45,7 @@ final class CommonDelays {
         void see(Block block, int unit, int row, long atMillis) {
             Counted counted = block.counters().get(row);
             Sample last = lastOfUnit.remove(unit);
-            if (!counted.isPresent()) {
+            if (!counted.hasCounters()) {
                 return;
             }
             int aheadMillis = counted.startClockMillis() - (int) atMillis;

@@ -2,6 +2,7 @@ package tidewell.settlement.statement;
 
 import java.util.ArrayList;
 import java.util.List;
+import tidewell.protocol.Commanding;
 import tidewell.protocol.Counted;
 
 /**
@@ -31,10 +32,19 @@ final class UnitDoubt {
     /** A link that has been slow may still be so for this long. */
     private static final int SLOW_FOR_MILLIS = 120_000;
 
+    /** A fall that gives less than this share of its first power in the counted time is over by then. */
+    private static final double QUICK_FALL_SHARE = 0.2;
+
+    private static final int ROOT_STEPS = 64;
+
+    /** The power that a fall began with is only estimated, and each stretch of its remainder begins above its mean. */
+    private static final double FALL_MARGIN = 2;
+
     /** The unit may have given anything from nothing to this power, until then. */
     private record Possible(long watts, long untilMillis) {}
 
     private final UnitPower.Sink sink;
+    private final RecentPay recent = new RecentPay();
     private final List<Possible> possible = new ArrayList<>();
     /** All before this has been passed on. */
     private long settledMillis;
@@ -84,6 +94,10 @@ final class UnitDoubt {
                 payee.mayBeMore(sign * wattMillis);
             }
         }
+        if (paidInFull && counted.statesDoubt()) {
+            recent.doubt(wattMillis - shown.wattMillis(1) - shown.wattMillis(-1), sink);
+        }
+        recent.add(command, fromMillis, endMillis, wattMillis);
     }
 
     /**
@@ -165,6 +179,38 @@ final class UnitDoubt {
         payee.mayBeMore(doubtWattMillis);
     }
 
+    /**
+     * Counters have only the start of a fall. Of the falls from this power that give so much in that time, one that fades
+     * by a constant share has the longest remainder.
+     *
+     * @param watts the last record's mean, which is too low if the unit was still rising
+     * @param modelWatts where the model has it at that record's end
+     * @param fromMillis when it began
+     */
+    void countedFall(long watts, long modelWatts, long wattMillis, long fromMillis, long toMillis) {
+        int countedMillis = Commanding.LONGEST_HOLD_MILLIS;
+        double share = watts == 0 ? 0 : Math.min(1, (double) wattMillis / (double) watts / countedMillis);
+        if (share < QUICK_FALL_SHARE
+                || (double) Math.abs(wattMillis) < QUICK_FALL_SHARE * (double) Math.abs(modelWatts) * countedMillis) {
+            return;
+        }
+        // What is left of the power after the counted time: the root of (1 - left) / -ln(left) = share.
+        double left = 0;
+        for (int step = 0; step < ROOT_STEPS; step++) {
+            left = StrictMath.exp((left - 1) / share);
+        }
+        double milliwatts = FALL_MARGIN * 1e3 * (double) wattMillis / countedMillis * left;
+        for (long millis = fromMillis + countedMillis;
+                millis < toMillis && Math.abs(milliwatts) >= 1_000;
+                millis += countedMillis) {
+            long endMillis = Math.min(toMillis, millis + countedMillis);
+            long rounded = Math.round(milliwatts);
+            sink.doubt(millis, endMillis, Math.max(0, -rounded), Math.max(0, rounded));
+            payee.mayBeMore(rounded * (endMillis - millis) / 1_000);
+            milliwatts *= left;
+        }
+    }
+
     /** A fall from this power was paid as far as it had been noted before a trip. */
     void notedFall(long watts, long fromMillis) {
         possible.add(new Possible(watts, fromMillis + UNNOTED_MILLIS));
@@ -173,6 +219,7 @@ final class UnitDoubt {
     /** No record follows soon. */
     void rest() {
         settle(Long.MAX_VALUE);
+        recent.clear();
         settledMillis = 0;
         trippedWithNotes = false;
     }
