@@ -10,6 +10,8 @@ Found by: a tester of pay.
 | A true 22 Wh had a lower bound of 37. | A late doubt was cut to its own record's energy. | The rest is carried back (`RecentPay`). | `BoundsTest.aLateDoubtIsCarriedBack` |
 | A true 3 Wh had bounds of 44 to 46. | The doubt after a contradicting rest waited for a load. | The next record of any setpoint states it (`Delivery`). | `UnseenChangeTest.thatDoubtWaitsForNoFurtherLoad` |
 
+At first a fall began at the last record's mean, with a margin of 2. That took rising units for very slow ones, and widened a sound pool's bounds past 1%. The margin of 1.5 is calibrated.
+
 **Cost.** Those bounds are wider, and no figure changes. A segment with a record of the first kind has format 6. Records that are sealed without their doubt stay so.
 
 **Left.** [M29](M29-a-very-late-doubt.md). A record without counters loses its meter's doubt if it is passed to a former shard or slot. A slow fall that no record follows is bounded only by the model.

@@ -37,8 +37,8 @@ final class UnitDoubt {
 
     private static final int ROOT_STEPS = 64;
 
-    /** The power that a fall began with is only estimated, and each stretch of its remainder begins above its mean. */
-    private static final double FALL_MARGIN = 2;
+    /** The power that a fall began with is only estimated. */
+    private static final double FALL_MARGIN = 1.5;
 
     /** The unit may have given anything from nothing to this power, until then. */
     private record Possible(long watts, long untilMillis) {}
@@ -189,9 +189,9 @@ final class UnitDoubt {
      */
     void countedFall(long watts, long modelWatts, long wattMillis, long fromMillis, long toMillis) {
         int countedMillis = Commanding.LONGEST_HOLD_MILLIS;
-        double share = watts == 0 ? 0 : Math.min(1, (double) wattMillis / (double) watts / countedMillis);
-        if (share < QUICK_FALL_SHARE
-                || (double) Math.abs(wattMillis) < QUICK_FALL_SHARE * (double) Math.abs(modelWatts) * countedMillis) {
+        long firstWatts = Math.abs(modelWatts) > Math.abs(watts) ? modelWatts : watts;
+        double share = firstWatts == 0 ? 0 : Math.min(1, (double) wattMillis / (double) firstWatts / countedMillis);
+        if (share < QUICK_FALL_SHARE) {
             return;
         }
         // What is left of the power after the counted time: the root of (1 - left) / -ln(left) = share.
