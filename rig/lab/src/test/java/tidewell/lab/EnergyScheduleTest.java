@@ -12,6 +12,7 @@ import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
 import tidewell.scenario.Recipe;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 class EnergyScheduleTest {
@@ -91,6 +92,21 @@ class EnergyScheduleTest {
                                     .isGreaterThan(scheduledKw / 2);
                             return 100 * Math.max(0, mostKw / scheduledKw - 1);
                         });
+    }
+
+    @Test
+    @ExpectedToFail("P36")
+    void aTinyOneDoesNotSwingAgainstItsSchedule() {
+        ManySeeds.upTo(400).allPass(seed -> {
+            Hearing run = scheduled("seed: " + seed + ", units: 12, duration_s: 12", 0.5, 50, 900);
+            run.trial.runPastTheLastTarget(55_000);
+
+            assertThat(run.kw(30_000, 45_000).min().orElseThrow()
+                            * 1e3
+                            / (double) run.pool.pool().soldWatts())
+                    .as("least power, over what was sold")
+                    .isGreaterThan(-0.03);
+        });
     }
 
     @Test
