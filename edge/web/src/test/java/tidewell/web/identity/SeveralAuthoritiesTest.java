@@ -32,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.testkit.ExpectedToFail;
 
 /** A node that trusts the authorities of grid operators beside its own. */
 class SeveralAuthoritiesTest {
@@ -179,6 +180,16 @@ class SeveralAuthoritiesTest {
 
         node = Credentials.load(folder);
         assertThat(who(forged).isPresent()).as("of one that was never named").isEqualTo(role.links());
+    }
+
+    @Test
+    @ExpectedToFail("I47")
+    void anAuthorityIsNotTheClustersJustByItsName() throws Exception {
+        var namesake = new Grid("CN=Tidewell authority 0123456789abcdef");
+        put(KeySet.AUTHORITIES, ownAuthority + namesake.pem());
+        node = Credentials.load(folder);
+
+        assertThat(who(namesake.issue("CN=1,O=admin", FIRST, 365))).isEmpty();
     }
 
     @Test
