@@ -37,6 +37,7 @@ import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.settlement.Document;
 import tidewell.settlement.proof.Checkpoint;
 import tidewell.settlement.query.Parallel;
+import tidewell.settlement.segment.Revisions;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.web.Json;
 
@@ -67,6 +68,7 @@ class KilledBackupTest extends BackupFixture {
     private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 13));
 
     private int enrolled;
+    private int cutSegments;
 
     /** The original as of one backup. */
     private record Original(List<String> fleet, Map<String, String> listings, Map<String, String> answers) {}
@@ -103,6 +105,9 @@ class KilledBackupTest extends BackupFixture {
             expect(original);
             handIn(held, firstDay);
         }
+        assertThat(cutSegments > 0 || Long.getLong("seed") != null || Integer.getInteger("rounds") != null)
+                .as("the usual run has rows past retention")
+                .isTrue();
     }
 
     /** Retention may act before either backup. No day begins after that, so it has no more to take. */
@@ -256,15 +261,28 @@ class KilledBackupTest extends BackupFixture {
                 long newest = log.highest();
                 for (long number = 1; number < newest; number++) {
                     long old = number;
-                    if (log.open(old).link().lastMicros() < beforeMicros
+                    if (nextEndMicros(log, old) < beforeMicros
                             && log.open(newest).link().lastMicros()
                                     >= days.getLast().toEpochMilli() * 1_000) {
                         Eventually.holds(
                                 log.file(old) + " is cut", () -> log.open(old).isStub());
+                        cutSegments++;
                     }
                 }
             }
         }
+    }
+
+    /** A segment's changes may be as new as the next revisions, and its last order stands until then. So it ages by those. */
+    private static long nextEndMicros(SegmentFolder log, long number) throws IOException {
+        long ownMicros = log.open(number).link().lastMicros();
+        for (long later = number + 1; later <= log.highest(); later++) {
+            long micros = log.open(later).link().lastMicros();
+            if (micros > ownMicros + Revisions.CLOCK_STEP_MICROS) {
+                return micros;
+            }
+        }
+        return Long.MAX_VALUE;
     }
 
     private void setRetention(int retentionDays) throws IOException {

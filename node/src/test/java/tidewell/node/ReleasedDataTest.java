@@ -182,7 +182,11 @@ class ReleasedDataTest {
 
     private String lastReleasedColumn(String table) {
         boolean early = List.of("0.1.0", "0.2.0", "0.3.0").contains(release);
+        boolean late = release.compareTo("0.6.0") >= 0;
         return switch (table) {
+            case String name when late && name.equals("settlement.csv") -> "doubt_j";
+            case String name when late && name.equals("revisions.csv") -> "order";
+            case String name when late && name.equals("roster.csv") -> "meter_error_pct";
             case "settlement.csv" -> early ? "proposed_us" : "impossible";
             case "revisions.csv" ->
                 early
