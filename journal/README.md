@@ -565,3 +565,138 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [X8: Three checks of the audit failed a sound system](bugs/X8-three-checks-of-the-audit.md)
 - [X9: A checker took a schedule's overshoot for the return of an old target (fixed)](bugs/X9-overshoot-taken-for-a-return.md)
 - [X10: The audit counted a report that never left](bugs/X10-a-report-that-never-left.md)
+
+## Bugs of 0.6.0
+
+### Decisions
+
+- [The age of a segment](decisions/age-of-a-segment.md)
+- [A revision that may be the last](decisions/harmless-as-the-last.md)
+- [How the catalog knows that a log may have a record](decisions/log-ids.md)
+- [Nothing that a leader planned outlives its term](decisions/nothing-outlives-a-term.md)
+- [Rights are those of now, and fail closed](decisions/rights-of-now.md)
+- [What a log remembers of stored records](decisions/runs-of-records.md)
+- [A unit may give more than it was told](decisions/unasked-power.md)
+
+### The log, the catalog and the node
+
+- [L20: A node that started with a wrong clock erased awards and grid limits](bugs/L20-wrong-clock-at-a-start.md)
+- [L21: `status` hid known damage, and advised a word that lost targets](bugs/L21-word-for-known-damage.md)
+- [L22: A pool that lost every log just after its first target began anew](bugs/L22-lost-before-it-was-noted.md)
+- [L23: While units were enrolled one by one, changes were confirmed without the pool's log](bugs/L23-confirmed-while-enrolling.md)
+- [L24: A busy fleet desk stopped moves, drains and splits](bugs/L24-busy-desk.md)
+- [L25: A split with one node of three dead stopped reads, backups and its removal](bugs/L25-split-with-a-dead-node.md)
+- [L26: A pool that lost every log during a move could not be restored](bugs/L26-lost-in-a-move.md)
+- [L27: With a pool named `catalog`, a failover hung](bugs/L27-pool-named-catalog.md)
+- [L28: The catalog's majority was put in one site of three](bugs/L28-catalog-in-one-site.md)
+- [L29: A node that started on a full disk, or with no name service, was never started again](bugs/L29-passing-cause.md)
+- [L30: A node that could send but not receive was never lost](bugs/L30-deaf-node.md)
+- [L31: After a power cut, one full disk stopped two sound ones](bugs/L31-full-disk-at-a-start.md)
+- [L32: With a `noexec` temporary folder, a change that was given up undid a confirmed one](bugs/L32-no-epoll.md)
+- [L50: A shard's leader that reaches none of its pool's replicas never hands over (open)](bugs/L50-shard-leader-cut-from-its-pool.md)
+
+### Verdicts, alarms and live figures
+
+- [N35: A returning coordinator judged a target by one that was lost (fixed)](bugs/N35-verdict-of-a-lost-target.md)
+- [N36: A returning coordinator granted its earlier term's shares (fixed)](bugs/N36-shares-of-an-earlier-term.md)
+- [N37: After a restart, all open targets but the newest 64 got no verdict (fixed)](bugs/N37-open-targets-beyond-64.md)
+- [N38: The metric of the target kept one that had run out (fixed)](bugs/N38-metric-of-an-ended-target.md)
+- [N40: An inverter that went on unread gave a false `met`](bugs/N40-met-without-readings.md)
+- [N41: Idle units' readings were taken as zero](bugs/N41-idle-readings.md)
+- [N42: A true reading that no command explained was thrown away](bugs/N42-reading-thrown-away.md)
+- [N60: An early mark kept the timers from raising an alarm](bugs/N60-an-early-mark.md)
+- [N61: The `short` of a dark pool counted on its silent units](bugs/N61-the-short-of-a-dark-pool.md)
+- [N62: A lost majority stayed a warning](bugs/N62-a-lost-majority-stayed-a-warning.md)
+- [N63: A stale echo ended a standing target](bugs/N63-a-stale-echo-ended-a-target.md)
+- [N64: Orders were told by term, and not by the log](bugs/N64-orders-were-told-by-term.md)
+- [N65: The bounds of a verdict missed a step just before the deadline](bugs/N65-a-step-just-before-the-deadline.md)
+- [N70: After a cut of four hours, warnings are logged over and over (open)](bugs/N70-warnings-logged-over-and-over.md)
+- [N71: A flipped bit in a file of kept warnings puts a false `short` in the record (open)](bugs/N71-flipped-bit-becomes-a-verdict.md)
+- [N72: A void warning is recorded under another target's epoch (open)](bugs/N72-void-warning-is-recorded.md)
+- [N73: A successor judges an open target by the newest band (open)](bugs/N73-band-after-a-failover.md)
+
+### Power that nobody asked for
+
+- [P25: A manual target came back after its end](bugs/P25-a-manual-target-came-back.md)
+- [P26: An award revived a target that had run out](bugs/P26-an-award-revived-a-target.md)
+- [P27: A full record refused a stop](bugs/P27-no-stop-with-a-full-record.md)
+- [P28: Starved pools gave power that nobody asked for](bugs/P28-unasked-power-of-starved-pools.md)
+- [P29: Starved nodes accepted targets, and sent them to nobody](bugs/P29-accepted-and-sent-to-nobody.md)
+- [P30: A shard took no part in a test after an idle split](bugs/P30-a-test-after-an-idle-split.md)
+- [P31: A test of a whole pool dropped a schedule's ramp](bugs/P31-a-test-in-a-schedules-ramp.md)
+- [P32: A longer ramp revives a trade (open)](bugs/P32-a-longer-ramp-revives-a-trade.md)
+- [P33: Targets have no priority under overload (open)](bugs/P33-targets-have-no-priority.md)
+- [P34: Opposed loads have no bound (open)](bugs/P34-opposed-loads-have-no-bound.md)
+- [P50: `limits apply` succeeded, and missed units that were about to move (fixed)](bugs/P50-limit-misses-moving-units.md)
+
+### Records and pay
+
+- [M21: Records that came after a spare controller's got a receipt, and were not stored](bugs/M21-a-receipt-by-a-mark.md)
+- [M22: A statement lacked the trades of a long stop, and a target that stood over midnight](bugs/M22-what-stood-as-a-day-began.md)
+- [M23: A target that cancelled the schedule passed for an outage](bugs/M23-a-cancelled-schedule.md)
+- [M24: A new ramp changed the schedule of the past](bugs/M24-a-new-ramp-changed-the-past.md)
+- [M25: A test's energy was not metered](bugs/M25-a-tests-energy.md)
+- [M26: A moved unit kept its old labels in the pool that it had left](bugs/M26-labels-of-a-moved-unit.md)
+- [M27: In a pool with shards, moved units got no slot to hand their records in](bugs/M27-no-retired-slot-in-shards.md)
+- [M30: A reversal was taken for a unit that does not follow](bugs/M30-a-reversal-taken-for-not-following.md)
+
+### The record, and the desk's tools
+
+- [R30: One unit's invented records ended every node that read them](bugs/R30-invented-records.md)
+- [R31: Retention deleted a change that was a minute old, and a stop that still stood](bugs/R31-retention-took-a-fresh-change.md)
+- [R32: A cut that was too large to send stopped its pool for good](bugs/R32-a-cut-too-large-to-send.md)
+- [R33: Retention freed nothing on a full disk](bugs/R33-retention-on-a-full-disk.md)
+- [R34: A restored pool listed its last change twice](bugs/R34-a-change-listed-twice.md)
+- [R50: An owner's check passed a proof of another history (fixed)](bugs/R50-proof-of-another-history.md)
+- [R51: An export verified with its series emptied (fixed)](bugs/R51-export-with-evidence-taken-out.md)
+- [R52: An export that began just before a quarter-hour had no series (fixed)](bugs/R52-export-without-its-series.md)
+- [R53: A backup without the catalog deleted the labels that its folder had (fixed)](bugs/R53-backup-drops-labels.md)
+- [R54: A restore started an ended test, or a manual target that was stopped (fixed)](bugs/R54-restore-revives-a-test.md)
+- [R55: A new release's `backup` made its folder unreadable for the nodes' release (fixed)](bugs/R55-backup-cuts-the-way-back.md)
+- [R56: A restored pool with no record took targets before today's table (fixed)](bugs/R56-restored-pool-with-the-old-sign.md)
+- [R57: After a restore, a correction took an issued shortfall or stop back (fixed)](bugs/R57-correction-erases-a-shortfall.md)
+- [R58: One failed day ended a month's statements (fixed)](bugs/R58-one-day-ends-the-month.md)
+- [R59: `units list` could not be applied again if its last label was a small number (fixed)](bugs/R59-listing-is-refused.md)
+- [R60: A backup replaced a pool's saved fleet with another cluster's (fixed)](bugs/R60-backup-of-another-cluster.md)
+- [R61: Rows above the header, and cells with no heading, were passed over (fixed)](bugs/R61-parts-of-a-table-passed-over.md)
+- [R62: First awards in the past were taken, if the table also had a trade (fixed)](bugs/R62-past-awards-beside-a-trade.md)
+- [R63: A proposal replaced a trade without a word (fixed)](bugs/R63-proposal-overwrites-a-trade.md)
+- [R64: A limit was not lifted, and the command said nothing (fixed)](bugs/R64-withdrawal-that-lifts-nothing.md)
+- [R65: `sold_kw` could be lowered below the awards and trades that were loaded (fixed)](bugs/R65-sold-power-below-an-award.md)
+- [R66: A misspelt name read as "nothing delivered" (fixed)](bugs/R66-unknown-name-reads-as-nothing.md)
+- [R67: A new test dropped one that had not been judged (fixed)](bugs/R67-unjudged-test-is-lost.md)
+- [R68: A limit on an area with no unit was confirmed, and limited nothing (fixed)](bugs/R68-limit-of-an-emptied-area.md)
+- [R69: `restore` refuses a wrong table only midway (open)](bugs/R69-restore-refuses-a-table-midway.md)
+
+### Agents and sites
+
+- [S12: A battery that traded places with the sun got `met` and full pay](bugs/S12-curtailed-sun.md)
+- [S13: A site's limit was passed for a whole load](bugs/S13-limit-before-belief.md)
+- [S14: What an agent had once seen of its site was believed for good](bugs/S14-learned-for-good.md)
+- [S15: One wrong reading of the site meter reversed the battery](bugs/S15-spike-of-the-site-meter.md)
+- [S16: A site meter whose model came late was never found](bugs/S16-meter-that-comes-late.md)
+- [S17: By default a site with no meter was paid for its house](bugs/S17-default-paid-for-the-house.md)
+- [S18: A Modbus write that was given up arrived 54 s later](bugs/S18-late-modbus-write.md)
+- [S19: Two ways in which an agent never linked](bugs/S19-agents-that-never-linked.md)
+- [S20: `conformance` passed an agent with no fence, or with the wrong sign](bugs/S20-conformance-never-charged.md)
+- [S21: A stalled journal kept a setpoint past its hold](bugs/S21-stalled-flash-kept-a-setpoint.md)
+- [S22: A ceiling that no reading under load shows (open)](bugs/S22-ceiling-that-nothing-shows.md)
+
+### Clients and identities
+
+- [I19: One authority's list revoked the certificates of another](bugs/I19-serial-of-another-authority.md)
+- [I20: A changed identity kept its open streams and links](bugs/I20-rights-of-open-links.md)
+- [I21: A mistake in one TLS file switched off revocation](bugs/I21-one-wrong-file.md)
+- [I22: A renewed host hid that its twin's certificate expires](bugs/I22-expiry-of-a-twin.md)
+- [I23: One maker filled a node's heap, within every limit](bugs/I23-one-maker-fills-the-heap.md)
+- [I24: One device's message kept a bridge down](bugs/I24-one-message-keeps-a-bridge-down.md)
+- [I25: One unit's doubt made its pool's bounds useless](bugs/I25-one-doubt-voids-the-bounds.md)
+- [I26: The TLS handshake hid a target's age](bugs/I26-handshake-hid-an-age.md)
+- [I40: An IEC 104 setpoint from under a stop was followed after the resume (fixed)](bugs/I40-setpoint-from-before-a-resume.md)
+- [I41: A setpoint that its master had replaced took effect 20 s late (fixed)](bugs/I41-replaced-setpoint-is-tried-on.md)
+- [I42: Point 204 stayed off after a resume, in a pool that had had no target (fixed)](bugs/I42-resume-without-a-prompt.md)
+- [I43: A late repeat brought back a held setpoint that had run out (fixed)](bugs/I43-late-repeat-revives-a-setpoint.md)
+- [I44: The dashboard showed a manual target as the operator's (fixed)](bugs/I44-manual-target-as-the-operators.md)
+- [I45: The dashboard hides an order behind an alarm (open)](bugs/I45-order-out-of-view.md)
+- [I46: Some of the dashboard's words and figures mislead (open)](bugs/I46-dashboard-misleads.md)
+- [I47: An authority with a name like the cluster's own can make any identity (open)](bugs/I47-authority-known-by-its-name.md)
