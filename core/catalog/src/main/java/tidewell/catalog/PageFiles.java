@@ -2,6 +2,7 @@ package tidewell.catalog;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ final class PageFiles implements AutoCloseable {
     /** What is not on the disk yet, by file. Empty for one that is to go. */
     private final Map<String, Optional<Page>> due = new HashMap<>();
 
+    private final List<Runnable> waiting = new ArrayList<>();
     private boolean writing;
     private boolean failing;
 
@@ -47,13 +49,23 @@ final class PageFiles implements AutoCloseable {
         }
     }
 
+    /** Once all that has been given so far is. */
+    void whenWritten(Runnable then) {
+        if (due.isEmpty()) {
+            then.run();
+        } else {
+            waiting.add(then);
+        }
+    }
+
     void tick() {
         if (!writing && !due.isEmpty()) {
             writing = true;
             var batch = Map.copyOf(due);
+            int served = waiting.size();
             disk.inBackground(() -> {
                 Optional<IOException> problem = write(batch);
-                loop.execute(() -> written(batch, problem));
+                loop.execute(() -> written(batch, served, problem));
             });
         }
     }
@@ -92,9 +104,12 @@ final class PageFiles implements AutoCloseable {
         }
     }
 
-    private void written(Map<String, Optional<Page>> batch, Optional<IOException> problem) {
+    private void written(Map<String, Optional<Page>> batch, int served, Optional<IOException> problem) {
         if (problem.isEmpty()) {
             batch.forEach(due::remove);
+            List<Runnable> done = due.isEmpty() ? waiting : waiting.subList(0, served);
+            done.forEach(Runnable::run);
+            done.clear();
         } else if (!failing) {
             LOG.warn(
                     "{} cannot be written ({}). Check the disk; the node keeps trying.",

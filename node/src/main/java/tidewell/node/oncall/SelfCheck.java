@@ -94,6 +94,7 @@ public final class SelfCheck {
         List<HostedPool> hosted = pools.all();
         return (catalog.informed() || !hosted.isEmpty())
                 && !catalog.holdsBack()
+                && !catalog.isCatchingUp()
                 && hosted.stream()
                         .allMatch(pool -> pool.readyAndWhole()
                                 || catalog.directory()
@@ -179,6 +180,11 @@ public final class SelfCheck {
     }
 
     private void checkHistories(List<Finding> found) {
+        if (subject.catalog().isCatchingUp()) {
+            found.add(Finding.warning(
+                    self + " is still catching up with the catalog",
+                    "Wait, and see that the catalog has a leader. Stop no other node meanwhile."));
+        }
         subject.catalog().doubt().ifPresent(doubt -> found.add(Finding.warning(doubt.problem(), doubt.action())));
         subject.catalog()
                 .waits()
