@@ -151,7 +151,13 @@ public final class NodeCore implements AutoCloseable {
         new TargetRoute(whereabouts, targets).mount(router);
         new OrderRoute(whereabouts, pools, shell.machine()).mount(router);
         var streams = new EventStreams(this::isRemoved);
-        new NoticeRoute(premises.notices(), pool -> catalog.directory().pool(pool), streams, informed).mount(router);
+        new NoticeRoute(
+                        premises.notices(),
+                        pool -> catalog.directory().pool(pool),
+                        streams,
+                        informed,
+                        catalog::awaitsFirstWord)
+                .mount(router);
         Lookout.of(premises, () -> isRemoved() ? List.of() : catalog.directory().pools(), pools, calls)
                 .keepLooking(loop("looking for unwatched pools"));
         new Timers(this::watchdogs, clock, parts.own(shell.machine().worker("timers"))).keepTicking();

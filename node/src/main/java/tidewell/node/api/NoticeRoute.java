@@ -13,6 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Placement;
 import tidewell.dispatch.notices.Repeats;
@@ -59,13 +60,19 @@ public final class NoticeRoute {
     private final Function<String, Optional<Placement>> directory;
     private final EventStreams streams;
     private final BooleanSupplier informed;
+    private final BooleanSupplier signsMayBeOld;
 
-    /** @param informed whether the node knows yet which identities are revoked */
+    /**
+     * @param informed whether the node knows yet which identities are revoked
+     * @param signsMayBeOld the directory is still the disk's, and about to be checked
+     */
     public NoticeRoute(
             NoticeBoard board,
             Function<String, Optional<Placement>> directory,
             EventStreams streams,
-            BooleanSupplier informed) {
+            BooleanSupplier informed,
+            BooleanSupplier signsMayBeOld) {
+        this.signsMayBeOld = signsMayBeOld;
         this.informed = informed;
         this.streams = streams;
         this.board = board;
@@ -98,13 +105,27 @@ public final class NoticeRoute {
                 posted -> request.identity().mayRead(posted.pool()) && (posted.isNews() || resume.isPresent());
         // An id with no data moves the listener's place, so that it has one before its first notice.
         write(out, "retry: 250\nid: " + source.idPrefix() + seen + "\n\n");
+        long toldThrough = resume.isEmpty() ? seen : writeOnlyNewsAtFirst(source, wanted, seen, out);
+        Predicate<Posted> untold = wanted.and(posted -> !posted.isNews() || posted.number() > toldThrough);
         while (streams.goOn()) {
             out.flush();
-            seen = writeNews(source, wanted, seen, out);
+            seen = writeNews(source, untold, Posted::number, seen, out);
         }
     }
 
-    private long writeNews(Source source, Predicate<Posted> wanted, long seen, OutputStream out)
+    /** An alarm cannot wait for the pool's sign to be checked, and what is read back can. The listener keeps its place meanwhile. */
+    private long writeOnlyNewsAtFirst(Source source, Predicate<Posted> wanted, long place, OutputStream out)
+            throws IOException, InterruptedException {
+        long seen = place;
+        while (streams.goOn() && signsMayBeOld.getAsBoolean()) {
+            out.flush();
+            seen = writeNews(source, wanted.and(Posted::isNews), _ -> place, seen, out);
+        }
+        return seen;
+    }
+
+    private long writeNews(
+            Source source, Predicate<Posted> wanted, ToLongFunction<Posted> place, long seen, OutputStream out)
             throws IOException, InterruptedException {
         List<Posted> news = source.bulletin().after(seen, HEARTBEAT);
         write(out, ":\n\n");
@@ -121,7 +142,7 @@ public final class NoticeRoute {
                             || !NoticeKinds.isGoodNews(posted.notice().getKind()))) {
                 write(
                         out,
-                        "id: " + source.idPrefix() + posted.number() + "\ndata: "
+                        "id: " + source.idPrefix() + place.applyAsLong(posted) + "\ndata: "
                                 + Json.MAPPER.writeValueAsString(event(posted)) + "\n\n");
             }
         }

@@ -1,0 +1,13 @@
+# L34: A node on an old disk replayed a notice with the pool's former sign
+
+Found by: node seed 107, once other fixes had shifted it.
+
+**Showed.** `offtake_positive` was changed. A node restarted on a disk from before that, and 0.3 s later gave a resuming listener an old `short` with the opposite sign.
+
+**Cause.** Notices are worded by the node's copy of the directory, which was still the disk's. [L19g](L19g-sign-on-an-old-disk.md) had mended that for targets alone.
+
+**Fix.** After a start, notices that are only read back wait until the catalog's leader has been heard, for at most 5 s. New ones go out at once, and the listener keeps its place meanwhile.
+
+**Test.** `NoticeRouteTest`.
+
+**Cost.** That wait. A node on such a disk that cannot reach the catalog still words notices the old way: alarms must not wait, and nothing on it knows of the change.

@@ -1,0 +1,62 @@
+package tidewell.node.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tidewell.catalog.Placement;
+import tidewell.node.pool.NoticeBoard;
+import tidewell.protocol.Layout;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.Notice;
+import tidewell.testkit.VirtualTime;
+import tidewell.web.Router;
+import tidewell.web.WebServer;
+
+@Timeout(60)
+class NoticeRouteTest {
+    private final AtomicBoolean old = new AtomicBoolean(true);
+
+    @Test
+    void whatIsReadBackFromAnOldDiskWaitsForThePoolsSignAndNewsDoesNot() throws Exception {
+        var board = new NoticeBoard(new VirtualTime(0), (_, _) -> {});
+        var shortfall = Notice.newBuilder().setKind(Notice.Kind.SHORT).setWatts(5_000);
+        board.post("p", shortfall.setEpoch(1).setReplayed(true).build());
+        board.post("p", shortfall.setEpoch(2).setReplayed(false).build());
+        var router = new Router();
+        new NoticeRoute(board, this::pool, new EventStreams(() -> false), () -> true, old::get).mount(router);
+
+        try (var server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
+                        .serve(router);
+                var http = HttpClient.newBuilder()
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .build();
+                var lines = http.send(
+                                HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port() + "/v1/notices"))
+                                        .header("Last-Event-ID", "earlier-7")
+                                        .build(),
+                                HttpResponse.BodyHandlers.ofLines())
+                        .body()) {
+            var events = lines.filter(line -> line.startsWith("data:")).iterator();
+            assertThat(events.next()).contains("\"epoch\":2");
+            old.set(false);
+            assertThat(events.next()).contains("\"epoch\":1", "\"kw\":-5");
+        }
+    }
+
+    private Optional<Placement> pool(String name) {
+        var settings = Pools.defaults(name, 100_000).toBuilder()
+                .setOfftakePositive(!old.get())
+                .build();
+        return Optional.of(new Placement(settings, new Layout(0, List.of()), List.of(), List.<Integer>of(), List.of()));
+    }
+}
