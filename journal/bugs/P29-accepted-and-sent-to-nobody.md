@@ -12,6 +12,8 @@ A node that is too far behind to plan refuses the target. The planner is told wh
 
 **Not taken.** Letting a starved node send for 2.85 s after its last proof gained as much, but made promise 5 weaker.
 
+**A mistake on the way.** At first the planner asked for that window. Statements would have dated those commands 1.5 s late, as they do when links are slow. It is now logged as the commit's allowance.
+
 **Cost.** A failover of a starved pool waits 3 s for the fence, and not 1.5. A fresh proof is one more round trip.
 
 **Tests.** `aSlowCommitIsSentOnlyOnAFreshProofOfTheMajority` and `noTargetIsTakenOnAStalePicture` in `SheddingTest`.

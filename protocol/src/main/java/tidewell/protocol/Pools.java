@@ -7,7 +7,14 @@ public final class Pools {
     /** After a ramp has reached zero, units may go on cancelling each other's load for this long. */
     private static final int SETTLING_MILLIS = 30_000;
 
+    public static final int WIDEST_FENCE_MILLIS = 3_000;
+
     private Pools() {}
+
+    /** How far the fence window widens by itself. */
+    public static int wideFenceMillis(PoolSettings pool) {
+        return Math.min(WIDEST_FENCE_MILLIS, pool.getDeadlineMs() * 3 / 4);
+    }
 
     /** The age of a silent operator's last target by which every setpoint is zero. */
     public static long releasedAfterMillis(PoolSettings pool) {

@@ -93,6 +93,18 @@ class HarmlessAsTheLastTest {
         });
     }
 
+    /** Statements take a wider window on the way to the units for a sign that all commands came late. */
+    @Test
+    void whatStarvedNodesAddToTheWindowIsLoggedAsTheirCommitsTime() {
+        Hearing run = starved(Hearing.of("units: 40, duration_s: 26, seed: 1")).run();
+
+        assertThat(run.recording.revisions)
+                .filteredOn(revision -> revision.atMillis() > JUDGED_MILLIS && revision.atMillis() < 26_000)
+                .extracting(Recording.Revision::allocation)
+                .isNotEmpty()
+                .allMatch(revision -> revision.getFenceMs() == 3_000 && revision.getCommitAllowanceMs() == 1_500);
+    }
+
     private static Hearing starved(Hearing run) {
         run.trial.cluster.gatherBuckets();
         for (Node node : nodes(run)) {
