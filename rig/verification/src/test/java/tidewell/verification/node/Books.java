@@ -135,8 +135,6 @@ final class Books {
     final Setting<Integer> keepMillis = new Setting<>(10_000);
     /** Times at which the pool did things that a restore may not have brought back. */
     final List<Spell> losses = new ArrayList<>();
-    /** When its first restore was over. */
-    long restoredMicros = NEVER;
     /** Up to each of these, some node that knows the pool had long run and been listened to. */
     final List<Long> witnessedMicros = new ArrayList<>();
 

@@ -264,7 +264,6 @@ public final class NodeWorld {
         boolean restored = inTime(Check.BACKED_UP, "the restore", () -> worked.test(boss.ask(command)));
         over.complete(true);
         town.troubles.add(new Spell(lostMicros, timeline.nowMicros()));
-        lost.forEach(books -> books.restoredMicros = Math.min(books.restoredMicros, timeline.nowMicros()));
         return restored && inTime(Check.BACKED_UP, "the copying of what was restored", this::allAreWhole);
     }
 

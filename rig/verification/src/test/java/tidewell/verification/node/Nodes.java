@@ -186,6 +186,12 @@ final class Nodes {
                 .isPresent();
     }
 
+    boolean anyKnowsOfAStoppedTest(String pool) {
+        return running.values().stream()
+                .flatMap(node -> node.core().catalog().directory().poolRow(pool).stream())
+                .anyMatch(row -> row.getSettings().getTrial().getStopped());
+    }
+
     /** Stops every node, and takes away what it has of the logs whose names match. */
     void loseLogs(String pattern) {
         for (int node : ids()) {

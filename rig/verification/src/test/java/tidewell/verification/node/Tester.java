@@ -88,7 +88,8 @@ final class Tester {
 
     /** From then on the group's power is the pool's, whose checkers would find a load of the test. */
     private boolean mayBeEndedByARestore() {
-        return pool.restoredMicros != Books.NEVER
+        return !pool.losses.isEmpty()
+                && town.nodes.anyKnowsOfAStoppedTest(pool.name)
                 && pool.losses.getFirst().meets(0, fromMicros + 2 * PHASE_SECONDS * SECOND);
     }
 
