@@ -92,11 +92,16 @@ final class Census {
                     Math.min(sellableWatts, SELLABLE_SHARE * allowedFourHours.share(unit.slot) * ownWatts);
             quarterHour.add(
                     unit.maker.number,
-                    Math.min(quarterHourWatts, unitJoules * (1 / QUARTER_HOUR_SECONDS)),
+                    Math.min(quarterHourWatts, unit.charge.sustainedWatts(sign, QUARTER_HOUR_SECONDS)),
                     dropoutChance);
-            coverTime.add(unit.maker.number, Math.min(coverTimeWatts, unitJoules * (1 / COVER_SECONDS)), dropoutChance);
+            coverTime.add(
+                    unit.maker.number,
+                    Math.min(coverTimeWatts, unit.charge.sustainedWatts(sign, COVER_SECONDS)),
+                    dropoutChance);
             fourHours.add(
-                    unit.maker.number, Math.min(fourHoursWatts, unitJoules * (0.25 / HOUR_SECONDS)), dropoutChance);
+                    unit.maker.number,
+                    Math.min(fourHoursWatts, unit.charge.sustainedWatts(sign, 4 * HOUR_SECONDS)),
+                    dropoutChance);
         }
 
         /** How far a unit gets from rest toward this power by the deadline. Plans leave out one that must wait long. */

@@ -3,8 +3,10 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Figures;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 class LiveDeliveryTest {
@@ -39,6 +41,26 @@ class LiveDeliveryTest {
         assertThat(run.figuresAtTheEnd().lacksManyUnits()).isFalse();
         assertThat(run.figuresAtTheEnd().mayLack(bandWatts)).isTrue();
         assertThat(Run.of("").figuresAtTheEnd().mayLack(bandWatts / 10)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("N48")
+    void afterAFallItIsAPowerThatThePoolHasLatelyHad() {
+        Hearing run = Hearing.of("units: 600, hardware: real, duration_s: 100", seconds -> seconds < 50 ? 1 : 0.1);
+        var shown = new AtomicLong();
+        run.at(
+                80_000,
+                () -> shown.set(run.trial
+                        .coordinator()
+                        .replica
+                        .status()
+                        .orElseThrow()
+                        .figures()
+                        .deliveredWatts()));
+        run.trial.runPastTheLastTarget(0);
+
+        assertThat(shown.doubleValue() / 1e3)
+                .isLessThan(run.kw(70_000, 80_000).max().orElseThrow() + run.bandKw(40));
     }
 
     private static void assertTrueOnceUnitsIgnoreTheirSetpoints(int seed, double share) {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.log.Notice;
+import tidewell.testkit.ExpectedToFail;
 
 /** A unit may give more than it was told. */
 class UnaskedPowerTest {
@@ -88,6 +90,14 @@ class UnaskedPowerTest {
     @CsvSource({"ideal, 0.15", "ideal, 0.9", "ideal, 3", "real, 0.15", "real, 0.5", "real, 3"})
     void noDrawHidesAMiss(String hardware, double drawPct) {
         assertEachMissHasAnAlarm(run("hardware: " + hardware + ", " + standby(drawPct), _ -> 0), 22);
+    }
+
+    @Test
+    @ExpectedToFail("N49")
+    void noTargetIsMetBeforeLateMetersCouldShowPowerOfAUnitsOwn() {
+        String keys =
+                "columns: {sim_meter_ms: 1000, meter_lag_ms: 4000}, events: [{at_s: 29.5, do: own_power, to_pct: -80, units: {share: 0.1}}]";
+        assertThat(run(keys, _ -> 0).falseMet()).as("false met").isEmpty();
     }
 
     @ParameterizedTest

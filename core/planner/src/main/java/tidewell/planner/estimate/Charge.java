@@ -23,6 +23,9 @@ public final class Charge {
     /** A setpoint must be good for its whole hold, and for the reports and commands that would end it. */
     private static final double SUSTAIN_SECONDS = 15;
 
+    /** A reading is taken to be behind by no more than the charge has moved in about this long. */
+    private static final double LATEST_SECONDS = 900;
+
     private static final int NO_READING = -1;
 
     private float dischargeWatts;
@@ -36,6 +39,12 @@ public final class Charge {
     // Until a unit says more, it is neither empty nor full.
     private double pct = 50;
     private float marginPct = 40;
+
+    /** How far readings have crept above the reckoning, as late ones do, and how far the charge has lately moved. */
+    private float latePct;
+
+    private float latelyMovedPct;
+
     private float dischargeLimitWatts;
     private float chargeLimitWatts;
     private boolean statedDischarge;
@@ -87,6 +96,9 @@ public final class Charge {
     private void reckon(double outWatts, double seconds) {
         double movedPct = outWatts * (outWatts > 0 ? 1 / EFFICIENCY : EFFICIENCY) * (seconds / joulesPerPct);
         pct = Math.clamp(pct - movedPct, 0, 100);
+        latelyMovedPct =
+                (float) (latelyMovedPct * Math.max(0, 1 - seconds * (1 / LATEST_SECONDS)) + Math.abs(movedPct));
+        latePct = Math.clamp(latePct, -latelyMovedPct, latelyMovedPct);
         marginPct = (float)
                 Math.min(50, marginPct + MARGIN_PER_PCT_MOVED * Math.abs(movedPct) + MARGIN_PCT_PER_SECOND * seconds);
     }
@@ -100,7 +112,12 @@ public final class Charge {
             believed = believedReading == NO_READING || offPct < JUMP_PCT || Math.abs(reading - lastReading) <= 1;
         }
         if (believed) {
+            double reckonedPct = pct;
             pct = offPct > 1 ? reading : Math.clamp(pct, reading - ROUNDING_PCT, reading + ROUNDING_PCT);
+            // A late reading lies between the last one and the reckoning. Any other that is far off has jumped.
+            boolean behind = (reading - believedReading) * (reckonedPct - reading) > 0;
+            latePct +=
+                    believedReading == NO_READING || (offPct >= JUMP_PCT && !behind) ? 0 : (float) (pct - reckonedPct);
             marginPct = 0;
             believedReading = reading;
         }
@@ -149,21 +166,34 @@ public final class Charge {
     public double usableWatts(int sign) {
         double ratedWatts = sign > 0 ? dischargeWatts : chargeWatts;
         double watts = Math.min(ratedWatts, sign > 0 ? dischargeLimitWatts : chargeLimitWatts);
-        if (isStale()) {
-            double leftPct = (sign > 0 ? pct : 100 - pct) - marginPct;
-            watts = Math.min(watts, ratedWatts * Math.max(0, leftPct) / TAPER_PCT);
+        if (hasOldLimits()) {
+            watts = Math.min(watts, ratedWatts * Math.max(0, leftPct(sign)) / TAPER_PCT);
         }
-        if (sign > 0 && backupPct > 0) {
-            watts = Math.min(watts, joules(sign) / SUSTAIN_SECONDS);
-        }
-        return Math.max(0, watts - sign * baselineWatts);
+        return Math.max(0, Math.min(watts, joules(sign) * (1 / SUSTAIN_SECONDS)) - sign * baselineWatts);
+    }
+
+    /** Its readings are stale or late, and the limits come with them. */
+    boolean hasOldLimits() {
+        return isStale() || Math.abs(latePct) > ROUNDING_PCT + STUCK_PCT;
+    }
+
+    /** How far it surely is from empty, or from full. */
+    private double leftPct(int sign) {
+        return (sign > 0 ? pct : 100 - pct)
+                - marginPct
+                - (sign * latePct > ROUNDING_PCT + STUCK_PCT ? sign * latePct : 0);
+    }
+
+    /** The delivery that its energy keeps up for so long, while its owner goes on using it the same way. */
+    public double sustainedWatts(int sign, double seconds) {
+        return Math.max(0, joules(sign) / seconds - Math.max(0, sign * baselineWatts));
     }
 
     /** The energy that can surely be given or taken at the meter. The owner's backup is no part of it. */
     public double joules(int sign) {
-        double doubtPct = marginPct + (backupPct > 0 ? 2 * ROUNDING_PCT : 0);
-        double leftPct = sign > 0 ? (pct - doubtPct - backupPct) * EFFICIENCY : (100 - pct - marginPct) / EFFICIENCY;
-        return Math.max(0, leftPct) * joulesPerPct;
+        double keptPct = backupPct > 0 ? backupPct + 2 * ROUNDING_PCT : 0;
+        double meteredPct = sign > 0 ? (leftPct(sign) - keptPct) * EFFICIENCY : leftPct(sign) / EFFICIENCY;
+        return Math.max(0, meteredPct) * joulesPerPct;
     }
 
     public double touch() {
@@ -175,6 +205,8 @@ public final class Charge {
     }
 
     void recall(Lesson lesson) {
+        latePct = lesson.real(latePct);
+        latelyMovedPct = lesson.real(latelyMovedPct);
         if (lesson.flag(isStale())) {
             pct = lesson.wide(pct);
             marginPct = lesson.real(marginPct);

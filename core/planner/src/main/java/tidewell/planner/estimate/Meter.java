@@ -41,6 +41,7 @@ public final class Meter {
     private boolean beyondAnyStall;
     private boolean failedUnderWay;
     private boolean failedAgain;
+    private boolean movedSinceFailing;
     private int wildInARow;
     private double wrongUntilSeconds = Double.NEGATIVE_INFINITY;
     private float upCeilingWatts = NO_CEILING;
@@ -147,6 +148,7 @@ public final class Meter {
 
     /** It has left zero toward its goal, so its failures there were stalls. */
     void gotGoing() {
+        movedSinceFailing = true;
         if (!failedUnderWay) {
             clear();
         }
@@ -166,6 +168,7 @@ public final class Meter {
         retestSeconds = atSeconds + retestAfterSeconds * (1 + RETEST_SPREAD * phase);
         retestWatts = 0;
         failedSeconds = atSeconds;
+        movedSinceFailing = false;
         setCeiling(sign, sign * watts > SLACK * nameplateWatts ? sign * watts : 0);
     }
 
@@ -193,6 +196,11 @@ public final class Meter {
     /** The same, and what a retest may ask beyond it. */
     double ceilingWatts(int sign) {
         return shownWatts(sign) + retestWatts;
+    }
+
+    /** It has shown nothing in the direction of the sign, and has followed no load of either sign since. */
+    boolean hasStoodSinceFailing(int sign) {
+        return shownWatts(sign) == 0 && !movedSinceFailing;
     }
 
     boolean hasCeiling(int sign) {
@@ -236,6 +244,7 @@ public final class Meter {
             beyondAnyStall = lesson.flag(beyondAnyStall);
             failedUnderWay = lesson.flag(failedUnderWay);
             failedAgain = lesson.flag(failedAgain);
+            movedSinceFailing = lesson.flag(movedSinceFailing);
         }
     }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.unit.Report;
 
@@ -27,6 +29,31 @@ class ChargeTest {
         assertThat(charge.isStale()).isTrue();
         assertThat(charge.usableWatts(1)).isZero();
         assertThat(charge.usableWatts(-1)).isEqualTo(5_000);
+    }
+
+    /** The battery loses a point in 137 reports. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 6})
+    void aReadingThatComesLateDoesNotSpendTheBackup(int latePct) {
+        double pct = 50;
+        do {
+            report(reading((int) Math.round(Math.min(50, pct + latePct))).setBackupPct(30), 5_000);
+            pct -= 5_000 * 0.5 / 0.95 / 360_000;
+        } while (charge.usableWatts(1) > 0);
+
+        assertThat(pct).isBetween(30.0, 32.0);
+    }
+
+    @Test
+    void aBatteryThatIsEmptyOrFullIsNotOfferedThatWayWhateverItsLimits() {
+        report(reading(0), 0);
+        assertThat(charge.usableWatts(1)).isZero();
+        assertThat(charge.usableWatts(-1)).isEqualTo(5_000);
+
+        report(reading(100), 0);
+        report(reading(100), 0);
+        assertThat(charge.usableWatts(1)).isEqualTo(5_000);
+        assertThat(charge.usableWatts(-1)).isZero();
     }
 
     @Test
