@@ -22,4 +22,6 @@ Proof, estimate and simulator all took it that a unit gives at most its setpoint
 
 **Cost.** In the gate's `bad-instruments`, where 5% of the meters freeze for a minute, false alarms rose from 0 to 17% of the targets, and `met` fell from 99 to 70%.
 An agent avoids that with `ends_holds`. Steering does not foresee that a load ends a draw, so with 3% on every unit most targets near zero are missed, with an alarm.
+A site whose last report before a blackout has no reading keeps its load in doubt until it is back or retired. After a restart of all nodes, an inverter that is switched off is in doubt by its nameplate.
+Either can hold a small pool in alarm. A suspension does not end that, since it stops no inverter.
 Each unit takes about 100 more bytes. Checkpoints have version 2.

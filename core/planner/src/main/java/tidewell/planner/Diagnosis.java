@@ -43,6 +43,9 @@ final class Diagnosis {
             if (unit.identity.hasWrapped(listenedSeconds)) {
                 return Trouble.CLOCK_WENT_BACK;
             }
+            if (unit.unasked.mayGoOnUnread()) {
+                return Trouble.METER_WRONG;
+            }
             if (unit.link.isHeardTooLate(listenedSeconds)) {
                 return Trouble.REPORTS_LATE;
             }

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.planner.Figures;
 import tidewell.protocol.log.Notice;
 import tidewell.testkit.ExpectedToFail;
 
@@ -90,6 +91,30 @@ class UnaskedPowerTest {
     @CsvSource({"ideal, 0.15", "ideal, 0.9", "ideal, 3", "real, 0.15", "real, 0.5", "real, 3"})
     void noDrawHidesAMiss(String hardware, double drawPct) {
         assertEachMissHasAnAlarm(run("hardware: " + hardware + ", " + standby(drawPct), _ -> 0), 22);
+    }
+
+    @Test
+    void nobodyMakesUpForTheLastDrawOfASilentUnit() {
+        String keys =
+                "events: [{at_s: 5, do: standby, draw_pct: 3, units: {maker: m1}}, {at_s: 30, do: trip, units: {maker: m1}}]";
+        Hearing run = run(keys, _ -> 0);
+        assertThat(run.kw(70_000, 100_000)).allMatch(kw -> Math.abs(kw) < run.bandKw(0));
+    }
+
+    @Test
+    void aUnitThatFellSilentUnreadUnderALoadIsNamed() {
+        Run run = Run.of(LOST + ", {at_s: 27, do: trip, units: {share: 0.1}}");
+        assertThat(run.figuresAtTheEnd().suspects())
+                .anyMatch(suspect -> suspect.trouble() == Figures.Trouble.METER_WRONG);
+    }
+
+    @Test
+    @ExpectedToFail("N50")
+    void anUnreadLoadIsKnownAfterARestartOfAllNodes() {
+        Hearing run = run("events: [{at_s: 25, do: inverter_lost, units: {maker: m1}}, "
+                + "{at_s: 30, do: silence, units: {maker: m1}}, "
+                + "{at_s: 45, do: kill, node: [0, 1, 2], for_s: 3}]");
+        assertThat(run.falseMet()).as("false met").isEmpty();
     }
 
     @Test

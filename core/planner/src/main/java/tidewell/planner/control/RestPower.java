@@ -11,6 +11,7 @@ public final class RestPower {
 
     private double watts;
     private double hiddenWatts;
+    private double absentWatts;
     private double formerWatts;
     private double takenSeconds = Double.NEGATIVE_INFINITY;
 
@@ -22,6 +23,7 @@ public final class RestPower {
         double noiseSquare = NOISE_DEVIATIONS * NOISE_DEVIATIONS * totals.watts(Totals.REST_VARIANCE);
         double square = sumWatts * sumWatts;
         watts = square > noiseSquare ? sumWatts * (1 - Math.pow(noiseSquare / square, 2)) : 0;
+        absentWatts = Math.max(0, Math.abs(totals.watts(Totals.ABSENT_REST)) - Math.sqrt(noiseSquare));
         hiddenWatts = Unasked.hiddenWatts(watts, totals.watts(Totals.TELLING), totals.watts(Totals.BLANK));
     }
 
@@ -29,8 +31,8 @@ public final class RestPower {
         return watts;
     }
 
-    /** While it changes, as much again may be yet to show. Coarse meters may never show their part. */
+    /** While it changes, as much again may be yet to show. Coarse meters may never show their part, and that of silent units may have ended. */
     public long doubtWatts() {
-        return Math.round(Math.abs(watts - formerWatts) + Math.abs(hiddenWatts));
+        return Math.round(Math.abs(watts - formerWatts) + Math.abs(hiddenWatts) + absentWatts);
     }
 }

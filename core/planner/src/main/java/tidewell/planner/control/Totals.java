@@ -45,13 +45,16 @@ final class Totals {
     static final int BLANK = 17;
     static final int TELLING = 18;
 
+    /** What units that are out of reach last gave at rest. {@link #REST} leaves it out. */
+    static final int ABSENT_REST = 19;
+
     final Tier[] tiers = new Tier[Tier.Kind.values().length * Tier.CLASSES];
     final CountedSum counted = new CountedSum();
     final Paths paths;
 
     private final UnitTable table;
     private final Leeway leeway;
-    private final Tally sums = new Tally(TELLING + 1);
+    private final Tally sums = new Tally(ABSENT_REST + 1);
 
     Totals(UnitTable table) {
         this.table = table;
@@ -100,7 +103,7 @@ final class Totals {
                 table.value(slot, UnitTable.READ_WATTS) == 0 ? BLANK : TELLING,
                 sign,
                 table.is(slot, UnitTable.IDLE) ? 1 : 0);
-        sums.add(REST, sign, table.value(slot, UnitTable.REST_WATTS));
+        sums.add(table.is(slot, UnitTable.STEERED) ? REST : ABSENT_REST, sign, table.value(slot, UnitTable.REST_WATTS));
         sums.add(REST_VARIANCE, sign, table.value(slot, UnitTable.REST_VARIANCE));
         if (!table.is(slot, UnitTable.STEERED)
                 || (table.is(slot, UnitTable.SET_ASIDE) && Float.isNaN(table.value(slot, UnitTable.READ_WATTS)))) {

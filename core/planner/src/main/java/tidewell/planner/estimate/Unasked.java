@@ -174,6 +174,11 @@ public final class Unasked {
         return resting || unit.isRetired() ? 0 : sign > 0 ? mostWatts : -leastWatts;
     }
 
+    /** Its last report had no reading, and nothing has shown the end of its load. */
+    public boolean mayGoOnUnread() {
+        return unread && isAstray();
+    }
+
     boolean isResting() {
         return resting;
     }
@@ -202,6 +207,7 @@ public final class Unasked {
             leastWatts = lesson.real(leastWatts);
             mostWatts = lesson.real(mostWatts);
             setAsideSeconds = lesson.time(setAsideSeconds);
+            unread = lesson.flag(unread);
             lasting = lesson.flag(lasting);
         }
     }
