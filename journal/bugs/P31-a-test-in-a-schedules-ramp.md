@@ -6,7 +6,7 @@ Found by: a tester of the control room's tools.
 
 **Cause.** `EnergySchedule.mostWatts` read the steps without their ramps, which begin before them and end after.
 
-**Fix.** It counts the ramps that reach into its span. So do the lasting and sellable power, which rest on it too.
+**Fix.** It counts the ramps that reach into its span. Lasting and sellable power go by the quarter-hours as traded, as before.
 
 **Cost.** None.
 

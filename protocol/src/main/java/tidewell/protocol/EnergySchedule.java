@@ -45,9 +45,14 @@ public final class EnergySchedule {
 
     /** How far the schedule goes in the direction of the sign between two moments, with the ramps of the steps around them. Negative if it keeps to the other. */
     public static long mostWatts(PoolSettings pool, int sign, long fromSecond, long toSecond) {
-        Steps steps = steps(pool);
         long rampsWatts = Math.max(sign * wattsAt(pool, fromSecond * 1_000), sign * wattsAt(pool, toSecond * 1_000));
-        long most = Math.max(rampsWatts, sign * StepFunction.wattsAt(steps, fromSecond));
+        return Math.max(rampsWatts, mostTradedWatts(pool, sign, fromSecond, toSecond));
+    }
+
+    /** The same of the steps as they were traded. */
+    public static long mostTradedWatts(PoolSettings pool, int sign, long fromSecond, long toSecond) {
+        Steps steps = steps(pool);
+        long most = sign * StepFunction.wattsAt(steps, fromSecond);
         for (int step = StepFunction.stepAt(steps, fromSecond) + 1;
                 step < steps.getFromSCount() && steps.getFromS(step) <= toSecond;
                 step++) {

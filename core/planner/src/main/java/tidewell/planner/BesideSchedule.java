@@ -46,7 +46,7 @@ public record BesideSchedule(PoolSettings pool, long scheduledWatts, long nowSec
     }
 
     private long mostWatts(int sign, int minutes) {
-        return EnergySchedule.mostWatts(pool, sign, nowSecond, nowSecond + minutes * 60L);
+        return EnergySchedule.mostTradedWatts(pool, sign, nowSecond, nowSecond + minutes * 60L);
     }
 
     private static long less(long watts, long takenWatts) {
