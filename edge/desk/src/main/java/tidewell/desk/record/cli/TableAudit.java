@@ -49,7 +49,7 @@ final class TableAudit {
             } else {
                 out.println(
                         "UNVOUCHED " + table.path()
-                                + ": it agrees with the evidence, but rests on segments that are newer than your checkpoint. Add one from after the export");
+                                + ": it agrees with the evidence, but rests on segments that are newer than your checkpoint. Add one that was taken once the period was over, and before the export");
             }
         }
         if (!cutDown.isEmpty()) {
