@@ -157,19 +157,34 @@ final class PoolRestore {
                                 .equals(saved.head()));
     }
 
-    /** The pool's own log comes last, since it takes targets from then on. Returns what to tell the user. */
-    String upload(Function<String, DoubleConsumer> progress) throws IOException {
+    /** A lost shard is silent, so its pool confirms no change before this. */
+    PoolRestore uploadShards(Function<String, DoubleConsumer> progress) throws IOException {
         for (int number : lacking) {
             send(number, progress);
         }
-        for (int number : waiting.stream().sorted(Comparator.reverseOrder()).toList()) {
-            RemotePool log = log(number);
-            send(number, progress);
-            log.client()
-                    .post(
-                            log.path("segments/" + extent(number).segments() + "/restore?leap=" + leap),
-                            Map.of(),
-                            JsonNode.class);
+        for (int number : waiting.stream()
+                .filter(log -> log != Shards.NONE)
+                .sorted(Comparator.reverseOrder())
+                .toList()) {
+            carryOn(number, progress);
+        }
+        return this;
+    }
+
+    private void carryOn(int number, Function<String, DoubleConsumer> progress) throws IOException {
+        RemotePool log = log(number);
+        send(number, progress);
+        log.client()
+                .post(
+                        log.path("segments/" + extent(number).segments() + "/restore?leap=" + leap),
+                        Map.of(),
+                        JsonNode.class);
+    }
+
+    /** The pool's own log comes last, since it takes targets from then on. Returns what to tell the user. */
+    String upload(Function<String, DoubleConsumer> progress) throws IOException {
+        if (waiting.contains(Shards.NONE)) {
+            carryOn(Shards.NONE, progress);
         }
         if (!waiting.isEmpty() && !waiting.contains(Shards.NONE)) {
             // The pool's own chain may vouch for segments that are lost, until it notes its shards again.

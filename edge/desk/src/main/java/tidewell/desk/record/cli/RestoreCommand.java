@@ -103,6 +103,7 @@ public final class RestoreCommand extends ClusterCommand {
             fail("nodes " + trusting + " may still trust certificates that were revoked: give them the newest crl.pem");
         }
         load(client, restores);
+        sendShards(restores);
         // Before any pool takes a target, which it would read by the backup's sign and address. If an earlier run has
         // stored the table, nothing waits for it here: a pool that is half restored may confirm no change.
         if (pools.isPresent() && pools.get().changesAnything(client)) {
@@ -165,6 +166,14 @@ public final class RestoreCommand extends ClusterCommand {
         outcome.path("refused").forEachEntry((pool, why) -> attempts.fail(pool, why.asString()));
     }
 
+    private void sendShards(List<PoolRestore> restores) {
+        for (PoolRestore restore : restores) {
+            if (!attempts.problems().containsKey(restore.pool())) {
+                attempts.of(restore.pool(), () -> restore.uploadShards(this::progress));
+            }
+        }
+    }
+
     private void sendRecords(List<PoolRestore> restores) {
         for (PoolRestore restore : restores) {
             if (!attempts.problems().containsKey(restore.pool())) {
@@ -201,6 +210,7 @@ public final class RestoreCommand extends ClusterCommand {
             throw new InputException("pool " + pool.name() + " has lost no record, so there is nothing to give up");
         }
         load(pool.client(), List.of(restore));
+        sendShards(List.of(restore));
         sendRecords(List.of(restore));
         if (attempts.problems().isEmpty()) {
             say("Pool " + pool.name() + " goes on without the record that it lost. The operator may send targets.");
