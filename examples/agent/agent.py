@@ -760,7 +760,8 @@ class Unit:
                 if command.slot == self.slot and (command.boot_id == self.agent.boot_id or not self.slot_in_doubt()):
                     self.agent.handle(batch.token, (batch.epoch, batch.revision), command)
             for receipt in message.receipts.receipts:
-                if receipt.slot == self.slot and receipt.boot_id in (0, self.agent.boot_id) and not self.slot_in_doubt():
+                of_this_boot = receipt.boot_id in (0, self.agent.boot_id)
+                if receipt.slot == self.slot and of_this_boot and not self.slot_in_doubt():
                     self.agent.journal.forget(receipt.epoch, receipt.revision)
             for receipt in message.receipts.addressed:
                 if (receipt.slot, receipt.boot_id) == (self.slot, self.agent.boot_id):
