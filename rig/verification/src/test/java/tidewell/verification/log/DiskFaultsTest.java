@@ -161,11 +161,16 @@ class DiskFaultsTest {
         stage.time.run(2_000);
         stage.cluster.volume(1).slow(400);
 
+        var proposedByFile = new TreeMap<String, Integer>();
         for (int proposed = 1; proposed <= 200; proposed++) {
             stage.cluster.replica(0).tenant.write();
             stage.time.run(130);
-            boolean waitsForNewFile = stage.log(0).status().appliedIndex() % Stage.SNAPSHOT_ENTRIES <= 5
-                    && proposed >= Stage.SNAPSHOT_ENTRIES;
+            proposedByFile.putIfAbsent(
+                    newest(stage.cluster.volume(1).image(), ".log").getKey(), proposed);
+            long snapshots = stage.log(0).status().appliedIndex() / Stage.SNAPSHOT_ENTRIES;
+            boolean waitsForNewFile = snapshots > 0
+                    && (proposedByFile.size() <= snapshots
+                            || proposed < proposedByFile.lastEntry().getValue() + 5);
             assertThat(stage.committed()).isGreaterThan(proposed - (waitsForNewFile ? 15 : 5));
         }
     }
