@@ -40,3 +40,7 @@ The same shows where only a part of a pool is left to its holds. `CloudOutageOve
 A paused shard's run-down is kept between zero and its load, so the others do not cancel what strays. Letting them try gave 4 to 19%, and five of the twelve runs were worse.
 
 **Cost.** With no fault, none was seen. A unit that falls silent while it cancels others can stay in doubt for 8.5 s, and not 3.75 s. Fewer of its renewals are keep-alives.
+
+**After a paused heir.** One of the 28 moments of `CloudOutageOvershootTest.alsoAtEveryMomentOfTheShift` shows it too, since the fix of N40 to N42 changed that run's course: 885 kW for 800.
+`Handover` releases the parent by a timer, with a share of 0 and about 100 kW either way, and its forecast shows the peak a second ahead. Of 24 moments around it, two passed 3%, and none on 0.6.0, whose worst was 2.2%.
+Not tried: releasing a parent only once its opposed loads are off. That moment is now `alsoIfTheParentsLoadsThenOpposeEachOther`, expected to fail.
