@@ -7,6 +7,7 @@ Found by: a tester of the log.
 **Cause.** Any poll counted as life in the catalog, and any message in a log.
 
 **Fix.** A poll says when nobody has answered its sender for 5 s, and then counts for nothing. A leader keeps or adds a member only while its messages or beats echo the leader's.
+My first version also passed over nodes that are not listed yet, which nobody can answer. A restore then left them out of the new cluster, as `SelfRepairTest` showed.
 
 **Test.** `DeafNodeTest`.
 
