@@ -107,6 +107,9 @@ final class OpenTargets {
     /** Epochs that the log leaves open, and of which this process knows no more. */
     private final NavigableSet<Long> orphans = new TreeSet<>();
 
+    /** The open targets that were read from the disk. Only the timer takes them up, once a coordinator dates and lists them. */
+    private final NavigableMap<Long, Open> readBack = new TreeMap<>();
+
     private long owningShards;
     private Assurance lastHeard = Assurance.getDefaultInstance();
 
@@ -122,9 +125,7 @@ final class OpenTargets {
         Allocation allocation = Timeline.complete(entry, state.settings(), state.last());
         long epoch = allocation.getEpoch();
         // A replica that catches up gets targets near their deadline or past it. Later entries say which are settled.
-        byEpoch.headMap(epoch, allocation.getRevision() > 0)
-                .keySet()
-                .retainAll(Set.copyOf(allocation.getOpenEpochsList()));
+        closeUnlisted(byEpoch, allocation);
         if (allocation.getRevision() > 0) {
             revised(allocation, nowMillis);
         } else {
@@ -144,6 +145,19 @@ final class OpenTargets {
             seen.pollFirst();
         }
         brief(nowMillis);
+    }
+
+    void readBack(Allocation allocation, long nowMillis) {
+        closeUnlisted(readBack, allocation);
+        if (allocation.getRevision() == 0 && allocation.getKeptMs() == 0) {
+            readBack.put(allocation.getEpoch(), new Open(allocation, nowMillis, dating.of(allocation, nowMillis)));
+        }
+    }
+
+    private static void closeUnlisted(NavigableMap<Long, Open> targets, Allocation revision) {
+        targets.headMap(revision.getEpoch(), revision.getRevision() > 0)
+                .keySet()
+                .retainAll(Set.copyOf(revision.getOpenEpochsList()));
     }
 
     /** A coordinator calls this before it aims its planner, since its revision may never reach the log. */
@@ -173,6 +187,15 @@ final class OpenTargets {
                 open.owed = owed(open, nowMillis);
             }
             owed.add(open.owed);
+        }
+        readBack.values().removeIf(open -> nowMillis > open.latestDeadlineMillis());
+        for (Open open : readBack.values()) {
+            Watchdog.Owed its = owed(open, nowMillis);
+            if (open.due.isDated()
+                    && nowMillis <= its.lastMillis()
+                    && lastHeard.getOpenEpochsList().contains(open.epoch())) {
+                owed.add(its);
+            }
         }
         watchdog.expect(subject(last, state.seqOf(last.getEpoch())), owed, deadlineMillis());
     }
