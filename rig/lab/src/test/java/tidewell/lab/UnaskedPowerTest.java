@@ -118,6 +118,23 @@ class UnaskedPowerTest {
     }
 
     @Test
+    void anInverterThatIsLostAtRestCostsNoProof() {
+        assertNearlyAllAreMet(lostAtRest(""), 60);
+    }
+
+    @Test
+    @ExpectedToFail("N54")
+    void norDoesItAfterARestartOfAllNodes() {
+        assertNearlyAllAreMet(lostAtRest(", {at_s: 45, do: kill, node: [0, 1, 2], for_s: 3}"), 60);
+    }
+
+    private static Hearing lostAtRest(String laterEvents) {
+        return run(
+                "events: [{at_s: 35, do: inverter_lost, units: {share: 0.1}}" + laterEvents + "]",
+                seconds -> seconds < 40 ? 0 : 0.5);
+    }
+
+    @Test
     @ExpectedToFail("N49")
     void noTargetIsMetBeforeLateMetersCouldShowPowerOfAUnitsOwn() {
         String keys =
