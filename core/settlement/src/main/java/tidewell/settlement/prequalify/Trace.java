@@ -18,7 +18,15 @@ public record Trace(double[] kw, int breaks, int filled) {
     /** Bounds that are further apart than this share of the test's power settle nothing. */
     private static final double WIDEST_BOUNDS = 0.2;
 
-    private record Row(boolean good, double liveKw, double settledKw, double boundsKw) {}
+    /** A settled figure within this share of the test's power from its target shows no dip. */
+    private static final double ON_TARGET = 0.05;
+
+    private record Row(boolean good, double targetKw, double liveKw, double settledKw, double lowKw, double highKw) {
+        /** The records rule the live figure out, and show no miss of their own. */
+        boolean isRefuted(double testKw) {
+            return (liveKw < lowKw || liveKw > highKw) && Math.abs(settledKw - targetKw) <= ON_TARGET * testKw;
+        }
+    }
 
     /** @param series as {@code query series --tested} gives it */
     public static Trace of(String series, double testKw) {
@@ -29,9 +37,11 @@ public record Trace(double[] kw, int breaks, int filled) {
                 List.of("quality"),
                 row -> rows.add(new Row(
                         row.text("quality").equals("good"),
+                        number(row, "target_kw"),
                         number(row, "delivered_kw"),
                         number(row, "settled_kw"),
-                        number(row, "settled_kw_high") - number(row, "settled_kw_low"))));
+                        number(row, "settled_kw_low"),
+                        number(row, "settled_kw_high"))));
         double[] kw = rows.stream().mapToDouble(Row::liveKw).toArray();
         int breaks = 0;
         int filled = 0;
@@ -41,9 +51,12 @@ public record Trace(double[] kw, int breaks, int filled) {
             }
             for (int t = from; t < end && end - from <= LONGEST_BREAK_SECONDS; t++) {
                 breaks++;
-                if (rows.get(t).boundsKw() <= WIDEST_BOUNDS * testKw) {
-                    kw[t] = rows.get(t).settledKw();
+                Row row = rows.get(t);
+                if (row.highKw() - row.lowKw() <= WIDEST_BOUNDS * testKw) {
+                    kw[t] = row.settledKw();
                     filled++;
+                } else if (row.isRefuted(testKw)) {
+                    kw[t] = Double.NaN;
                 }
             }
         }

@@ -110,6 +110,23 @@ class VerdictTest {
     }
 
     @Test
+    void aPartialFigureIsUnknownOnlyIfTheRecordsRuleItOutAndShowNoMiss() {
+        Trace trace = Trace.of("""
+                target_kw,delivered_kw,settled_kw,settled_kw_low,settled_kw_high,quality
+                1000,750,980,850,1110,partial
+                -1000,-750,-980,-1110,-850,partial
+                1000,750,980,850,1110,good
+                1000,750,980,700,1110,partial
+                1000,750,760,760,1110,partial
+                1000,750,,,,partial
+                """, 1_000);
+        assertThat(trace.kw()[0]).isNaN();
+        assertThat(trace.kw()[1]).isNaN();
+        assertThat(trace.kw()).endsWith(750, 750, 750, 750);
+        assertThat(trace.filled()).isZero();
+    }
+
+    @Test
     void theReportShowsTolerancesAndKeepsTextAsText() throws IOException {
         Verdict verdict = judge(GERMAN, 3_100, 3_101, 850);
         assertThat(new Report(verdict, new Trace(verdict.kw, 0, 0), "<script> $1 {{title}}").html())
