@@ -28,6 +28,10 @@ final class Readying {
     private final int sign;
     private final double mostTryingWatts;
     private final boolean atRest;
+
+    /** The units that are ready cannot carry the target, so any that can take the load is worth readying. */
+    private final boolean fallsShort;
+
     private double netWatts;
     private double lackingWatts;
     private double budgetWatts;
@@ -41,6 +45,7 @@ final class Readying {
         netWatts = survey.allocatedWatts();
         lackingWatts = Math.max(READY_SHARE_OF_SOLD * soldWatts, READY_SHARE_OF_TARGET * Math.abs(target.watts))
                 - survey.readySoonWatts(sign);
+        fallsShort = Math.abs(target.watts) > survey.readySoonWatts(sign);
         // Work that begins before any unit is known to have been idle for long tries the units itself.
         boolean worthIt = atRest || survey.nowSeconds() > WORK_TRIES_SECONDS;
         mostTryingWatts = worthIt && survey.untriedShare() > BEARABLE_UNTRIED_SHARE ? target.bandWatts / 2 : 0;
@@ -100,7 +105,7 @@ final class Readying {
                     && table.is(slot, UnitTable.IN_BUDGET)
                     && !table.is(slot, UnitTable.LOCKED)
                     && table.value(slot, UnitTable.SETPOINT_WATTS) == 0
-                    && 2 * Math.abs(watts) < leeway.usableWatts(slot, sign)) {
+                    && (readies && fallsShort ? 1 : 2) * Math.abs(watts) < leeway.usableWatts(slot, sign)) {
                 // At rest, trials make up for each other.
                 boolean turns = atRest && !readies && netWatts > 0 && 2 * watts < leeway.usableWatts(slot, -1);
                 double shiftWatts = draft.change(slot, turns ? -watts : watts);
