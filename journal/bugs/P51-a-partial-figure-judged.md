@@ -7,8 +7,8 @@ Found by: `PrequalificationTest.aSoundFleetPassesTheGermanTest`, once other fixe
 **Cause.** The largest unit went unheard for 2 s, and others took over its load. Its quick meter showed the fall before their late ones showed the rise, so the live figure was -33 kW for -43, and marked `partial`.
 The records' bounds, -49 to -38 kW, were too wide to stand in. `Trace` then judged the live figure, though it lay outside them.
 
-**Fix.** Such a second is unknown, if the settled figure is also within 5% of the test's power from the target. Not chosen: making every unsettled `partial` second unknown, which would hide the real dip of a unit that trips.
+**Fix.** Such a second is unknown, if the settled figure is also within 5% of the test's power from the target, and both bounds within 15%. A first version lacked the last, and a reviewer showed that it could hide a deep dip. The bounds of this run were 14.2% off. Not chosen: making every unsettled `partial` second unknown, which would hide the real dip of a unit that trips.
 
-**Cost.** A dip that the records smooth away, in just such seconds, counts only as unknown seconds do: out of the band, and toward the 10 s in a row.
+**Cost.** A dip of under 15% that the records smooth away, in just such seconds, counts only as unknown seconds do: out of the band, and toward the 10 s in a row.
 
 **Tests.** That one, and `VerdictTest.aPartialFigureIsUnknownOnlyIfTheRecordsRuleItOutAndShowNoMiss`.

@@ -113,16 +113,17 @@ class VerdictTest {
     void aPartialFigureIsUnknownOnlyIfTheRecordsRuleItOutAndShowNoMiss() {
         Trace trace = Trace.of("""
                 target_kw,delivered_kw,settled_kw,settled_kw_low,settled_kw_high,quality
-                1000,750,980,850,1110,partial
-                -1000,-750,-980,-1110,-850,partial
-                1000,750,980,850,1110,good
-                1000,750,980,700,1110,partial
-                1000,750,760,760,1110,partial
+                1000,750,980,870,1110,partial
+                -1000,-750,-980,-1110,-870,partial
+                1000,750,980,870,1110,good
+                1000,880,980,870,1110,partial
+                1000,500,970,550,1110,partial
+                1000,750,880,870,1110,partial
                 1000,750,,,,partial
                 """, 1_000);
         assertThat(trace.kw()[0]).isNaN();
         assertThat(trace.kw()[1]).isNaN();
-        assertThat(trace.kw()).endsWith(750, 750, 750, 750);
+        assertThat(trace.kw()).endsWith(750, 880, 500, 750, 750);
         assertThat(trace.filled()).isZero();
     }
 
