@@ -12,10 +12,8 @@ class WeakUnitsTest {
     void aPoolThatIsShortTakesThemThroughTheirRestToo(int seed) {
         String keys = """
                 seed: %d, units: 60, duration_s: 200, drops_per_h: 0, columns: {sim_house_kw: 0.2, sim_reverse_ms: 5000},
-                events: [{at_s: 125, do: derate, to_pct: 20, for_s: 200}]""";
-        var run = Hearing.of(
-                keys.formatted(seed),
-                seconds -> seconds < 100 ? 0.8 * Math.sin(seconds / 10.6) : seconds < 140 ? 0 : -3);
+                events: [{at_s: 125, do: derate, to_pct: 20, for_s: 200}]""".formatted(seed);
+        var run = Hearing.of(keys, seconds -> seconds < 100 ? 0.8 * Math.sin(seconds / 10.6) : seconds < 140 ? 0 : -3);
         run.trial.runPastTheLastTarget(2_000);
 
         double limitsKw = 0.2
