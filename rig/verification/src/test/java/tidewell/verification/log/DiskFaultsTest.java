@@ -167,7 +167,11 @@ class DiskFaultsTest {
             stage.time.run(130);
             proposedByFile.putIfAbsent(
                     newest(stage.cluster.volume(1).image(), ".log").getKey(), proposed);
-            long snapshots = stage.log(0).status().appliedIndex() / Stage.SNAPSHOT_ENTRIES;
+            long applied = stage.log(0).status().appliedIndex();
+            long snapshots = applied / Stage.SNAPSHOT_ENTRIES;
+            assertThat(proposedByFile.size() > snapshots || applied % Stage.SNAPSHOT_ENTRIES <= 6)
+                    .as("a new file follows the snapshot, at entry %d", applied)
+                    .isTrue();
             boolean waitsForNewFile = snapshots > 0
                     && (proposedByFile.size() <= snapshots
                             || proposed < proposedByFile.lastEntry().getValue() + 5);
