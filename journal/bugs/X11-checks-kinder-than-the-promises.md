@@ -8,8 +8,8 @@ Found by: a tester of the known issues.
 
 | search | seeds | commit | result |
 | --- | --- | --- | --- |
-| P1, slow links | 400 | ed7f5da9 | All pass. |
-| P21, sleepers | a part of 120 | ed7f5da9 | Seed 79 offers an `in_time_kw` of 181.1, where at most 171.9 is allowed. |
+| P1, slow links | 400 | 0f955694 | All pass. |
+| P21, sleepers | 120 | 0f955694 | Only seed 79 fails. It offers an `in_time_kw` of 181.1, where at most 171.9 is allowed. |
 | N33, first `short` | a part of 600 | 61764049 | Seeds 68, 207 and 235 get no `short` in time. Seed 261 states 782 kW, where 1,053 lack. |
 | `KilledBackupTest`, both pools at once | one run | ed7f5da9 | It passes. |
 
