@@ -314,16 +314,24 @@ class RestoreTest {
         String[] arguments = {backup(), address(), "--pools=" + pools, "--units=" + today};
         supervisor = Optional.of(new Supervisor(local, new EventLog(), _ -> {}));
         DrillFailure.unlessSupplied(PATIENCE, this::lackOfAnswer);
-        // A first try ends at its table. So the pools are founded, and must confirm the next.
+        beforeRestore();
+        assertThat(run(new RestoreCommand(), arguments)).contains("Restored");
+        assertThat(run(new RestoreCommand(), arguments)).as("a second time").contains("Restored");
+    }
+
+    /** The blank nodes answer. */
+    void beforeRestore() throws IOException {}
+
+    /** A try that ends at its table. So the pools are founded, and must confirm the next table. */
+    void failToRestore() throws IOException {
         Path wrong = Files.writeString(folder.resolve("wrong.csv"), "pool,replicas\n" + SHARDED + ",5\n");
         assertThat(run(new RestoreCommand(), backup(), address(), "--pools=" + wrong))
+                .contains("replicas")
                 .doesNotContain("Restored");
         assertThat(node.get("/v1/pools/" + SHARDED + "/restoration", JsonNode.class)
                         .path("lost")
                         .asBoolean())
                 .isTrue();
-        assertThat(run(new RestoreCommand(), arguments)).contains("Restored");
-        assertThat(run(new RestoreCommand(), arguments)).as("a second time").contains("Restored");
     }
 
     /** Brings the pools to rest early, and waits until each record has its receipt. */
