@@ -9,6 +9,8 @@ Found by: node seed 102725, and then a tester on real processes.
 **Fix.** Those routes have no clock any more, only a `DeskTime`. It waits up to 8 s until the time has once had a majority, or the catalog shows that the node has no peer, and then answers 503. Changes of nodes need no time, so a dead peer can still be removed.
 The catalog forgets by a time only if it is confirmed just then, or if the table fits no other way.
 
+A tester of this fix then erased the same with two wrong clocks of five, which heard each other first. So a first agreement takes most of the clocks that are asked, and not of those heard (`AgreedClockTest.twoOfFive...`).
+
 Having the catalog's leader date each change was thought through: a leader can have just started too, and listings would still need the rule.
 
 **Test.** `WrongClockAtAStartTest`.

@@ -134,7 +134,8 @@ public final class NodeCore implements AutoCloseable {
     public Targets serveOperators(Router router, BooleanSupplier informed) {
         Catalog catalog = catalog();
         AgreedClock clock = shell.clock();
-        new ClockPoll(clock, calls, this::nodes, this::hasNoPeers).keepAsking(loop("asking for the time"));
+        new ClockPoll(clock, calls, this::nodes, () -> staying().size(), this::hasNoPeers)
+                .keepAsking(loop("asking for the time"));
         var deskTime = new DeskTime(clock, clock.checked());
         var whereabouts = new Whereabouts(catalog, calls, config::httpAddress);
         var selfCheck = new SelfCheck(new SelfCheck.Subject(
@@ -211,10 +212,13 @@ public final class NodeCore implements AutoCloseable {
 
     /** An empty or old copy of the catalog may only have forgotten them. */
     private boolean hasNoPeers() {
-        return catalog().informed()
-                && catalog().directory().nodeRows().stream()
-                        .filter(Directory::stays)
-                        .allMatch(row -> row.getId() == premises.node());
+        return catalog().informed() && staying().stream().allMatch(row -> row.getId() == premises.node());
+    }
+
+    private List<NodeRow> staying() {
+        return catalog().directory().nodeRows().stream()
+                .filter(Directory::stays)
+                .toList();
     }
 
     private boolean isRemoved() {

@@ -59,6 +59,7 @@ public final class AgreedClock implements Clock {
     private volatile Agreement agreement;
     private volatile Duration leap = Duration.ZERO;
     private long consideredMillis;
+    private int clocksAsked = 1;
 
     public AgreedClock(Clock machine) {
         this.machine = machine;
@@ -101,6 +102,11 @@ public final class AgreedClock implements Clock {
         return checked;
     }
 
+    /** With this machine's. A first agreement takes most of them, since the few that are heard first may be wrong together. */
+    synchronized void asks(int clocks) {
+        clocksAsked = clocks;
+    }
+
     void hasNoWitness() {
         checked.complete(true);
     }
@@ -131,8 +137,10 @@ public final class AgreedClock implements Clock {
         Optional<Long> shown = majority(all);
         long slewMicros = (nowMillis - consideredMillis) * SLEW_MICROS_PER_MILLI;
         consideredMillis = nowMillis;
-        Agreement next =
-                shown.map(offset -> closingUpWith(offset, all, slewMicros)).orElseGet(() -> carriedOn(all));
+        Agreement next = shown.map(offset -> mayConfirm(offset, all)
+                        ? closingUpWith(offset, all, slewMicros)
+                        : new Agreement(offset, Trust.ALONE, false))
+                .orElseGet(() -> carriedOn(all));
         leap = shown.filter(_ -> next.trust() == Trust.DISPUTED)
                 .map(offset -> Duration.ofMillis((offset - next.offset()) / 1_000))
                 .orElse(Duration.ZERO);
@@ -140,6 +148,11 @@ public final class AgreedClock implements Clock {
         if (next.onceConfirmed()) {
             checked.complete(true);
         }
+    }
+
+    private boolean mayConfirm(long offset, List<Witness> all) {
+        return all.stream().anyMatch(Witness::onceConfirmed)
+                || all.stream().filter(witness -> witness.shows(offset)).count() > clocksAsked / 2;
     }
 
     private Witness witness(Reading reading, long askedMillis) {

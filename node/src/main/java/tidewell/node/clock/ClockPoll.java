@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import tidewell.node.peer.Calls;
 import tidewell.protocol.Clock;
@@ -24,18 +25,26 @@ public final class ClockPoll {
     private final AgreedClock clock;
     private final Calls calls;
     private final Supplier<List<Integer>> nodes;
+    private final IntSupplier staying;
     private final BooleanSupplier hasNoPeers;
 
-    /** {@code nodes} gives the cluster's nodes by rising number. */
-    public ClockPoll(AgreedClock clock, Calls calls, Supplier<List<Integer>> nodes, BooleanSupplier hasNoPeers) {
+    /** {@code nodes} gives the cluster's nodes by rising number, and {@code staying} counts those that are neither drained nor leaving. */
+    public ClockPoll(
+            AgreedClock clock,
+            Calls calls,
+            Supplier<List<Integer>> nodes,
+            IntSupplier staying,
+            BooleanSupplier hasNoPeers) {
         this.clock = clock;
         this.calls = calls;
         this.nodes = nodes;
+        this.staying = staying;
         this.hasNoPeers = hasNoPeers;
         calls.answer(TIME, _ -> CompletableFuture.completedFuture(clock.reading()));
     }
 
     public void keepAsking(Loop loop) {
+        clock.asks(Math.min(WITNESSES + 1, staying.getAsInt()));
         clock.reconsider();
         if (hasNoPeers.getAsBoolean()) {
             clock.hasNoWitness();

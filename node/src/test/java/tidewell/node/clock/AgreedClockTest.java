@@ -19,8 +19,8 @@ class AgreedClockTest {
     private static final long START_MICROS = 1_800_000_000_000_000L;
     private static final long HOUR_MICROS = 3_600_000_000L;
 
-    private final List<VirtualTime> machines =
-            Stream.generate(() -> new VirtualTime(START_MICROS)).limit(3).toList();
+    private final List<VirtualTime> machines = new ArrayList<>(
+            Stream.generate(() -> new VirtualTime(START_MICROS)).limit(3).toList());
     private final List<AgreedClock> clocks =
             new ArrayList<>(machines.stream().map(AgreedClock::new).toList());
     private long trueMicros = START_MICROS;
@@ -134,6 +134,23 @@ class AgreedClockTest {
         machines.get(0).setWall(trueMicros);
         talk(2, nodes);
         expect(Clock.Trust.CONFIRMED, nodes);
+    }
+
+    @Test
+    void twoOfFiveThatAreWrongTogetherConfirmNothing() {
+        for (int node = 3; node < 5; node++) {
+            machines.add(new VirtualTime(START_MICROS + HOUR_MICROS));
+            clocks.add(new AgreedClock(machines.get(node)));
+        }
+        clocks.forEach(clock -> clock.asks(5));
+        talk(2, 0, 1, 2);
+        talk(2, 3, 4);
+        assertThat(clocks.get(3).checked().isDone()).isFalse();
+        assertThat(clocks.get(3).wallTrust()).isNotEqualTo(Clock.Trust.CONFIRMED);
+
+        talk(1, 0, 1, 2, 3, 4);
+        expect(Clock.Trust.CONFIRMED, 0, 1, 2, 3, 4);
+        assertThat(clocks.get(3).checked().isDone()).isTrue();
     }
 
     private void restart(int node) {
