@@ -10,6 +10,8 @@ And the repair removed the traces before the ballot was written: a power cut bet
 **Fix.** Recovery reports the ballot's damage like any other, until the replica has caught up. A file marks it before the repair begins. Such a replica takes only `vouch --damaged --yes`, which first makes the pool's epochs leap.
 The same word now ends the wait of a sole voter, and of a damaged majority. A plain word no longer makes a damaged member of the catalog sure of its disk.
 
+A tester of this fix found that a damaged majority still went on if its own log was the longest, since it reached its floor. That now counts for nothing until a word is given, or a leader is heard.
+
 A founder that starts empty still takes the plain word. It cannot tell a replaced disk from one that never got an entry, and the advice excludes replaced disks.
 The word draws no new lineage. That would keep the absent nodes out by itself, but given to a node that is only cut off, it would keep out the sound majority.
 

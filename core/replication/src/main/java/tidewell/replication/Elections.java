@@ -37,6 +37,7 @@ final class Elections {
     private boolean damaged;
     private Position floor;
     private boolean halfDamaged;
+    private boolean mostDamaged;
     private long quietUntilMillis;
     private long mayGiveWayMillis;
     private int failures;
@@ -52,6 +53,7 @@ final class Elections {
         this.group = parts.group();
         floor = outcome.floor();
         halfDamaged = outcome.halfDamaged();
+        mostDamaged = outcome.mostDamaged();
         this.damaged = damaged;
     }
 
@@ -63,6 +65,12 @@ final class Elections {
     void heardAgain(RestartRule.Outcome outcome) {
         floor = outcome.floor().reaches(floor) ? floor : outcome.floor();
         halfDamaged = outcome.halfDamaged();
+        mostDamaged = outcome.mostDamaged();
+    }
+
+    /** The floor of a damaged majority may lack committed entries, so to reach it shows nothing. */
+    boolean doubtsFloor() {
+        return damaged && mostDamaged;
     }
 
     void acceptDamage() {
@@ -78,7 +86,7 @@ final class Elections {
     }
 
     private boolean mayStand() {
-        return reachesFloor() && node.state().isVotingMember(node.getLocalEndpoint());
+        return reachesFloor() && !doubtsFloor() && node.state().isVotingMember(node.getLocalEndpoint());
     }
 
     void keepQuiet(long millis) {
@@ -102,7 +110,9 @@ final class Elections {
 
     /** A damaged replica that is behind keeps out if it can, so that a damaged majority stops until a person has looked. */
     private boolean mayBack(Envelope incoming) {
-        return Envelopes.position(incoming).reaches(floor) && (!damaged || halfDamaged || reachesFloor());
+        return Envelopes.position(incoming).reaches(floor)
+                && !doubtsFloor()
+                && (!damaged || halfDamaged || reachesFloor());
     }
 
     /** MicroRaft would encourage a rival for the very term in which this replica stands. */
@@ -116,6 +126,7 @@ final class Elections {
     }
 
     void received(int from, Envelope incoming) {
+        mostDamaged &= node.state().leader() == null || !reachesFloor();
         if (incoming.hasAppendWithCommitIndex() || node.state().role() == RaftRole.LEADER) {
             failures = 0;
         }

@@ -579,6 +579,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         }
         if (!appliedFloor
                 && engine != null
+                && !engine.elections().doubtsFloor()
                 && applier.applied().reaches(engine.elections().floor())) {
             appliedFloor = true;
             store.whenDurable(this::catchUp);

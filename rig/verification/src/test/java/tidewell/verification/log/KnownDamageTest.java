@@ -70,12 +70,38 @@ class KnownDamageTest {
         stage.assertWell();
     }
 
+    @Test
+    void aDamagedMajorityWaitsAlsoIfItHasTheLongestLog() {
+        var stage = Stage.withOwnSyncs(3);
+        stage.cluster.filter(packet -> packet.to() != 2);
+        stage.commit(5);
+        damage(stage);
+        flipLastByte(stage, 0);
+        stage.cluster.start(0);
+        stage.cluster.filter(_ -> true);
+        stage.time.run(10_000);
+
+        assertThat(stage.cluster.leader()).isEmpty();
+        for (int node : List.of(0, 1)) {
+            assertThat(stage.log(node).status().beyondRepair()).isTrue();
+        }
+        assertThat(stage.log(1).vouch(new Word(List.of(), true))).isTrue();
+        stage.await(
+                () -> stage.cluster.wanted().stream()
+                        .allMatch(node -> stage.log(node).caughtUp()),
+                10_000);
+    }
+
+    private static void flipLastByte(Stage stage, int node) {
+        var volume = stage.cluster.volume(node);
+        var file = DiskFaultsTest.newest(volume.image(), ".log");
+        volume.flipByte(file.getKey(), file.getValue().size() - 1);
+    }
+
     private static void damage(Stage stage) {
         stage.time.run(100);
         stage.cluster.wanted().forEach(stage.cluster::cutPower);
-        var volume = stage.cluster.volume(1);
-        var log = DiskFaultsTest.newest(volume.image(), ".log");
-        volume.flipByte(log.getKey(), log.getValue().size() - 1);
+        flipLastByte(stage, 1);
         stage.cluster.start(1);
         stage.cluster.start(2);
     }
