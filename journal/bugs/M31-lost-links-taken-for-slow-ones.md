@@ -7,6 +7,7 @@ Found by: the test of [M30](M30-a-reversal-taken-for-not-following.md).
 **Cause.** Each lost command counted towards widening the fence window, also one that was sent while the unit's link was down. Statements take a wide window for a sign that all commands came late.
 
 **Fix.** A loss that shows as a unit comes back from a silence does not count. No wider window would have got that command through.
+It still ends a window of under 1.5 s. Without that, setpoints did not outlast every failover.
 
 **Cost.** None.
 
