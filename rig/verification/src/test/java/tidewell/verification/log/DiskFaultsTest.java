@@ -173,6 +173,7 @@ class DiskFaultsTest {
                     .as("a new file follows the snapshot, at entry %d", applied)
                     .isTrue();
             boolean waitsForNewFile = snapshots > 0
+                    && proposed < snapshots * Stage.SNAPSHOT_ENTRIES + 15
                     && (proposedByFile.size() <= snapshots
                             || proposed < proposedByFile.lastEntry().getValue() + 5);
             assertThat(stage.committed()).isGreaterThan(proposed - (waitsForNewFile ? 15 : 5));
