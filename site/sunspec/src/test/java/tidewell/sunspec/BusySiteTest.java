@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidewell.testkit.ExpectedToFail;
 
 /**
  * Ten minutes in which the house steps about every 20 s and the setpoint with each command, with a rest of 20 s in every
@@ -44,9 +46,7 @@ class BusySiteTest {
         double trueJoules = 0;
         for (int seed = 1; seed <= SEEDS; seed++) {
             var device = new ModelledInverter();
-            var site = new ModelledSite(device, metered ? device : new ModelledInverter(), 203);
-            site.control = control(kind);
-            Bench bench = play(device, site, new Random(seed));
+            Bench bench = play(device, site(device, kind, metered), new Random(seed), false);
             bench.assertTruthWithinDoubt(0);
             doubtJoules += bench.doubtJoules();
             trueJoules += Math.abs(device.trueJoules);
@@ -54,7 +54,28 @@ class BusySiteTest {
         assertThat(100 * doubtJoules / trueJoules).isLessThan(mostPercent);
     }
 
-    private static Bench play(ModelledInverter device, ModelledSite site, Random random) {
+    @ParameterizedTest
+    @CsvSource({"follows, false", "idle, true", "by the clock, true", "takes the surplus, true", "shaves peaks, true"})
+    void soIsAReportDuringAStepOfTheBatteryASecondAfterTheHouses(String kind, boolean metered) {
+        for (int seed = 1; seed <= SEEDS; seed++) {
+            var device = new ModelledInverter();
+            play(device, site(device, kind, metered), new Random(seed), true);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("S23")
+    void alsoIfTheAgentFollowsTheHouse() {
+        soIsAReportDuringAStepOfTheBatteryASecondAfterTheHouses("follows", true);
+    }
+
+    private static ModelledSite site(ModelledInverter device, String kind, boolean metered) {
+        var site = new ModelledSite(device, metered ? device : new ModelledInverter(), 203);
+        site.control = control(kind);
+        return site;
+    }
+
+    private static Bench play(ModelledInverter device, ModelledSite site, Random random, boolean duringSteps) {
         device.meter = watts -> watts + random.nextInt(-4, 5);
         var bench = Bench.ready(Bench.steady(device));
         int watts = 1_500;
@@ -67,12 +88,12 @@ class BusySiteTest {
             bench.pass(200);
             if (random.nextInt(40) == 0) {
                 site.houseWatts = random.nextInt(-1_000, 2_400);
-                shownMillis = device.nowMillis + SHOWN_MILLIS;
+                shownMillis = device.nowMillis + (duringSteps ? 1_000 : SHOWN_MILLIS);
             }
             bench.pass(300);
             var lately = bench.latestBatteryWatts(SHOWN_MILLIS);
             boolean stepped = Collections.max(lately) - Collections.min(lately) >= NOISE_WATTS;
-            if (step % 4 == 3 && device.nowMillis > shownMillis && !stepped) {
+            if (step % 4 == 3 && device.nowMillis > shownMillis && (duringSteps || !stepped)) {
                 assertThat(bench.unstatedErrorWatts()).as("step %d", step).isLessThan(NOISE_WATTS);
             }
         }

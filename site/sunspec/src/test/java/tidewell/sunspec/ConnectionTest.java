@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import tidewell.sunspec.Options.Control;
+import tidewell.testkit.ExpectedToFail;
 
 /** A site with limits on what it gives the grid and takes from it. They are judged by its true power. */
 class ConnectionTest {
@@ -118,6 +119,18 @@ class ConnectionTest {
 
         assertThat(longestExcessMillis).isLessThan(1_000L);
         assertThat(exportedWatts()).isCloseTo(1_500 * way, within(SLACK_WATTS));
+    }
+
+    @Test
+    @ExpectedToFail("S24")
+    void anOvenEndsNoSmallLoad() {
+        site.control = _ -> 0;
+        Bench bench = limited(1_500, 9_000, false, Control.NONE);
+        bench.keep(600, 10_000);
+        site.houseWatts = 3_000;
+        bench.keep(600, 30_000);
+
+        assertThat(bench.latestBatteryWatts(10_000)).allMatch(watts -> Math.abs(watts - 600) < SLACK_WATTS);
     }
 
     @Test
