@@ -593,6 +593,8 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [L30: A node that could send but not receive was never lost](bugs/L30-deaf-node.md)
 - [L31: After a power cut, one full disk stopped two sound ones](bugs/L31-full-disk-at-a-start.md)
 - [L32: With a `noexec` temporary folder, a change that was given up undid a confirmed one](bugs/L32-no-epoll.md)
+- [L33: Disks that were replaced in turn lost the catalog](bugs/L33-ready-without-the-catalog.md)
+- [L34: A node on an old disk replayed a notice with the pool's former sign](bugs/L34-replayed-with-the-old-sign.md)
 - [L50: A shard's leader that reaches none of its pool's replicas never hands over (open)](bugs/L50-shard-leader-cut-from-its-pool.md)
 
 ### Verdicts, alarms and live figures
@@ -604,12 +606,25 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N40: An inverter that went on unread gave a false `met`](bugs/N40-met-without-readings.md)
 - [N41: Idle units' readings were taken as zero](bugs/N41-idle-readings.md)
 - [N42: A true reading that no command explained was thrown away](bugs/N42-reading-thrown-away.md)
+- [N43: A late charge reading overruled the reckoning](bugs/N43-late-charge.md)
+- [N44: Empty and full batteries were offered in full](bugs/N44-empty-battery-offered.md)
+- [N45: Cover ignored the energy that the owners use](bugs/N45-cover-ignores-baseline.md)
+- [N46: Units that followed nothing were offered the other way](bugs/N46-failed-units-the-other-way.md)
+- [N47: A reversal that no unit has shown counts as instant (open)](bugs/N47-reversal-never-shown.md)
+- [N48: Live delivery is too high after a fall (open)](bugs/N48-live-delivery-after-a-fall.md)
+- [N49: A target can be `met` before a unit's own power shows (open)](bugs/N49-unasked-power-not-yet-read.md)
+- [N50: A split or a restart of all nodes forgets an unread load (open)](bugs/N50-unread-load-forgotten.md)
+- [N51: A silent unit's last draw was made up for with no end](bugs/N51-silent-draw-made-up-for.md)
+- [N52: A shortfall that readings could not prove was told too small](bugs/N52-size-of-an-unproved-shortfall.md)
+- [N53: A lasting lack of two bands may never be `short` (open)](bugs/N53-small-lack-is-not-short.md)
+- [N54: An inverter that is off can hold its pool in alarm (open)](bugs/N54-dead-inverter-holds-an-alarm.md)
 - [N60: An early mark kept the timers from raising an alarm](bugs/N60-an-early-mark.md)
 - [N61: The `short` of a dark pool counted on its silent units](bugs/N61-the-short-of-a-dark-pool.md)
 - [N62: A lost majority stayed a warning](bugs/N62-a-lost-majority-stayed-a-warning.md)
 - [N63: A stale echo ended a standing target](bugs/N63-a-stale-echo-ended-a-target.md)
 - [N64: Orders were told by term, and not by the log](bugs/N64-orders-were-told-by-term.md)
 - [N65: The bounds of a verdict missed a step just before the deadline](bugs/N65-a-step-just-before-the-deadline.md)
+- [N66: A restarted node's timer did not watch the targets on its disk](bugs/N66-a-restarted-timer.md)
 - [N70: After a cut of four hours, warnings are logged over and over (open)](bugs/N70-warnings-logged-over-and-over.md)
 - [N71: A flipped bit in a file of kept warnings puts a false `short` in the record (open)](bugs/N71-flipped-bit-becomes-a-verdict.md)
 - [N72: A void warning is recorded under another target's epoch (open)](bugs/N72-void-warning-is-recorded.md)
@@ -627,7 +642,11 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P32: A longer ramp revives a trade (open)](bugs/P32-a-longer-ramp-revives-a-trade.md)
 - [P33: Targets have no priority under overload (open)](bugs/P33-targets-have-no-priority.md)
 - [P34: Opposed loads have no bound (open)](bugs/P34-opposed-loads-have-no-bound.md)
+- [P35: A lone unit is told to charge as its target falls to zero (open)](bugs/P35-a-lone-unit-dips-at-zero.md)
+- [P36: A tiny pool swings with no fault (open)](bugs/P36-a-tiny-pool-swings.md)
 - [P50: `limits apply` succeeded, and missed units that were about to move (fixed)](bugs/P50-limit-misses-moving-units.md)
+- [P51: A sound group failed its test by a figure that the records ruled out](bugs/P51-a-partial-figure-judged.md)
+- [P52: A pool that was short left weak units idle](bugs/P52-weak-units-never-readied.md)
 
 ### Records and pay
 
@@ -638,7 +657,11 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M25: A test's energy was not metered](bugs/M25-a-tests-energy.md)
 - [M26: A moved unit kept its old labels in the pool that it had left](bugs/M26-labels-of-a-moved-unit.md)
 - [M27: In a pool with shards, moved units got no slot to hand their records in](bugs/M27-no-retired-slot-in-shards.md)
+- [M28: The truth lay outside the bounds of pay in five ways](bugs/M28-truth-outside-the-bounds.md)
+- [M28b: With links that flap, a pool's energy could lie above its bounds (partly open)](bugs/M28b-long-falls.md)
+- [M29: A very late doubt is not carried back far enough (open)](bugs/M29-a-very-late-doubt.md)
 - [M30: A reversal was taken for a unit that does not follow](bugs/M30-a-reversal-taken-for-not-following.md)
+- [M31: Lost links were taken for slow ones, which widened the bounds of pay](bugs/M31-lost-links-taken-for-slow-ones.md)
 
 ### The record, and the desk's tools
 
@@ -667,6 +690,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [R67: A new test dropped one that had not been judged (fixed)](bugs/R67-unjudged-test-is-lost.md)
 - [R68: A limit on an area with no unit was confirmed, and limited nothing (fixed)](bugs/R68-limit-of-an-emptied-area.md)
 - [R69: `restore` refuses a wrong table only midway (open)](bugs/R69-restore-refuses-a-table-midway.md)
+- [R70: `restore --pools` failed if a pool with shards was founded before the table came (fixed)](bugs/R70-table-before-lost-shards.md)
 
 ### Agents and sites
 
@@ -681,6 +705,9 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [S20: `conformance` passed an agent with no fence, or with the wrong sign](bugs/S20-conformance-never-charged.md)
 - [S21: A stalled journal kept a setpoint past its hold](bugs/S21-stalled-flash-kept-a-setpoint.md)
 - [S22: A ceiling that no reading under load shows (open)](bugs/S22-ceiling-that-nothing-shows.md)
+- [S23: A report during a late step of the battery states no doubt (open)](bugs/S23-report-during-a-late-step.md)
+- [S24: An oven ends a small load for as long as it runs (open)](bugs/S24-an-oven-ends-a-small-load.md)
+- [S25: A wrong reading as a load begins still reverses the battery (open)](bugs/S25-spike-as-a-load-begins.md)
 
 ### Clients and identities
 
@@ -700,3 +727,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [I45: The dashboard hides an order behind an alarm (open)](bugs/I45-order-out-of-view.md)
 - [I46: Some of the dashboard's words and figures mislead (open)](bugs/I46-dashboard-misleads.md)
 - [I47: An authority with a name like the cluster's own can make any identity (open)](bugs/I47-authority-known-by-its-name.md)
+
+### Checks
+
+- [X11: Checks that were kinder than the promises (partly open)](bugs/X11-checks-kinder-than-the-promises.md)
