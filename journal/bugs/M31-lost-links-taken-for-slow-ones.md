@@ -6,8 +6,12 @@ Found by: the test of [M30](M30-a-reversal-taken-for-not-following.md).
 
 **Cause.** Each lost command counted towards widening the fence window, also one that was sent while the unit's link was down. Statements take a wide window for a sign that all commands came late.
 
-**Fix.** A loss that shows as a unit comes back from a silence does not count. No wider window would have got that command through.
+**Fix.** A loss that shows as a unit comes back from a silence of its own does not count. No wider window would have got that command through.
 It still ends a window of under 1.5 s. Without that, setpoints did not outlast every failover.
+
+**Tried.** At first a silence of the whole pool did not count either, though its cause is common and may be slowness. That failed the gate: in `pool-silent`, 10.8 impossible targets a run got no `short`, where the baseline has 10.
+The wide window also makes holds longer. Without it, the units of the next silence stopped 2 s sooner.
+Undoing the whole fix put one figure of `CountedEnergyTest` 0.06% below its bounds, which is the remainder of [M28b](M28b-long-falls.md) or its like.
 
 **Cost.** None.
 
