@@ -48,7 +48,7 @@ final class RosterOverlay {
                 : pool.getSettings().getField(PoolSettings.getDescriptor().findFieldByName(column));
     }
 
-    private static SavedSlot updated(SavedSlot saved, Unit listed) {
+    private static SavedSlot updated(SavedSlot saved, Unit listed) throws IOException {
         var slot = saved.toBuilder().setUnit(Makers.handOver(saved.getUnit(), listed.getMaker()));
         Unit.Builder unit = slot.getUnitBuilder()
                 .setMaker(listed.getMaker())
@@ -62,7 +62,7 @@ final class RosterOverlay {
                 .setMeterLagMs(listed.getMeterLagMs())
                 .setCommandGapMs(listed.getCommandGapMs())
                 .setMeterErrorPermille(listed.getMeterErrorPermille());
-        if (wasSold(saved.getUnit(), listed)) {
+        if (wasSold(saved, listed)) {
             slot.clearSale();
             unit.clearFormerOwners();
             for (FormerOwner last : listed.getFormerOwnersList()) {
@@ -72,9 +72,15 @@ final class RosterOverlay {
         return slot.build();
     }
 
-    private static boolean wasSold(Unit saved, Unit listed) {
+    /** The catalog lists a former owner until the time that it asked for, and a roster until its log took the sale. */
+    private static boolean wasSold(SavedSlot slot, Unit listed) throws IOException {
+        Unit saved = slot.getUnit();
+        long takenMicros = DatedChange.parseFrom(slot.getSale()).getFromUs();
         List<FormerOwner> last = saved.getFormerOwnersList().reversed().stream()
                 .limit(1)
+                .map(former -> former.toBuilder()
+                        .setUntilUs(Math.max(former.getUntilUs(), takenMicros))
+                        .build())
                 .map(RosterOverlay::asListed)
                 .toList();
         return !saved.getOwner().equals(listed.getOwner()) || !last.containsAll(listed.getFormerOwnersList());

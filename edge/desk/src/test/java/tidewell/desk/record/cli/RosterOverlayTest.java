@@ -1,0 +1,34 @@
+package tidewell.desk.record.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import tidewell.protocol.log.FormerOwner;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.saved.SavedPool;
+import tidewell.protocol.saved.SavedSlot;
+
+class RosterOverlayTest {
+    @Test
+    void aSaleThatTheLogTookInALaterSecondIsNoSecondSale() throws IOException {
+        var sale = DatedChange.newBuilder().setFromUs(2_020_000).build();
+        SavedPool earlier = pool(soldAt(1_940_000).setSale(sale.toByteString()));
+
+        assertThat(RosterOverlay.of(pool(soldAt(2_000_000)), earlier)).isEqualTo(earlier);
+    }
+
+    private static SavedSlot.Builder soldAt(long micros) {
+        var former = FormerOwner.newBuilder().setOwner("Ada").setUntilUs(micros);
+        return SavedSlot.newBuilder()
+                .setUnit(Unit.newBuilder().setName("a").setOwner("Bo").addFormerOwners(former));
+    }
+
+    private static SavedPool pool(SavedSlot.Builder slot) {
+        return SavedPool.newBuilder()
+                .setSettings(PoolSettings.getDefaultInstance())
+                .addSlots(slot.build().toByteString())
+                .build();
+    }
+}
