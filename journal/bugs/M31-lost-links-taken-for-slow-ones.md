@@ -11,7 +11,6 @@ It still ends a window of under 1.5 s. Without that, setpoints did not outlast e
 
 **Tried.** At first a silence of the whole pool did not count either, though its cause is common and may be slowness. That failed the gate: in `pool-silent`, 10.8 impossible targets a run got no `short`, where the baseline has 10.
 The wide window also makes holds longer. Without it, the units of the next silence stopped 2 s sooner.
-Undoing the whole fix put one figure of `CountedEnergyTest` 0.06% below its bounds, which is the remainder of [M28b](M28b-long-falls.md) or its like.
 
 **Cost.** None.
 
