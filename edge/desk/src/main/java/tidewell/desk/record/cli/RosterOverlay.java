@@ -3,6 +3,7 @@ package tidewell.desk.record.cli;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import tidewell.catalog.wire.DatedChange;
 import tidewell.protocol.Makers;
 import tidewell.protocol.log.FormerOwner;
 import tidewell.protocol.log.PoolSettings;

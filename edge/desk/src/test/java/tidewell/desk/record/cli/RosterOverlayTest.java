@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import tidewell.catalog.wire.DatedChange;
 import tidewell.protocol.log.FormerOwner;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
