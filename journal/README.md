@@ -662,6 +662,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M29: A very late doubt is not carried back far enough (open)](bugs/M29-a-very-late-doubt.md)
 - [M30: A reversal was taken for a unit that does not follow](bugs/M30-a-reversal-taken-for-not-following.md)
 - [M31: Lost links were taken for slow ones, which widened the bounds of pay](bugs/M31-lost-links-taken-for-slow-ones.md)
+- [M32: A slow unit's pay lies outside its bounds while its link flaps (open)](bugs/M32-a-slow-unit-outside-its-bounds.md)
 
 ### The record, and the desk's tools
 
@@ -691,6 +692,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [R68: A limit on an area with no unit was confirmed, and limited nothing (fixed)](bugs/R68-limit-of-an-emptied-area.md)
 - [R69: `restore` refuses a wrong table only midway (open)](bugs/R69-restore-refuses-a-table-midway.md)
 - [R70: `restore --pools` failed if a pool with shards was founded before the table came (fixed)](bugs/R70-table-before-lost-shards.md)
+- [R71: A backup without the catalog saved one sale twice](bugs/R71-one-sale-saved-twice.md)
 
 ### Agents and sites
 
