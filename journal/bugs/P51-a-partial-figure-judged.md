@@ -12,3 +12,5 @@ The records' bounds, -49 to -38 kW, were too wide to stand in. `Trace` then judg
 **Cost.** A dip of under 15% that the records smooth away, in just such seconds, counts only as unknown seconds do: out of the band, and toward the 10 s in a row.
 
 **Tests.** That one, and `VerdictTest.aPartialFigureIsUnknownOnlyIfTheRecordsRuleItOutAndShowNoMiss`.
+
+**Left.** A second reader showed that a real dip can pass this way. With a target of 1,000, a true 870, a live 860, a settled 970 and bounds of 865 to 1,100, the second is unknown. Not tried: judging by the bound that is nearest to the live figure.

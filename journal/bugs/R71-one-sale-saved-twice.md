@@ -11,3 +11,5 @@ Found by: `BackupTest.aBackupWithoutTheCatalogKeepsWhatOnlyThatKnew`, once.
 **Cost.** None.
 
 **Test.** `RosterOverlayTest.aSaleThatTheLogTookInALaterSecondIsNoSecondSale`.
+
+**Left**, by reading. The former owner is still doubled if the earlier backup caught the sale pending, or a later sale was called off. After a restore the roster may have the second that was asked for, which this takes for a new sale.
