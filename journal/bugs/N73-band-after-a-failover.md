@@ -1,4 +1,4 @@
-# N73: A successor judges an open target by the newest band (open)
+# N73: A successor judges an open target by the newest band
 
 Found by: a tester of clients' histories, on real processes.
 
@@ -6,6 +6,8 @@ Found by: a tester of clients' histories, on real processes.
 
 **Cause.** A follower keeps only the newest of the settings that are over 30 s old, and its planner is told the earlier aims after them.
 
-**Not yet tried.** Give each aim its band and deadline from the log.
+**Fix.** `Script` keeps with each earlier aim the settings that it came under, and tells a new planner those first.
+
+**Cost.** None.
 
 **Test.** `BandOfAnAimTest`.

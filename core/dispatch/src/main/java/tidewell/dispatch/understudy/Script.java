@@ -32,8 +32,11 @@ final class Script {
     /** @param beforeReport the number of the first report that came after it */
     record Line(Cue cue, long atMillis, long beforeReport) {}
 
+    /** A target is judged by the band and the deadline that it came under. */
+    private record EarlierAim(Line line, PoolSettings settings) {}
+
     private final Deque<Line> lines = new ArrayDeque<>();
-    private final Deque<Line> earlierAims = new ArrayDeque<>();
+    private final Deque<EarlierAim> earlierAims = new ArrayDeque<>();
     private final List<Unit> units = new ArrayList<>();
     private PoolSettings settings = PoolSettings.getDefaultInstance();
     private long forgottenStamp = Stamp.NONE;
@@ -59,7 +62,7 @@ final class Script {
     void withdrawAimsAfter(long epoch) {
         Predicate<Line> withdrawn = line -> line.cue() instanceof Cue.Aimed aimed && aimed.epoch() > epoch;
         lines.removeIf(withdrawn);
-        earlierAims.removeIf(withdrawn);
+        earlierAims.removeIf(aim -> withdrawn.test(aim.line));
     }
 
     void tick(long nowMillis) {
@@ -87,9 +90,10 @@ final class Script {
 
     /** A deadline can be far longer than lines are kept. */
     private void keepAim(Line line) {
-        earlierAims.addLast(line);
+        earlierAims.addLast(new EarlierAim(line, settings));
         long bygoneMillis = line.atMillis() - 2L * settings.getDeadlineMs();
-        while (earlierAims.size() > (earlierAims.getFirst().atMillis() < bygoneMillis ? EARLIER_AIMS : MOST_LINES)) {
+        while (earlierAims.size()
+                > (earlierAims.getFirst().line.atMillis() < bygoneMillis ? EARLIER_AIMS : MOST_LINES)) {
             earlierAims.removeFirst();
         }
     }
@@ -149,11 +153,27 @@ final class Script {
         if (forgottenStamp != Stamp.NONE) {
             gist.add(new Cue.Commanded(forgottenStamp, Setpoints.getDefaultInstance(), forgottenMillis));
         }
-        earlierAims.stream()
-                .map(Line::cue)
-                .dropWhile(Cue.GaveUpEarlierAims.class::isInstance)
-                .forEach(gist::add);
+        gist.addAll(earlierAimsUnderTheirSettings());
         return Stream.concat(gist.stream().map(cue -> new Line(cue, unknownUntilMillis, 0)), lines.stream())
                 .toList();
+    }
+
+    private List<Cue> earlierAimsUnderTheirSettings() {
+        var cues = new ArrayList<Cue>();
+        PoolSettings told = settings;
+        for (EarlierAim aim : earlierAims) {
+            if (cues.isEmpty() && aim.line.cue() instanceof Cue.GaveUpEarlierAims) {
+                continue;
+            }
+            if (!aim.settings.equals(told) && !aim.settings.getName().isEmpty()) {
+                told = aim.settings;
+                cues.add(new Cue.Enrolled(told, List.of()));
+            }
+            cues.add(aim.line.cue());
+        }
+        if (!told.equals(settings)) {
+            cues.add(new Cue.Enrolled(settings, List.of()));
+        }
+        return cues;
     }
 }

@@ -7,12 +7,10 @@ import org.junit.jupiter.api.Test;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
-import tidewell.testkit.ExpectedToFail;
 
 class BandOfAnAimTest {
     /** A planner gives an aim the band of the settings that it has then. */
     @Test
-    @ExpectedToFail("N73")
     void aNewPlannerIsToldOfAnOpenTargetUnderTheBandThatItCameUnder() {
         PoolSettings narrow =
                 Pools.defaults("p", 340_000).toBuilder().setDeadlineMs(60_000).build();
