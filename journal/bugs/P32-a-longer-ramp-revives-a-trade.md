@@ -1,4 +1,4 @@
-# P32: A longer ramp revives a trade (open)
+# P32: A longer ramp revives a trade
 
 Found by: a tester of the control room's tools.
 
@@ -6,6 +6,9 @@ Found by: a tester of the control room's tools.
 
 **Cause.** `EnergySchedule.wattsAt` spreads every step by the present ramp, past ones too.
 
-**Fix.** None has been tried. Each step should keep its ramp, and a new setting hold only for ramps that have yet to begin. The catalog must date the change for that, and statements must read it alike.
+**Fix.** When the ramp changes, the catalog notes the old one for each step whose ramp has begun, by the old length or the new. A trade cannot change such a step either.
+Dispatch and statements read the same function. Not chosen: dating the change in the pool's log, since the catalog would then not know which steps may still be changed.
 
-**Test.** `WhatHasEndedStaysEndedTest.aLongerRampBringsNoTradeBack`, expected to fail.
+**Cost.** A schedule has a new field, `kept_ramps`.
+
+**Tests.** `ScheduleDeskTest.aNewRampHoldsOnlyForStepsWhoseRampHasYetToBegin`. `WhatHasEndedStaysEndedTest.aLongerRampBringsNoTradeBack` has no catalog, so it now changes the ramp by the catalog's function.

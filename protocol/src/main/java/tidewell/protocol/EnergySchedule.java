@@ -1,11 +1,16 @@
 package tidewell.protocol;
 
+import java.util.OptionalInt;
 import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
 
 /** The power that the desk has sold for each quarter-hour, or bought if negative. Times are of UTC. */
 public final class EnergySchedule {
+    public static final int LONGEST_RAMP_MILLIS = 900_000;
     private static final int DEFAULT_RAMP_MILLIS = 60_000;
+    /** No ramp reaches further from its step. */
+    private static final int REACH_SECONDS = LONGEST_RAMP_MILLIS / 2_000 + 1;
 
     private EnergySchedule() {}
 
@@ -23,10 +28,60 @@ public final class EnergySchedule {
         return wattsAt(pool, millis, rampMillis(pool));
     }
 
-    /** The same with another ramp than the pool's. */
+    /** The same with another ramp than the pool's, for the steps that keep none of their own. */
     public static long wattsAt(PoolSettings pool, long millis, int rampMillis) {
-        int halfMillis = Math.max(1, rampMillis / 2);
-        return Math.round(meanWatts(pool, millis - halfMillis, millis + halfMillis));
+        Steps steps = steps(pool);
+        long second = Math.floorDiv(millis, 1_000);
+        int done = StepFunction.stepAt(steps, second - REACH_SECONDS);
+        long before = done < 0 ? 0 : steps.getWatts(done);
+        double watts = (double) before;
+        for (int step = done + 1;
+                step < steps.getFromSCount() && steps.getFromS(step) <= second + REACH_SECONDS;
+                step++) {
+            long stepSecond = steps.getFromS(step);
+            int halfMillis = Math.max(1, keptRampMillis(pool, stepSecond).orElse(rampMillis) / 2);
+            double share = Math.clamp(0.5 + (millis - stepSecond * 1_000) / (2.0 * halfMillis), 0, 1);
+            watts += share * (steps.getWatts(step) - before);
+            before = steps.getWatts(step);
+        }
+        return Math.round(watts);
+    }
+
+    private static OptionalInt keptRampMillis(PoolSettings pool, long stepSecond) {
+        return pool.getSchedule().getKeptRampsList().stream()
+                .filter(kept -> kept.getStepS() == stepSecond)
+                .mapToInt(Schedule.KeptRamp::getRampMs)
+                .findFirst();
+    }
+
+    /** The new ramp holds only for steps whose ramp has yet to begin, by the old length and by the new. */
+    public static PoolSettings withRamp(PoolSettings pool, int rampMillis, long nowSecond) {
+        var next = pool.toBuilder().setScheduleRampMs(rampMillis);
+        if (!exists(pool)) {
+            return next.build();
+        }
+        Schedule.Builder schedule = next.getScheduleBuilder().clearKeptRamps();
+        for (long stepSecond : steps(pool).getFromSList()) {
+            OptionalInt kept = keptRampMillis(pool, stepSecond);
+            int itsMillis = kept.orElse(rampMillis(pool));
+            if (stepSecond < firstUnbegunSecond(Math.max(itsMillis, rampMillis), nowSecond)
+                    && (kept.isPresent() || stepSecond > nowSecond - REACH_SECONDS)) {
+                schedule.addKeptRampsBuilder().setStepS(stepSecond).setRampMs(itsMillis);
+            }
+        }
+        return next.build();
+    }
+
+    /** From when the steps can be changed with no jump in power: a ramp begins half its length before its step. */
+    public static long firstChangeableSecond(PoolSettings pool, long nowSecond) {
+        return pool.getSchedule().getKeptRampsList().stream()
+                .filter(kept -> kept.getStepS() < firstUnbegunSecond(kept.getRampMs(), nowSecond))
+                .mapToLong(kept -> kept.getStepS() + 1)
+                .reduce(firstUnbegunSecond(rampMillis(pool), nowSecond), Math::max);
+    }
+
+    private static long firstUnbegunSecond(int rampMillis, long nowSecond) {
+        return nowSecond + 1 + rampMillis / 2_000;
     }
 
     /** Of the steps as they were traded, from one moment to a later one. */

@@ -16,6 +16,7 @@ import tidewell.catalog.wire.PoolRow;
 import tidewell.input.InputException;
 import tidewell.input.Numbers;
 import tidewell.input.Replicas;
+import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Change.Item.Subject;
@@ -184,6 +185,10 @@ final class PoolEditor {
             draft.concerns(old.getName());
         }
         var settings = merged(old, edit);
+        int rampMillis = EnergySchedule.rampMillis(settings);
+        if (rampMillis != EnergySchedule.rampMillis(old)) {
+            settings = merged(EnergySchedule.withRamp(old, rampMillis, request.getAskedUs() / 1_000_000), edit);
+        }
         long loadedWatts = ScheduleEditor.largestWatts(old.getSchedule(), request.getAskedUs() / 1_000_000);
         if (settings.getSoldW() < Math.min(old.getSoldW(), loadedWatts)) {
             throw refusal(

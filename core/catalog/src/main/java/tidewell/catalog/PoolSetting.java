@@ -24,7 +24,7 @@ public enum PoolSetting {
     KEEP_TARGET_MS(PoolSettings.KEEP_TARGET_MS_FIELD_NUMBER, 1_000, 86_400_000),
     RAMP_DOWN_MS(PoolSettings.RAMP_DOWN_MS_FIELD_NUMBER, 0, 3_600_000),
     /** Ramps of neighbouring quarter-hours do not overlap. */
-    SCHEDULE_RAMP_MS(PoolSettings.SCHEDULE_RAMP_MS_FIELD_NUMBER, 0, 900_000),
+    SCHEDULE_RAMP_MS(PoolSettings.SCHEDULE_RAMP_MS_FIELD_NUMBER, 0, EnergySchedule.LONGEST_RAMP_MILLIS),
     FENCE_MS(PoolSettings.FENCE_MS_FIELD_NUMBER, 500, PoolSetting.MAX_FENCE_MILLIS);
 
     /** A failover waits out the fence, and setpoints would run out during a longer one. */

@@ -216,9 +216,9 @@ final class ScheduleEditor {
     }
 
     private Steps changed(PoolSettings pool, Steps old, Column column, List<ScheduleEdit> byStart) {
-        // A ramp begins half its length before its step, and that must not lie in the past either.
-        long earliestSecond =
-                request.getNowS() + (column.equals(ENERGY) ? 1 + EnergySchedule.rampMillis(pool) / 2_000 : 0);
+        long earliestSecond = column.equals(ENERGY)
+                ? EnergySchedule.firstChangeableSecond(pool, request.getNowS())
+                : request.getNowS();
         var function = new StepFunction(old);
         for (Bids.Block block : column.blocks(byStart)) {
             check(pool, column, block);

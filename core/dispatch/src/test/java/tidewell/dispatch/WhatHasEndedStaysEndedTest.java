@@ -8,11 +8,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.log.Order;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
-import tidewell.testkit.ExpectedToFail;
 
 /** A target or a manual order that is over only ever falls, and its ramp counts from its own end. */
 class WhatHasEndedStaysEndedTest {
@@ -94,7 +94,6 @@ class WhatHasEndedStaysEndedTest {
     }
 
     @Test
-    @ExpectedToFail("P32")
     void aLongerRampBringsNoTradeBack() {
         long nowSecond = bench.node(0).wallSeconds();
         var pool = Bench.POOL.toBuilder().setScheduleRampMs(10_000);
@@ -105,8 +104,9 @@ class WhatHasEndedStaysEndedTest {
         bench = new Bench(pool.build());
         bench.run(80_000);
 
-        bench.nodes.forEach(
-                node -> node.replica.define(2, pool.setScheduleRampMs(120_000).build(), Bench.UNITS));
+        var longer =
+                EnergySchedule.withRamp(pool.build(), 120_000, bench.node(0).wallSeconds());
+        bench.nodes.forEach(node -> node.replica.define(2, longer, Bench.UNITS));
         bench.run(3_000);
 
         assertThat(bench.allocations().getLast().getScheduledW())

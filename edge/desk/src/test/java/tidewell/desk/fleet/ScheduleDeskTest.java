@@ -7,6 +7,8 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidewell.protocol.EnergySchedule;
+import tidewell.protocol.log.PoolSettings;
 
 class ScheduleDeskTest extends DeskFixture {
     private static final String HEADER = "pool,from,until,up_kw,down_kw\n";
@@ -56,6 +58,37 @@ class ScheduleDeskTest extends DeskFixture {
 
         now = Instant.parse("2027-01-05T09:29:00Z");
         assertThat(run("schedule", "apply", next)).isEqualTo("1 unchanged\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10000, 900000", "900000, 10000"})
+    void aNewRampHoldsOnlyForStepsWhoseRampHasYetToBegin(int oldMillis, int newMillis) throws IOException {
+        run("pools", "set", "north", "schedule_ramp_ms=" + oldMillis);
+        run("schedule", "apply", file("pool,from,until,scheduled_kw\nnorth,2027-01-05T09:15Z,2027-01-05T09:45Z,500\n"));
+        PoolSettings before = north();
+        now = Instant.parse("2027-01-05T09:13:00Z");
+
+        run("pools", "set", "north", "schedule_ramp_ms=" + newMillis);
+
+        for (long millis = now.toEpochMilli(); millis < now.toEpochMilli() + 600_000; millis += 1_000) {
+            assertThat(EnergySchedule.wattsAt(north(), millis)).isEqualTo(EnergySchedule.wattsAt(before, millis));
+        }
+        long endMillis = Instant.parse("2027-01-05T09:45:00Z").toEpochMilli();
+        assertThat(EnergySchedule.wattsAt(north(), endMillis + newMillis / 4)).isEqualTo(125_000);
+
+        run("schedule", "apply", file("pool,from,scheduled_kw\nnorth,2027-01-05T09:15Z,100\n"));
+        assertThat(EnergySchedule.wattsAt(north(), now.toEpochMilli()))
+                .as("a ramp that has begun")
+                .isEqualTo(EnergySchedule.wattsAt(before, now.toEpochMilli()));
+    }
+
+    private PoolSettings north() {
+        return cluster.node(3)
+                .catalog()
+                .directory()
+                .poolRow("north")
+                .orElseThrow()
+                .getSettings();
     }
 
     @Test
