@@ -1,4 +1,4 @@
-# I45: The dashboard hides an order behind an alarm (open)
+# I45: The dashboard hides an order behind an alarm
 
 Found by: a tester of the dashboard, in a browser.
 
@@ -6,6 +6,6 @@ Found by: a tester of the dashboard, in a browser.
 
 **Cause.** A pool has one badge, and its view lacks the order.
 
-**Not yet tried.** Show the order beside the badge.
+**Fix.** The view has the order, and a pool's card and page show it whatever the badge says.
 
 **Test.** `PageTest.anOrderStaysInViewBesideAnAlarmWithItsAuthorAndReason`.

@@ -1,11 +1,12 @@
-# I46: Some of the dashboard's words and figures mislead (open)
+# I46: Some of the dashboard's words and figures misled
 
 Found by: a tester of the dashboard, in a browser.
 
-**Showed.** An alarm of 4 kW read "0.00 MW". An unknown pool "has no such epoch". A pool that was asked for far too much was "Dark", with nearly all units answering. On a quiet fleet, "Reserve in use" and "At risk" came and went, so the page asked for attention each minute.
-
-**Cause.** Amounts take their unit from the sold power. The others are not traced.
-
-**Not yet tried.** Scale each amount by itself, and let a condition last before it is shown.
-
-**Test.** `PageTest.aSmallAmountIsNotShownAsNothing` and `anUnknownPoolIsNotSaidToLackAnEpoch`. The other two have none yet.
+| showed | cause | fix | test |
+| --- | --- | --- | --- |
+| An alarm of 4 kW read "0.00 MW", and 450 and 442 kW read 0.5 and 0.4 MW | Amounts took their unit and digits from the sold power | An amount has its own unit. A figure among others has their unit, and digits by its own size | `PageTest.aSmallAmountIsNotShownAsNothing`, `totalsDoNotNetOneDirectionAgainstTheOther` |
+| An alarm of -1,500 kW read "1.50 MW" | Its sign was dropped | It says "downward" | `downwardPowerKeepsItsSignAndEachLabelOfTheChartItsLine` |
+| The chart's middle label had no line | | The label is gone | the same |
+| An unknown pool "has no such epoch" | Both are a 404 | The page looks for the pool first | `anUnknownPoolIsNotSaidToLackAnEpoch` |
+| A silent unit's page said only "active" | It showed only the catalog's row | It has the unit's trouble | `aSilentUnitsPageSaysSo` |
+| A pool that was asked for far too much was "Dark", with nearly all units answering | `dark` went by the target alone | Beyond `sold_kw` the alarm is `short` | `OneAlarmForEachEpisodeTest.aPoolThatIsAskedForFarMoreThanItSoldIsShortAndNotDark` |

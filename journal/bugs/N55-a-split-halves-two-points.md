@@ -1,4 +1,4 @@
-# N55: In a split, IEC 104 gives half of a pool's power with good quality (open)
+# N55: In a split, IEC 104 gives half of a pool's power with good quality
 
 Found by: a tester of the verdicts.
 
@@ -6,4 +6,11 @@ Found by: a tester of the verdicts.
 
 **Cause.** `PoolPlanner.figures` sums only the logs that steer. Units between two logs are in no count, so `Image` sees 60 of 60 units answer.
 
-**Test.** None yet, and no fix was tried.
+The status and the series each had a mend of their own, and IEC 104 had none.
+
+**Fix.** Each replica gives the figures one `Quality` as it takes them. The status, the series, the metrics, IEC 104 and the dashboard all show that.
+A follower remembers as the leader does, so a failover no longer forgets units that have just left.
+
+**Cost.** Point 101 is also *not topical* in a split, for 13 s after a unit has left, and while silent units hold over a band.
+
+**Tests.** `QualityTest`, `SessionTest`, and `PageTest.aDeliveryThatMayLackPowerIsMarked`.

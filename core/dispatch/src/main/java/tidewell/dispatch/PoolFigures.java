@@ -6,6 +6,8 @@ import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.dispatch.shares.Statuses;
 import tidewell.dispatch.wire.ShardStatus;
 import tidewell.planner.Figures;
+import tidewell.protocol.Pools;
+import tidewell.protocol.Shards;
 
 /** The figures for people. The leader works them out, and its followers show the last that they were told. */
 final class PoolFigures {
@@ -21,7 +23,9 @@ final class PoolFigures {
     private final PoolPlanner planner;
     private final Consumer<Figures> listener;
 
+    private final Wholeness wholeness = new Wholeness();
     private Figures figures = Figures.NONE;
+    private Quality quality = Quality.SILENT;
     private long enrolmentVersion = -1;
     private boolean told;
     private long dueMillis = Long.MIN_VALUE;
@@ -36,7 +40,7 @@ final class PoolFigures {
     /** Only on a leader with a planner. */
     void workOutIfDue(long nowMillis) {
         if (nowMillis >= dueMillis && state.roster().defined()) {
-            take(planner.figures(nowMillis), state.roster().version(), nowMillis);
+            take(planner.figures(nowMillis), state.roster().version(), nowMillis, 0);
             dueMillis = nowMillis + lifeMillis();
             told = false;
         }
@@ -44,14 +48,19 @@ final class PoolFigures {
 
     /** @param stretchMillis of the leader's ticks, for which it waits to work the next out and again to send them */
     void heard(ShardStatus leaders, long nowMillis, int stretchMillis) {
-        take(planner.adopt(leaders, nowMillis), leaders.getEnrolmentVersion(), nowMillis + 2L * stretchMillis);
+        take(planner.adopt(leaders, nowMillis), leaders.getEnrolmentVersion(), nowMillis, 2 * stretchMillis);
     }
 
-    private void take(Figures newer, long version, long fromMillis) {
+    private void take(Figures newer, long version, long nowMillis, int longerMillis) {
         figures = newer;
+        if (Shards.isBeingSplit(state.settings())) {
+            wholeness.unitsAreLeaving(nowMillis);
+        }
+        double bandWatts = Pools.bandWatts(state.settings(), state.last().getTargetW());
+        quality = wholeness.of(newer, newer.units(), bandWatts, nowMillis);
         listener.accept(newer);
         enrolmentVersion = version;
-        knownUntilMillis = fromMillis + lifeMillis() + PATIENCE_MILLIS;
+        knownUntilMillis = nowMillis + longerMillis + lifeMillis() + PATIENCE_MILLIS;
     }
 
     boolean areKnown(long nowMillis) {
@@ -61,6 +70,10 @@ final class PoolFigures {
     /** While they are not known, no unit counts as answering. */
     Figures current(long nowMillis) {
         return areKnown(nowMillis) ? figures : PoolPlanner.allSilent(figures);
+    }
+
+    Quality quality(long nowMillis) {
+        return areKnown(nowMillis) ? quality : Quality.SILENT;
     }
 
     /** Of the roster that they describe. */

@@ -19,6 +19,7 @@ import tidewell.protocol.log.PoolSettings;
  * @param meanTargetWatts over about the last hour, or zero while no target stands
  * @param scheduledWatts of the energy schedule, in force on top of the target
  * @param figures with that power counted as baseline
+ * @param quality of their sums of meters
  * @param unstoredUnits units whose newest report holds records that are not yet in the log
  * @param alarm the one that stands now
  * @param awaiting the newest notice that awaits meters, until they have come
@@ -45,6 +46,7 @@ public record PoolStatus(
         long targetAgeMillis,
         int unstoredUnits,
         Figures figures,
+        Quality quality,
         Optional<Alarm> alarm,
         Optional<Notice> awaiting,
         boolean operatorSilent,

@@ -119,7 +119,12 @@ final class PowerVerdict {
         }
         lookMillis = Math.min(lookMillis, notices.toldMillis(notice.getKind()) + open.deadlineMillis() - leadMillis);
         notices.alarm(
-                dark ? Alarm.Cause.DARK : Notices.causeOf(notice.getKind()), notice.getWatts(), notice.getCause());
+                dark ? causeOfDarkness() : Notices.causeOf(notice.getKind()), notice.getWatts(), notice.getCause());
+    }
+
+    /** A sound pool cannot give half of what is far beyond all that it has sold. */
+    private Alarm.Cause causeOfDarkness() {
+        return Math.abs(state.last().getTargetW()) > state.settings().getSoldW() ? Alarm.Cause.SHORT : Alarm.Cause.DARK;
     }
 
     private Optional<Unfollowed> unfollowed(long nowMillis) {

@@ -68,6 +68,7 @@ final class StatusReader {
                                 last.getScheduledW(),
                                 world.clock().wallSeconds())
                         .figures(figures.current(nowMillis)),
+                figures.quality(nowMillis),
                 episode.open(),
                 parts.notices().outlet().restoration().markedSince(nowMillis - OpenTargets.METERS_AWAITED_MILLIS),
                 hadTarget && !overridden && target.hasRunOut(nowMillis),

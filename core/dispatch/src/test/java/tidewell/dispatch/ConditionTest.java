@@ -127,6 +127,7 @@ class ConditionTest {
                 0,
                 0,
                 figures,
+                Quality.GOOD,
                 alarm,
                 Optional.empty(),
                 silent,

@@ -49,6 +49,18 @@ class OneAlarmForEachEpisodeTest {
     }
 
     @Test
+    void aPoolThatIsAskedForFarMoreThanItSoldIsShortAndNotDark() {
+        bench.answer(0, 1_000, 10 * Bench.POOL.getSoldW());
+        bench.nodes.forEach(node -> node.planner.dark = true);
+        bench.nodes.forEach(node -> node.planner.lapse = new Outlook.Unconfirmed(800_000, "the units lack the power"));
+        bench.run(700);
+
+        assertThat(alarm(2).orElseThrow())
+                .returns(Alarm.Cause.SHORT, Alarm::getCause)
+                .returns(Alarm.Severity.CRITICAL, Alarm::getSeverity);
+    }
+
+    @Test
     void aPoolThatGoesDarkIsCriticalAtOnceThoughNothingProvesItShort() {
         bench.nodes.forEach(node -> node.planner.dark = true);
         lapse(new Outlook.Unconfirmed(50_000, "no unit answers"), 700);

@@ -6,6 +6,8 @@ import tidewell.dispatch.Condition;
 import tidewell.dispatch.Lack;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.planner.Figures;
+import tidewell.protocol.Orders;
+import tidewell.protocol.log.Order;
 
 /**
  * A pool as one replica sees it. Positive power is upward regulation, whatever the operator's own convention.
@@ -14,7 +16,9 @@ import tidewell.planner.Figures;
  * @param coordinator negative if there is none
  * @param condition the worst that holds
  * @param targetWatts 0 once it has run out
+ * @param quality of the sums of meters
  * @param alarm the one that stands
+ * @param order the control room's, while it overrides the operator
  */
 public record PoolView(
         String pool,
@@ -32,7 +36,9 @@ public record PoolView(
         long targetWatts,
         long scheduledWatts,
         Figures figures,
+        String quality,
         @Nullable AlarmView alarm,
+        @Nullable OrderView order,
         List<Sample> history) {
 
     /** What is sold one way now, and what the pool lacks to cover it, if anything. */
@@ -44,6 +50,13 @@ public record PoolView(
     public record AlarmView(Alarm.Severity severity, Alarm.Cause cause, String detail, long watts) {
         static AlarmView of(Alarm alarm) {
             return new AlarmView(alarm.getSeverity(), alarm.getCause(), alarm.getDetail(), alarm.getWatts());
+        }
+    }
+
+    /** @param untilMs of UTC, or 0 for a stop */
+    public record OrderView(Order.Kind kind, String by, String reason, long untilMs) {
+        static OrderView of(Order order) {
+            return new OrderView(order.getKind(), order.getBy(), order.getReason(), order.getUntilUs() / 1_000);
         }
     }
 
@@ -65,7 +78,9 @@ public record PoolView(
                 status.standingWatts(),
                 status.scheduledWatts(),
                 status.figures(),
+                status.quality().word(),
                 status.alarm().map(AlarmView::of).orElse(null),
+                Orders.overrides(status.order()) ? OrderView.of(status.order()) : null,
                 history);
     }
 
@@ -86,7 +101,9 @@ public record PoolView(
                 targetWatts,
                 scheduledWatts,
                 figures,
+                quality,
                 alarm,
+                order,
                 other);
     }
 }

@@ -1,6 +1,6 @@
 // Numbers and times in words. They read the same in every locale, since rooms share screens.
 
-const formats = [0, 1, 2].map(
+const formats = [0, 1, 2, 3].map(
   (digits) =>
     new Intl.NumberFormat("en", { minimumFractionDigits: digits, maximumFractionDigits: digits, signDisplay: "negative" }),
 );
@@ -16,8 +16,8 @@ export function count(value) {
  */
 export function power(watts, scale = watts) {
   const size = Math.abs(scale);
-  if (size >= 1e6) return `${formats[size < 1e7 ? 2 : 1].format(watts / 1e6)} MW`;
-  return `${formats[size < 1e5 ? 1 : 0].format(watts / 1e3)} kW`;
+  if (size >= 1e6) return `${formats[Math.abs(watts) < 1e6 ? 3 : Math.abs(watts) < 1e7 ? 2 : 1].format(watts / 1e6)} MW`;
+  return `${formats[Math.min(size, Math.abs(watts)) < 1e5 ? 1 : 0].format(watts / 1e3)} kW`;
 }
 
 /** @param {number} millis */

@@ -3,7 +3,7 @@
 import { powerChart, rangeOf } from "./chart.js";
 import { el, facts, hash, link, panel, table } from "./dom.js";
 import { count, power, sum } from "./format.js";
-import { badge, legend, level, liveView, makersPanel, noticesPanel, reason } from "./panels.js";
+import { badge, legend, level, liveView, makersPanel, metered, noticesPanel, order, reason } from "./panels.js";
 
 /** @import {Feed} from "./feed.js" */
 /** @import {ClusterNode, Overview, Point, Pool, PoolView} from "./types.js" */
@@ -68,9 +68,9 @@ function totals(views, pools) {
   return el("div", [
     facts([
       ["Target up", oneWay(1, (view) => view.target_watts)],
-      ["Delivery up", oneWay(1, (view) => view.figures.delivered_watts)],
+      ["Delivery up", metered(oneWay(1, (view) => view.figures.delivered_watts), views)],
       ["Target down", oneWay(-1, (view) => view.target_watts)],
-      ["Delivery down", oneWay(-1, (view) => view.figures.delivered_watts)],
+      ["Delivery down", metered(oneWay(-1, (view) => view.figures.delivered_watts), views)],
       ["Sold up", total((view) => view.up.sold_watts)],
       ["Firm up", total((view) => view.figures.up.firm_watts)],
       ["Sold down", total((view) => view.down.sold_watts)],
@@ -97,10 +97,11 @@ function card(pool, history) {
       powerChart(history, SPAN_MILLIS, rangeOf(history, view?.sold_watts ?? 0)),
       facts([
         ["Target", figure((seen) => seen.target_watts)],
-        ["Delivery", figure((seen) => seen.figures.delivered_watts)],
+        ["Delivery", metered(figure((seen) => seen.figures.delivered_watts), live ? [live] : [])],
         ["Reserve", figure((seen) => (seen.target_watts < 0 ? seen.figures.down : seen.figures.up).reserve_watts)],
       ]),
       reason(pool),
+      order(pool),
     ],
     { href: hash("pool", name) },
   );

@@ -2,7 +2,7 @@
 
 import { shareBar } from "./chart.js";
 import { el, link, panel, table } from "./dom.js";
-import { age, count, power, sum } from "./format.js";
+import { age, count, power, sum, utc } from "./format.js";
 
 /** @import {Direction, Maker, Notice, Pool, PoolView} from "./types.js" */
 
@@ -53,6 +53,26 @@ export function badge(pool) {
 }
 
 /**
+ * The control room's order, which stays in view whatever else is wrong.
+ * @param {Pool} pool
+ */
+export function order(pool) {
+  const given = pool.view?.order;
+  if (!given) return "";
+  const what = given.kind === "STOP" ? "Stopped" : `Manual until ${utc(given.until_ms).replace(/\.\d+/, "")}`;
+  return el("small", [el("b", what), ", overriding the operator", ...(given.by ? [", by ", el("bdi", given.by)] : []), ...(given.reason ? [": ", el("bdi", given.reason)] : [])]);
+}
+
+/**
+ * A sum of meters, with a question mark if it may lack power.
+ * @param {string} figure
+ * @param {PoolView[]} views those that it is the sum of
+ */
+export function metered(figure, views) {
+  return views.every((view) => view.quality === "good") ? figure : el("span", `${figure}?`, { title: "Some units' power may be missing from this" });
+}
+
+/**
  * A notice is history, and has no colour: only a pool's condition says what needs a person now.
  * @param {{kind: string, awaiting_meters?: boolean}} notice
  */
@@ -71,10 +91,9 @@ export function liveView({ view, condition }) {
 /**
  * @param {number} watts 0 if no amount is known to be missing
  * @param {string} cause
- * @param {number} [scale]
  */
-function amountAndCause(watts, cause, scale) {
-  return el("small", watts ? `${power(Math.abs(watts), scale)}: ${cause}` : cause);
+function amountAndCause(watts, cause) {
+  return el("small", watts ? `${power(Math.abs(watts))}${watts < 0 ? " downward" : ""}: ${cause}` : cause);
 }
 
 /**
@@ -83,14 +102,14 @@ function amountAndCause(watts, cause, scale) {
  */
 export function reason(pool) {
   const view = liveView(pool);
-  if (view?.alarm) return amountAndCause(view.alarm.watts, view.alarm.detail, view.sold_watts);
+  if (view?.alarm) return amountAndCause(view.alarm.watts, view.alarm.detail);
   if (view && pool.condition === "spending_reserve") {
-    return amountAndCause(view.figures.uncovered_watts, "this much would be late after the worst single loss", view.sold_watts);
+    return amountAndCause(view.figures.uncovered_watts, "this much would be late after the worst single loss");
   }
   if (!view || !["uncovered", "untested"].includes(pool.condition)) return "";
   const way = view.up.lack ? "up" : "down";
   const lack = LACKS[view[way].lack ?? ""];
-  return lack ? el("small", `${lack.words} ${power(view.figures[way][lack.figure], view.sold_watts)} ${way}ward`) : "";
+  return lack ? el("small", `${lack.words} ${power(view.figures[way][lack.figure])} ${way}ward`) : "";
 }
 
 export function legend() {

@@ -4,7 +4,7 @@ import { powerChart, rangeOf } from "./chart.js";
 import { el, facts, link, panel, table } from "./dom.js";
 import { HISTORY_MILLIS } from "./feed.js";
 import { age, count, power } from "./format.js";
-import { badge, legend, liveView, makersPanel, noticesPanel, reason } from "./panels.js";
+import { badge, legend, liveView, makersPanel, metered, noticesPanel, order, reason } from "./panels.js";
 import { troublesTable } from "./troubles.js";
 
 /** @import {Feed} from "./feed.js" */
@@ -21,7 +21,7 @@ const MAX_SUSPECTS = 5;
 export function poolPage(overview, feed, name) {
   const pool = overview.pools.find((each) => each.name === name);
   if (!pool) return [el("h1", `There is no pool ${name}`)];
-  const title = el("div.headline", [el("h1", `Pool ${name}`), el("p", [badge(pool), reason(pool)])]);
+  const title = el("div.headline", [el("h1", `Pool ${name}`), el("p", [badge(pool), reason(pool), order(pool)])]);
   const view = pool.view;
   if (!view) return [title, el("p", "None of its replicas answers this node. Run: tidewell status")];
   const outdated = !liveView(pool);
@@ -44,9 +44,9 @@ function figures(name, view) {
   return facts([
     ["Target", power(view.target_watts, view.sold_watts)],
     ["Energy schedule", power(view.scheduled_watts ?? 0, view.sold_watts)],
-    ["Delivery", power(view.figures.delivered_watts, view.sold_watts)],
+    ["Delivery", metered(power(view.figures.delivered_watts, view.sold_watts), [view])],
     ["Held by silent units", power(view.figures.held_watts, view.sold_watts)],
-    ["Baseline", power(view.figures.baseline_watts, view.sold_watts)],
+    ["Baseline", metered(power(view.figures.baseline_watts, view.sold_watts), [view])],
     [`Answering, of ${count(view.figures.units)}`, count(view.figures.answering)],
     ["Epoch", view.epoch ? link(String(view.epoch), "epoch", name, view.epoch) : "–"],
   ]);
@@ -61,7 +61,7 @@ function history(points, soldWatts) {
   return panel(
     "Target and delivery",
     el("div.plot", [
-      el("div.scale", [range.high, (range.high + range.low) / 2, range.low].map((watts) => el("span", power(watts, soldWatts)))),
+      el("div.scale", [range.high, range.low].map((watts) => el("span", power(watts, soldWatts)))),
       powerChart(points, HISTORY_MILLIS, range),
       el("div.times", ["5 min ago", "4", "3", "2", "1", "now"].map((label) => el("span", label))),
     ]),

@@ -4,6 +4,7 @@ import { el, facts, link, panel, table } from "./dom.js";
 import { Elsewhere, get, NotFound } from "./feed.js";
 import { count, power, utc } from "./format.js";
 import { noticeKind } from "./panels.js";
+import { troubleOf } from "./troubles.js";
 
 /** @import {Overview} from "./types.js" */
 
@@ -26,6 +27,7 @@ const COMMAND_HEADINGS = [">Revision", ">Setpoint, W", ">Delivered, W", ">In for
  * @param {string} [unit] shows only this unit's commands
  */
 export async function epochPage(overview, pool, epoch, unit) {
+  if (!overview.pools.some((each) => each.name === pool)) return [el("h1", `There is no pool ${pool}`), link("All pools")];
   if (!Number.isSafeInteger(epoch) || epoch < 1) return noSuchEpoch(pool, "Epochs are numbered from 1.");
   const query = new URLSearchParams({ limit: String(MAX_COMMANDS), ...(unit && { unit }) });
   const steps = [epoch - 1, epoch + 1].filter((other) => other > 0);
@@ -109,6 +111,7 @@ export async function unitPage(overview, name) {
       ["Owner", unit.owner_from ? `${unit.former_owner || name}, and ${unit.owner || name} from ${utc(unit.owner_from)}` : unit.owner || name],
       ["Link", unit.link],
       ["Standing", unit.moving_to ? `being moved to ${unit.moving_to}` : unit.standing],
+      ["Trouble", await troubleOf(unit.pool, name)],
       ["Discharge", power(unit.discharge_kw * 1000)],
       ["Charge", power(unit.charge_kw * 1000)],
       ["Capacity", `${power(unit.capacity_kwh * 1000)}h`],

@@ -7,6 +7,7 @@ import { count } from "./format.js";
 /** @import {Suspect} from "./types.js" */
 
 const PAGE_UNITS = 100;
+const LARGEST_PAGE_UNITS = 10_000;
 
 /** @type {Record<string, string>} */
 const TROUBLES = {
@@ -42,11 +43,32 @@ export function troublesTable(units, ifEmpty) {
 /**
  * @param {string} pool
  * @param {number} offset
+ * @param {number} limit
+ * @returns {Promise<{counts: Record<string, number>, units: Suspect[], next_offset?: number}>}
+ */
+async function read(pool, offset, limit) {
+  return (await get(`/v1/pools/${encodeURIComponent(pool)}/troubles?offset=${offset}&limit=${limit}`)).json();
+}
+
+/**
+ * @param {string} pool
+ * @param {string} name of a unit
+ * @returns {Promise<string>}
+ */
+export async function troubleOf(pool, name, offset = 0) {
+  const page = await read(pool, offset, LARGEST_PAGE_UNITS).catch(() => undefined);
+  if (!page) return "Not known";
+  const found = page.units.find(({ unit }) => unit === name);
+  if (found) return words(found.trouble);
+  return page.next_offset === undefined ? "None" : troubleOf(pool, name, page.next_offset);
+}
+
+/**
+ * @param {string} pool
+ * @param {number} offset
  */
 export async function troublesPage(pool, offset) {
-  const answer = await get(`/v1/pools/${encodeURIComponent(pool)}/troubles?offset=${offset}&limit=${PAGE_UNITS}`);
-  /** @type {{counts: Record<string, number>, units: Suspect[], next_offset?: number}} */
-  const { counts, units, next_offset } = await answer.json();
+  const { counts, units, next_offset } = await read(pool, offset, PAGE_UNITS);
   return [
     el("div.headline", [
       el("h1", `Units of ${pool} in trouble`),

@@ -6,6 +6,7 @@
 /** @typedef {{name: string, answering: number, silent: number, set_aside: number}} Maker */
 /** @typedef {{pool: string, epoch: number, kind: string, awaiting_meters: boolean, watts: number, cause: string, age_ms: number}} Notice */
 /** @typedef {{severity: string, cause: string, detail: string, watts: number}} Alarm */
+/** @typedef {{kind: string, by: string, reason: string, until_ms: number}} Order */
 /** @typedef {{sold_watts: number, lack?: string}} Cover */
 /** @typedef {{name: string, condition: string, view?: PoolView}} Pool */
 /** @typedef {{served_by: number, pools: Pool[], nodes: ClusterNode[], notices: Notice[]}} Overview */
@@ -50,7 +51,9 @@
  * @property {number} target_watts
  * @property {number} [scheduled_watts]
  * @property {Figures} figures
+ * @property {string} quality
  * @property {Alarm} [alarm]
+ * @property {Order} [order]
  * @property {Sample[]} history
  */
 

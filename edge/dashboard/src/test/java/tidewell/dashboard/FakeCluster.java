@@ -8,8 +8,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
 import tidewell.dispatch.PoolStatus;
+import tidewell.dispatch.Quality;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.planner.Figures;
+import tidewell.protocol.Orders;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Order;
@@ -51,22 +53,30 @@ final class FakeCluster implements Site {
 
     /** It takes 0.2 MW of the 0.9 MW that it should. */
     static Seen downward(String pool) {
-        return seen(pool, 0, 1, true, 0, -900_000, -200_000, Optional.empty(), false, 0);
+        return seen(pool, 0, 1, true, 0, -900_000, -200_000, shortfall(pool, -700_000), false, 0);
+    }
+
+    static Seen shortBy(String pool, long watts) {
+        return seen(pool, 0, 1, true, 0, 1_500_000, 1_480_000, shortfall(pool, watts), false, 0);
+    }
+
+    private static Optional<Alarm> shortfall(String pool, long watts) {
+        return Optional.of(alarm(notice(pool, Notice.Kind.SHORT, 7, 0).notice()).toBuilder()
+                .setWatts(watts)
+                .build());
     }
 
     static Seen spendingReserve(String pool) {
-        return spendingReserve(pool, 640_000);
+        return seen(pool, 0, 1, true, 0, 1_500_000, 1_480_000, Optional.empty(), false, 640_000);
     }
 
-    static Seen spendingReserve(String pool, long watts) {
-        return seen(pool, 0, 1, true, 0, 1_500_000, 1_480_000, Optional.empty(), false, watts);
-    }
-
+    /** Its sums lack power. */
     static Seen onManualAndShort(String pool) {
         Alarm alarm = alarm(notice(pool, Notice.Kind.SHORT, 7, 0).notice());
         var order = Order.newBuilder()
                 .setKind(Order.Kind.MANUAL)
                 .setNumber(7)
+                .setUntilUs(1_800_000_000_000_000L)
                 .setBy("ada")
                 .setReason("by telephone");
         return seen(pool, 0, 1, true, 0, 1_500_000, 1_200_000, Optional.of(alarm), false, 0, order.build());
@@ -148,6 +158,7 @@ final class FakeCluster implements Site {
                 0,
                 0,
                 figures,
+                Orders.overrides(order) ? Quality.LACKS_POWER : Quality.GOOD,
                 alarm,
                 Optional.empty(),
                 silent,

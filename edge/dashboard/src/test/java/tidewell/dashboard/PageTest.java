@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.protocol.Clock;
 import tidewell.protocol.log.Notice.Kind;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
 import tidewell.web.Response;
@@ -75,7 +74,9 @@ class PageTest {
                         "/v1/pools/a/troubles",
                         Access.READ,
                         List.of("offset", "limit"),
-                        _ -> Response.text("application/json", """
+                        request -> request.queryLong("offset", 0) > 0
+                                ? Response.text("application/json", "{\"units\": []}")
+                                : Response.text("application/json", """
                         {"counts": {"silent": 1234}, "units": [{"unit": "<b>u1", "trouble": "silent"}], "next_offset": 100}
                         """))
                 .get("/v1/pools/a/epochs/6", Access.READ, EPOCH_KEYS, _ -> Response.text("application/json", """
@@ -237,7 +238,7 @@ class PageTest {
         cluster.replicas.add(FakeCluster.downward("b"));
         assertThat(page("/", 3))
                 .contains("<dt>Target up</dt><dd>1.50 MW", "<dt>Delivery up</dt><dd>1.48 MW")
-                .contains("<dt>Target down</dt><dd>0.90 MW", "<dt>Delivery down</dt><dd>0.20 MW");
+                .contains("<dt>Target down</dt><dd>0.900 MW", "<dt>Delivery down</dt><dd>0.200 MW");
     }
 
     @Test
@@ -301,7 +302,7 @@ class PageTest {
         for (int epoch = 0; epoch < 1_100; epoch++) {
             cluster.notices.addFirst(notice("b", Kind.UNCONFIRMED, epoch, -1));
         }
-        assertThat(page("/", 3)).containsSubsequence("<h3>a</h3>", "0.30 MW: units are silent", "Recent notices");
+        assertThat(page("/", 3)).containsSubsequence("<h3>a</h3>", "300 kW: units are silent", "Recent notices");
         assertThat(page("/#/pool/a", 3)).contains("a epoch 7");
     }
 
@@ -325,14 +326,14 @@ class PageTest {
     @Test
     void theReasonForABadgeStandsBesideIt() throws Exception {
         cluster.replicas.add(seen("b", 0, 1, false, 0));
-        assertThat(page("/#/pool/a", 3)).contains(">Short</span><small>0.30 MW: units are silent");
+        assertThat(page("/#/pool/a", 3)).contains(">Short</span><small>300 kW: units are silent");
         assertThat(page("/", 3)).containsSubsequence("Reserve low", "For 45 minutes it can hold only 1.00 MW upward");
     }
 
     @Test
     void aReserveInUseIsShownWithItsSize() throws Exception {
         cluster.replicas.add(FakeCluster.spendingReserve("b"));
-        assertThat(page("/", 3)).containsSubsequence("Reserve in use", "0.64 MW: this much would be late");
+        assertThat(page("/", 3)).containsSubsequence("Reserve in use", "640 kW: this much would be late");
     }
 
     @Test
@@ -379,23 +380,45 @@ class PageTest {
     }
 
     @Test
-    @ExpectedToFail("I45")
     void anOrderStaysInViewBesideAnAlarmWithItsAuthorAndReason() throws Exception {
         cluster.replicas.set(0, FakeCluster.onManualAndShort("a"));
-        assertThat(page("/#/pool/a", 3)).contains("Short", "Manual", "ada", "by telephone");
+        for (String view : List.of("/", "/#/pool/a")) {
+            assertThat(page(view, 3)).contains("Short", "Manual until 2027-01-15 08:00:00 UTC", "ada", "by telephone");
+        }
     }
 
     @Test
-    @ExpectedToFail("I46")
+    void aDeliveryThatMayLackPowerIsMarked() throws Exception {
+        assertThat(page("/", 3)).doesNotContain("MW?");
+        cluster.replicas.set(0, FakeCluster.onManualAndShort("a"));
+        assertThat(page("/", 3)).containsSubsequence("Delivery up", "1.20 MW?", "<dt>Delivery</dt>", "1.20 MW?");
+        assertThat(page("/#/pool/a", 3)).contains("1.20 MW?");
+    }
+
+    @Test
+    void aSilentUnitsPageSaysSo() throws Exception {
+        assertThat(page("/#/unit/%3Cb%3Eu1", 3)).contains("<dt>Trouble</dt><dd>Silent");
+        assertThat(page("/#/unit/u2", 3)).contains("<dt>Trouble</dt><dd>None");
+        assertThat(page("/#/unit/stranger", 3)).contains("<dt>Trouble</dt><dd>Not known");
+    }
+
+    @Test
+    void downwardPowerKeepsItsSignAndEachLabelOfTheChartItsLine() throws Exception {
+        cluster.replicas.set(0, FakeCluster.downward("a"));
+        assertThat(page("/#/pool/a", 3))
+                .contains("<dt>Target</dt><dd>-0.900 MW", "700 kW downward: units")
+                .containsPattern("class=\"scale\">(<span>[^<]*</span>){2}</div>");
+    }
+
+    @Test
     void aSmallAmountIsNotShownAsNothing() throws Exception {
-        cluster.replicas.set(0, FakeCluster.spendingReserve("a", 4_000));
-        assertThat(page("/#/pool/a", 3)).contains("this much would be late").doesNotContain("0.00 MW: this much");
+        cluster.replicas.set(0, FakeCluster.shortBy("a", 4_000));
+        assertThat(page("/#/pool/a", 3)).contains("4.0 kW: units are silent");
     }
 
     @Test
-    @ExpectedToFail("I46")
     void anUnknownPoolIsNotSaidToLackAnEpoch() throws Exception {
-        assertThat(page("/#/epoch/p99/1", 3)).contains("p99").doesNotContain("p99 has no such epoch");
+        assertThat(page("/#/epoch/p99/1", 3)).contains("There is no pool p99").doesNotContain("p99 has no such epoch");
     }
 
     private HttpResponse<String> get(String path) throws Exception {

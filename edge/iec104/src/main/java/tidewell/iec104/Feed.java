@@ -4,9 +4,9 @@ import java.util.Optional;
 import java.util.Set;
 import tidewell.dispatch.Condition;
 import tidewell.dispatch.PoolStatus;
+import tidewell.dispatch.Quality;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.planner.Figures;
-import tidewell.protocol.Pools;
 
 /**
  * What the operator is shown of a pool. Powers are positive for upward regulation.
@@ -14,7 +14,6 @@ import tidewell.protocol.Pools;
  * @param epoch 0 until the operator's first target
  * @param shortWatts what is missing while the pool is short
  * @param awaitingMeters a target is unconfirmed only until late readings are in, which is no condition
- * @param lacksPower the sums of meters may lack over a band
  */
 public record Feed(
         boolean ready,
@@ -25,7 +24,7 @@ public record Feed(
         boolean awaitingMeters,
         Optional<Alarm.Severity> alarm,
         Figures figures,
-        boolean lacksPower) {
+        Quality quality) {
 
     public static Feed of(PoolStatus status) {
         return new Feed(
@@ -37,6 +36,6 @@ public record Feed(
                 status.alarm().isEmpty() && status.awaiting().isPresent(),
                 status.alarm().map(Alarm::getSeverity),
                 status.figures(),
-                status.figures().mayLack(Pools.bandWatts(status.settings(), status.targetWatts())));
+                status.quality());
     }
 }

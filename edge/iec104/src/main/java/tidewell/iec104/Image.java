@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
+import tidewell.dispatch.Quality;
 import tidewell.planner.Figures;
 
 /** One pool's points, as one master should see them and as it last did. */
@@ -94,7 +95,8 @@ final class Image {
         if (sumsMeters && figures.read() == 0) {
             return INVALID;
         }
-        boolean partial = (lacksSilentUnits && figures.lacksManyUnits()) || (sumsMeters && feed.lacksPower());
+        boolean partial =
+                lacksSilentUnits ? feed.quality() != Quality.GOOD : sumsMeters && feed.quality() == Quality.LACKS_POWER;
         return partial || (!feed.ready() && point != Point.READY) ? NOT_TOPICAL : 0;
     }
 

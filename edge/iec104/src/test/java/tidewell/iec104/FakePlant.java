@@ -11,6 +11,7 @@ import tidewell.dispatch.Answer;
 import tidewell.dispatch.Condition;
 import tidewell.dispatch.LastTarget;
 import tidewell.dispatch.Offer;
+import tidewell.dispatch.Quality;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.planner.Figures;
 import tidewell.protocol.Pools;
@@ -80,7 +81,7 @@ final class FakePlant implements Plant {
                 awaitingMeters,
                 alarm,
                 figures,
-                lacksPower);
+                lacksPower ? Quality.LACKS_POWER : figures.lacksManyUnits() ? Quality.LACKS_UNITS : Quality.GOOD);
         return reply.thenApply(_ -> Optional.of(feed).filter(_ -> reachable));
     }
 

@@ -102,6 +102,7 @@ final class Gauges {
                 "Metered delivery of answering units, less the schedule",
                 pool,
                 view.deliveredKw() * 1_000);
+        add("pool_figures_good", "0 while that delivery may lack power", pool, one(view.hasGoodFigures()));
         add("pool_unstored_units", "Units with records not yet in the log", pool, view.unstoredUnits());
         add("pool_short_watts", "What is missing while the pool is short", pool, view.shortKw() * 1_000);
         add(

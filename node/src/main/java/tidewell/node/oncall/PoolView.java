@@ -10,6 +10,7 @@ import tidewell.desk.fleet.OrderJson;
 import tidewell.dispatch.Condition;
 import tidewell.dispatch.Lack;
 import tidewell.dispatch.PoolStatus;
+import tidewell.dispatch.Quality;
 import tidewell.input.Words;
 import tidewell.node.api.AlarmView;
 import tidewell.node.pool.HostedPool;
@@ -36,6 +37,7 @@ import tidewell.replication.ReplicaStatus;
  * @param targetStands the pool follows its last target.
  * @param atRest the pool has wound down, and commands nothing.
  * @param whole the replica holds every sealed segment
+ * @param quality of delivery and baseline: good, partial or silent
  */
 public record PoolView(
         String pool,
@@ -67,6 +69,7 @@ public record PoolView(
         double bandKw,
         double deliveredKw,
         double baselineKw,
+        String quality,
         double heldKw,
         double uncoveredKw,
         double shortKw,
@@ -179,6 +182,7 @@ public record PoolView(
                 kilo(Math.round(Pools.bandWatts(settings, targetWatts))),
                 kilo(figures.deliveredWatts()),
                 kilo(figures.baselineWatts()),
+                status.map(PoolStatus::quality).orElse(Quality.SILENT).word(),
                 kilo(figures.heldWatts()),
                 kilo(figures.uncoveredWatts()),
                 kilo(status.map(PoolStatus::shortWatts).orElse(0L)),
@@ -205,6 +209,10 @@ public record PoolView(
 
     boolean lacks(Lack lack) {
         return Words.of(lack).equals(up.lacks()) || Words.of(lack).equals(down.lacks());
+    }
+
+    boolean hasGoodFigures() {
+        return Quality.GOOD.word().equals(quality);
     }
 
     boolean covered() {

@@ -127,7 +127,7 @@ final class StatusScreen {
                 pool.ready() ? "node " + pool.coordinator() : "none",
                 pool.epoch(),
                 pool.ready() && pool.targetStands() ? format("%,d", Math.round(pool.targetKw())) : "-",
-                pool.ready() ? format("%,d", Math.round(pool.deliveredKw())) : "-",
+                pool.ready() ? format(pool.hasGoodFigures() ? "%,d" : "%,d?", Math.round(pool.deliveredKw())) : "-",
                 format("%,d/%,d", pool.answering(), pool.units()),
                 pool.covered() ? "covers" : "thin",
                 pool.conditions().stream().findFirst().orElse("-")

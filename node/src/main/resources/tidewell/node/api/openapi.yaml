@@ -1584,6 +1584,7 @@ components:
         band_kw: {type: number}
         delivered_kw: {type: number}
         baseline_kw: {type: number}
+        quality: {enum: [good, partial, silent], description: "Of those two sums, as in the series."}
         held_kw: {type: number}
         uncovered_kw:
           type: number

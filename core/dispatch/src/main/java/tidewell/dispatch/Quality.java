@@ -1,0 +1,21 @@
+package tidewell.dispatch;
+
+/** Of live sums of meters. The status, the series, the metrics, IEC 104 and the dashboard all show this. */
+public enum Quality {
+    GOOD,
+    /** Over a tenth of the units are not in them. Others cover for those, so only baseline and metered power are off. */
+    LACKS_UNITS,
+    /** They may lack more power than a band. */
+    LACKS_POWER,
+    /** No unit answers. */
+    SILENT;
+
+    /** As the series words it. */
+    public String word() {
+        return switch (this) {
+            case GOOD -> "good";
+            case LACKS_UNITS, LACKS_POWER -> "partial";
+            case SILENT -> "silent";
+        };
+    }
+}
