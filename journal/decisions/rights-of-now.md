@@ -19,6 +19,15 @@
 | It gives no role | Built first. It locked out the units of a maker's authority for devices, which would need a row each. |
 | **Once named it stays confined, and before that it makes only units and makers** | Done. The memory is stored and shared like revocations, and ends when the authority leaves `ca.pem`. A backup does not keep it. |
 
+## The cluster's next authority
+
+| Option | Why, or why not |
+| --- | --- |
+| It has a name of the form that `tidewell pki` gives | Built first. Anybody can choose such a name. |
+| The old authority signs it | A lost or stolen key is the usual reason for a new one. |
+| A row in `identities.csv` | Rows go by name, and a name proves nothing. |
+| **A file of its own in the node's folder holds both** | Done. It goes by key, and a lost file only narrows rights. |
+
 ## Beside a wrong file
 
 What narrows rights is taken up: each list that verifies, a sound table, and an authority that has gone. A new authority waits, since the wrong file may be the one that restrains it.

@@ -409,6 +409,7 @@ class IdentitiesTest {
                 Files.writeString(identity.resolve(name), both);
             }
         }
+        Files.copy(own.resolve("ca.pem"), own.resolve("cluster-ca.pem"));
 
         assertThat(node.refresh()).isTrue();
         assertThat(status(client(Credentials.load(good)), "/read")).isEqualTo(200);

@@ -102,7 +102,7 @@ public final class Authority {
             KeyPair keys = Signer.newKeys();
             X509Certificate certificate = signer.certify(identity, keys.getPublic(), List.of(), DEFAULT_LIFE);
             var issuers = new Issuers(List.of(signer.certificate()));
-            var set = KeySet.of(new Trust(certificate, issuers, IdentityTable.NONE, Distrust.NONE), keys.getPrivate());
+            var set = KeySet.of(new Trust(certificate, issuers), keys.getPrivate());
             return new Credentials(set, null, List.of());
         });
     }

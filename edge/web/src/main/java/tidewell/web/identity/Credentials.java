@@ -55,7 +55,13 @@ public final class Credentials {
     }
 
     private static List<String> versionsIn(Path folder) {
-        return Stream.of(KeySet.CERTIFICATE, KeySet.KEY, KeySet.AUTHORITIES, KeySet.REVOCATIONS, IdentityTable.FILE)
+        return Stream.of(
+                        KeySet.CERTIFICATE,
+                        KeySet.KEY,
+                        KeySet.AUTHORITIES,
+                        KeySet.CLUSTER_AUTHORITIES,
+                        KeySet.REVOCATIONS,
+                        IdentityTable.FILE)
                 .map(name -> new File(folder.toFile(), name))
                 .map(file -> file.lastModified() + " " + file.length())
                 .toList();

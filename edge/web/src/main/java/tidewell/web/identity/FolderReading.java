@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import tidewell.input.InputException;
 
 /** One reading of an identity's folder. Each file counts by itself, so that a mistake in one holds up no other's guard. */
@@ -38,7 +40,7 @@ final class FolderReading {
             throw problems.getFirst();
         }
         var table = IdentityTable.read(folder, own.certificate(), issuers.certificates());
-        return keySet(new Trust(own.certificate(), issuers, table, distrust), own.key());
+        return keySet(new Trust(own.certificate(), issuers, clusterKeys(), table, distrust), own.key());
     }
 
     /** A file with a mistake leaves its last good content in use. */
@@ -52,14 +54,15 @@ final class FolderReading {
         IdentityTable table = attempt(() -> IdentityTable.read(folder, wanted, named.certificates()))
                 .or(() -> attempt(() -> IdentityTable.read(folder, wanted, named.certificates(), before.table())))
                 .orElse(before.table());
-        var whole = new Trust(before.own(), named, table, distrust);
+        Set<String> clusterKeys = attempt(this::clusterKeys).orElse(before.clusterKeys());
+        var whole = new Trust(before.own(), named, clusterKeys, table, distrust);
         Optional<Own> fit = found.flatMap(it -> attempt(() -> checkedSuccessor(it, whole)));
         if (named.of(wanted).isEmpty() && before.issuers().of(wanted).isPresent()) {
             problems.add(unusable(KeySet.AUTHORITIES + " lacks the authority of " + KeySet.CERTIFICATE));
         }
         Issuers issuers = problems.isEmpty() ? named : remaining(before, named);
         Own own = fit.filter(it -> issuers.of(it.certificate()).isPresent()).orElse(new Own(before.own(), last.key()));
-        var trust = new Trust(own.certificate(), issuers, table, distrust);
+        var trust = new Trust(own.certificate(), issuers, clusterKeys, table, distrust);
         return trust.equals(before)
                 ? last
                 : attempt(() -> keySet(trust, own.key()))
@@ -89,6 +92,13 @@ final class FolderReading {
             throw new InputException("the new certificate in " + folder + " is that of " + holder(next.certificate())
                     + ", not of " + holder(trust.own()));
         }
+        boolean isNode =
+                Identity.of(trust.own()).filter(it -> it.role() == Role.NODE).isPresent();
+        if (isNode && trust.issuers().of(trust.own()).isPresent() && !trust.sharesAClusterWith(next.certificate())) {
+            throw new InputException("the new certificate in " + folder
+                    + " is from another authority, and would part this node from its peers: put both authorities in "
+                    + KeySet.CLUSTER_AUTHORITIES + " on every node");
+        }
         return next;
     }
 
@@ -98,6 +108,13 @@ final class FolderReading {
 
     private List<X509Certificate> authorities() {
         return Pem.certificates(folder.resolve(KeySet.AUTHORITIES));
+    }
+
+    private Set<String> clusterKeys() {
+        Path file = folder.resolve(KeySet.CLUSTER_AUTHORITIES);
+        return Files.exists(file)
+                ? Pem.certificates(file).stream().map(Digest::ofKey).collect(Collectors.toSet())
+                : Set.of();
     }
 
     private Own own() {

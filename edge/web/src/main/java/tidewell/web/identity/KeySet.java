@@ -23,6 +23,7 @@ record KeySet(
     static final String CERTIFICATE = "cert.pem";
     static final String KEY = "key.pem";
     static final String AUTHORITIES = "ca.pem";
+    static final String CLUSTER_AUTHORITIES = "cluster-ca.pem";
     static final String REVOCATIONS = "crl.pem";
 
     static KeySet of(Trust trust, PrivateKey key) throws GeneralSecurityException {

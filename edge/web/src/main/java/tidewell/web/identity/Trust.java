@@ -3,11 +3,20 @@ package tidewell.web.identity;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import tidewell.web.identity.Issuers.Issuer;
 
-/** Whose certificates hold for the owner of {@code own}, and who their holders are. */
-record Trust(X509Certificate own, Issuers issuers, IdentityTable table, Distrust distrust) {
+/**
+ * Whose certificates hold for the owner of {@code own}, and who their holders are.
+ *
+ * @param clusterKeys of the authorities that come before or after the owner's own
+ */
+record Trust(X509Certificate own, Issuers issuers, Set<String> clusterKeys, IdentityTable table, Distrust distrust) {
+    Trust(X509Certificate own, Issuers issuers) {
+        this(own, issuers, Set.of(), IdentityTable.NONE, Distrust.NONE);
+    }
+
     Trust {
         var earlier = distrust.confined();
         var confined = issuers.all().stream()
@@ -18,7 +27,7 @@ record Trust(X509Certificate own, Issuers issuers, IdentityTable table, Distrust
     }
 
     Trust ownedBy(X509Certificate other) {
-        return new Trust(other, issuers, table, distrust);
+        return new Trust(other, issuers, clusterKeys, table, distrust);
     }
 
     /** Empty unless it is good now. */
@@ -50,11 +59,17 @@ record Trust(X509Certificate own, Issuers issuers, IdentityTable table, Distrust
 
     /** The owner's own, or one that comes before or after it. Any other may be one whose rows have not arrived yet. */
     private boolean isOfTheCluster(Issuer issuer) {
-        return isOwn(issuer) || Signer.made(issuer.certificate());
+        return isOwn(issuer) || clusterKeys.contains(issuer.key());
     }
 
     private boolean isOwn(Issuer issuer) {
-        return issuer.certificate().getSubjectX500Principal().equals(own.getIssuerX500Principal());
+        return issuers.of(own).filter(it -> it.key().equals(issuer.key())).isPresent();
+    }
+
+    /** Whether the holder of this certificate and the owner would each take the other for one of their cluster. */
+    boolean sharesAClusterWith(X509Certificate other) {
+        return issuers.of(other).stream().allMatch(this::isOfTheCluster)
+                && issuers.of(own).stream().allMatch(ownedBy(other)::isOfTheCluster);
     }
 
     /** Whether this authority can make a unit or a maker. */

@@ -14,6 +14,7 @@ import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
@@ -32,7 +33,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.testkit.ExpectedToFail;
 
 /** A node that trusts the authorities of grid operators beside its own. */
 class SeveralAuthoritiesTest {
@@ -183,13 +183,60 @@ class SeveralAuthoritiesTest {
     }
 
     @Test
-    @ExpectedToFail("I47")
     void anAuthorityIsNotTheClustersJustByItsName() throws Exception {
         var namesake = new Grid("CN=Tidewell authority 0123456789abcdef");
         put(KeySet.AUTHORITIES, ownAuthority + namesake.pem());
         node = Credentials.load(folder);
 
         assertThat(who(namesake.issue("CN=1,O=admin", FIRST, 365))).isEmpty();
+    }
+
+    @Test
+    void norByTheVeryNameOfTheNodesOwn() throws Exception {
+        X509Certificate own =
+                Pem.certificates(folder.resolve(KeySet.AUTHORITIES)).getFirst();
+        var namesake = new Grid(own.getSubjectX500Principal().getName());
+        put(KeySet.AUTHORITIES, ownAuthority + namesake.pem());
+        node = Credentials.load(folder);
+
+        assertThat(who(namesake.issue("CN=1,O=node", FIRST, 365))).isEmpty();
+    }
+
+    @Test
+    void theClustersAuthorityIsReplacedOnceTheNodeIsToldOfBoth(@TempDir Path elsewhere) throws Exception {
+        Authority next = Authority.create(elsewhere);
+        Path renewed = next.issue(Identity.node(0), List.of());
+        String both = ownAuthority + Files.readString(renewed.resolve(KeySet.AUTHORITIES));
+        var peers = new ArrayList<Credentials>();
+        for (Authority each : List.of(cluster, next)) {
+            Path peer = each.issue(Identity.node(1), List.of());
+            Files.writeString(peer.resolve(KeySet.AUTHORITIES), both);
+            peers.add(Credentials.load(peer));
+        }
+        put(KeySet.AUTHORITIES, both);
+        node.refresh();
+        assertThat(who(peers.getLast())).isEmpty();
+
+        for (String name : List.of(KeySet.CERTIFICATE, KeySet.KEY)) {
+            put(name, Files.readString(renewed.resolve(name)));
+        }
+        node.refresh();
+        assertThat(node.problem().orElseThrow()).contains("cluster-ca.pem");
+        assertThat(who(peers.getFirst())).isPresent();
+
+        put("cluster-ca.pem", both);
+        node.refresh();
+        assertThat(node.problem()).isEmpty();
+        assertThat(peers).allMatch(peer -> who(peer).isPresent());
+
+        put("cluster-ca.pem", both.substring(0, both.length() - 100));
+        node.refresh();
+        assertThat(node.problem().orElseThrow()).contains("cluster-ca.pem");
+        assertThat(peers).allMatch(peer -> who(peer).isPresent());
+
+        Files.delete(folder.resolve("cluster-ca.pem"));
+        node.refresh();
+        assertThat(peers).map(peer -> who(peer).isPresent()).containsExactly(false, true);
     }
 
     @Test
@@ -224,7 +271,7 @@ class SeveralAuthoritiesTest {
         expiries.note(maker, old, 0);
         expiries.note(maker, renewed, Expiries.IN_USE.toNanos());
 
-        var trust = new Trust(old, new Issuers(List.of(north.certificate)), IdentityTable.NONE, Distrust.NONE);
+        var trust = new Trust(old, new Issuers(List.of(north.certificate)));
         assertThat(expiries.under(trust).values())
                 .containsExactly(renewed.getNotAfter().toInstant());
     }
@@ -299,9 +346,7 @@ class SeveralAuthoritiesTest {
             var trust = new Trust(
                     certify(new X500Principal(subject), own.getPublic(), serial, days),
                     new Issuers(
-                            Pem.certificates(folder.resolveSibling("authority").resolve(KeySet.AUTHORITIES))),
-                    IdentityTable.NONE,
-                    Distrust.NONE);
+                            Pem.certificates(folder.resolveSibling("authority").resolve(KeySet.AUTHORITIES))));
             return new Credentials(KeySet.of(trust, own.getPrivate()), null, List.of());
         }
 
