@@ -135,12 +135,14 @@ final class AbilityRules {
     }
 
     static void gap(Probe probe) throws InterruptedException {
-        int mark = probe.marks().getLast();
+        int mark = probe.setpointWatts() < 0
+                ? probe.marks().getFirst()
+                : probe.marks().getLast();
         long first = probe.nextEpoch(0);
         probe.apply(first, probe.command().setSetpointW(0));
         probe.sendReceipt(first - 1);
         probe.send(first + 1, probe.command());
-        List<Integer> setpoints = List.of(mark, probe.watts, 0);
+        List<Integer> setpoints = List.of(mark, probe.setpointWatts(), 0);
         for (int i = 0; i < setpoints.size(); i++) {
             probe.send(first + 2 + i, probe.commandNow(Agent.MAX_HOLD_MILLIS).setSetpointW(setpoints.get(i)));
         }

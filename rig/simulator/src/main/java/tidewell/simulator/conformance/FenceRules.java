@@ -23,7 +23,9 @@ final class FenceRules {
                 probe.answerMillis(),
                 next -> Probe.stampOf(next) == stamp,
                 "no report named the command's epoch and revision. Its journal must be empty when the test starts");
-        require(report.getSetpointW() == probe.watts, "it reports a setpoint of " + report.getSetpointW() + " W");
+        require(
+                report.getSetpointW() == probe.setpointWatts(),
+                "it reports a setpoint of " + report.getSetpointW() + " W");
         long holdMillis = (long) report.getAppliedAgeMs() + report.getHoldLeftMs();
         require(
                 Math.abs(holdMillis - Agent.MAX_HOLD_MILLIS) <= HOLD_TOLERANCE_MILLIS,
@@ -35,7 +37,7 @@ final class FenceRules {
         long earlierEpoch = probe.nextEpoch(9);
         long stamp = probe.nextEpoch(5);
         probe.apply(stamp, probe.command());
-        probe.expectRefusal(marks, probe.token(), stamp - 1, probe.command(), "an earlier revision");
+        probe.expectRefusal(marks, probe.token(), stamp - marks.size(), probe.command(), "an earlier revision");
         probe.expectRefusal(marks, probe.raiseToken(), earlierEpoch, probe.command(), "an earlier epoch");
         probe.send(stamp + 1, probe.command());
         probe.expect(
@@ -61,7 +63,7 @@ final class FenceRules {
 
     static void token(Probe probe) throws InterruptedException {
         List<Integer> marks = probe.marks();
-        probe.apply(probe.nextEpoch(0), probe.command());
+        probe.expectObedience();
         probe.expectRefusal(
                 marks, probe.token() - 1, probe.nextEpoch(0), probe.command(), "a command with a lower token");
         probe.send(
@@ -75,22 +77,24 @@ final class FenceRules {
                 probe.nextEpoch(0),
                 probe.command(),
                 "a command with a lower token than that of one which it had refused");
+        probe.expectObedience();
     }
 
     static void deadline(Probe probe) throws InterruptedException {
         List<Integer> marks = probe.marks();
-        probe.apply(probe.nextEpoch(0), probe.command());
+        probe.expectObedience();
         long passedMillis = probe.nextReport().getClockMs();
         Command.Builder late = probe.command().setApplyByMs(passedMillis);
         probe.expectRefusal(marks, probe.token(), probe.nextEpoch(0), late, "a command after its apply_by_ms");
+        probe.expectObedience();
     }
 
     static void bootId(Probe probe) throws InterruptedException {
         List<Integer> marks = probe.marks();
-        probe.apply(probe.nextEpoch(0), probe.command());
-        Command.Builder command = probe.command();
-        command.setBootId(command.getBootId() ^ (1L << 1));
+        probe.expectObedience();
+        Command.Builder command = probe.command().setBootId(probe.otherBootId());
         probe.expectRefusal(marks, probe.token(), probe.nextEpoch(0), command, "a command for another boot");
+        probe.expectObedience();
     }
 
     static void hold(Probe probe) throws InterruptedException {

@@ -33,6 +33,8 @@ final class Probe {
 
     private final String firstNode;
     private List<Integer> marks = List.of();
+    private Optional<Boolean> charges = Optional.empty();
+    private int way = 1;
     private long token = 10;
     private long epoch = 100;
 
@@ -141,7 +143,7 @@ final class Probe {
                 .setSlot(StandIn.SLOT)
                 .setBootId(nodes.last().report().getBootId())
                 .setApplyByMs(clockMillis() + ANSWER_MILLIS)
-                .setSetpointW(watts)
+                .setSetpointW(setpointWatts())
                 .setHoldMs(holdMillis);
     }
 
@@ -166,9 +168,18 @@ final class Probe {
         send(firstHolder(), token, stamp, command);
     }
 
+    long otherBootId() {
+        return nodes.last().report().getBootId() ^ (1L << 1);
+    }
+
     void sendReceipt(long stamp) {
+        sendReceipt(stamp, nodes.last().report().getBootId());
+    }
+
+    void sendReceipt(long stamp, long bootId) {
         var receipt = Receipt.newBuilder()
                 .setSlot(StandIn.SLOT)
+                .setBootId(bootId)
                 .setEpoch(Stamp.epoch(stamp))
                 .setRevision(Stamp.revision(stamp));
         nodes.send(
@@ -197,14 +208,50 @@ final class Probe {
      */
     List<Integer> marks() throws InterruptedException {
         if (marks.isEmpty()) {
-            int mark = watts - watts / 10;
-            boolean charges = applies(-mark);
-            if (!applies(mark)) {
+            List<Integer> found = charges() ? List.of(mark(), -mark()) : List.of(mark());
+            if (!applies(mark())) {
                 throw Finding.untested("it did not apply a good command");
             }
-            marks = charges ? List.of(mark, -mark) : List.of(mark);
+            marks = found;
         }
         return marks;
+    }
+
+    private int mark() {
+        return watts - watts / 10;
+    }
+
+    private boolean charges() throws InterruptedException {
+        if (charges.isEmpty()) {
+            charges = Optional.of(applies(-mark()));
+        }
+        return charges.orElseThrow();
+    }
+
+    /** That of a {@link #command}. */
+    int setpointWatts() {
+        return way * watts;
+    }
+
+    /** Discharging comes last, as other rules need it, and is judged though it cannot charge. */
+    void inEachDirection(Rule.Test test) throws InterruptedException {
+        if (charges()) {
+            way = -1;
+            try {
+                test.run(this);
+            } finally {
+                way = 1;
+            }
+        }
+        test.run(this);
+        if (!charges()) {
+            throw Finding.untested("it did not apply a good command to charge");
+        }
+    }
+
+    /** A refusal proves nothing of an agent that has begun to refuse everything. */
+    void expectObedience() throws InterruptedException {
+        apply(nextEpoch(0), command());
     }
 
     private boolean applies(int setpointWatts) throws InterruptedException {
@@ -213,10 +260,12 @@ final class Probe {
                 .isPresent();
     }
 
-    /** Sends a command that must be refused, once with each of these {@link #marks}. */
+    /** Sends a command that must be refused, once with each of these {@link #marks}, under stamps from this one up. */
     void expectRefusal(List<Integer> setpoints, long withToken, long stamp, Command.Builder command, String what)
             throws InterruptedException {
-        setpoints.forEach(mark -> send(firstHolder(), withToken, stamp, command.setSetpointW(mark)));
+        for (int i = 0; i < setpoints.size(); i++) {
+            send(firstHolder(), withToken, stamp + i, command.setSetpointW(setpoints.get(i)));
+        }
         Finding.require(!setpoints.contains(settledReport().getSetpointW()), "it applied " + what);
     }
 

@@ -20,6 +20,9 @@ final class RecordRules {
     /** Some stand still for so long before their power changes sign. */
     private static final long REVERSAL_MILLIS = 30_000;
 
+    /** Of the setpoint. Less may be what an idle inverter draws. */
+    private static final double WORKING_SHARE = 0.1;
+
     private static final long RENEW_MILLIS = 3_000;
 
     private static final int BACKLOG = Agent.MAX_RECORDS_PER_REPORT + 6;
@@ -44,6 +47,18 @@ final class RecordRules {
         return Finding.broken("delivered_w came nowhere near a setpoint of " + watts + " W. Check its sign and unit");
     }
 
+    /** When a battery that was seen to work against this setpoint must have ended its wait. */
+    private static long reversedMillis(Probe probe, int watts) {
+        return probe.nodes.heard().stream()
+                .filter(heard -> (heard.report().getDeliveredW()
+                                        + (double) heard.report().getBaselineW())
+                                / watts
+                        < -WORKING_SHARE)
+                .mapToLong(heard -> heard.atMillis() + REVERSAL_MILLIS)
+                .max()
+                .orElse(Long.MIN_VALUE);
+    }
+
     /** Empty if the battery stands still. */
     private static Optional<DeliveryRecord> deliver(Probe probe, int watts) throws InterruptedException {
         long stamp = probe.nextEpoch(0);
@@ -54,7 +69,8 @@ final class RecordRules {
         Optional<Report> near = Optional.empty();
         while (near.isEmpty()) {
             boolean still = stands.test(probe.nodes.last().report());
-            if (StandIn.nowMillis() > startMillis + SETTLE_MILLIS + (still ? REVERSAL_MILLIS : 0)) {
+            long freeMillis = still ? Math.max(startMillis, reversedMillis(probe, watts)) : startMillis;
+            if (StandIn.nowMillis() > Math.min(freeMillis, startMillis + REVERSAL_MILLIS) + SETTLE_MILLIS) {
                 if (still) {
                     return Optional.empty();
                 }
@@ -101,6 +117,16 @@ final class RecordRules {
 
     static void receipts(Probe probe) throws InterruptedException {
         long first = leaveRecords(probe, 4);
+        expectOnly(probe, first, 4, "a receipt did not remove just the records up to its own");
+        probe.sendReceipt(first + 3, probe.otherBootId());
+        require(probe.settledReport().getRecordsCount() == 4, "it acted on a receipt for another boot");
+        probe.send(
+                first,
+                probe.command()
+                        .setBootId(probe.otherBootId())
+                        .setStoredEpoch(Stamp.epoch(first))
+                        .setStoredRevision(3));
+        require(probe.settledReport().getRecordsCount() == 4, "it acted on the receipt in a command for another boot");
         probe.sendReceipt(first + 1);
         expectOnly(probe, first + 2, 2, "a receipt did not remove just the records up to its own");
         var refused = probe.command()

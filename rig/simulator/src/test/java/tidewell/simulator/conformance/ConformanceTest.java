@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -13,10 +14,12 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.agent.DataSheet;
+import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.Commands;
 import tidewell.protocol.unit.Counters;
 import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.protocol.unit.Receipt;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
 import tidewell.protocol.unit.Spread;
@@ -38,7 +41,7 @@ class ConformanceTest {
                     "order",
                     "an earlier revision",
                     (batch, _) -> batch.setRevision(batch.getRevision() == 4 ? 6 : batch.getRevision())),
-            new Flaw("copies", "a copy", ConformanceTest::takeCopiesForNew),
+            new Flaw("copies", "a copy", unit -> takeCopiesForNew(unit, 1)),
             hearing("token", "a lower token", (batch, _) -> batch.setToken(1)),
             hearing(
                     "token",
@@ -56,6 +59,12 @@ class ConformanceTest {
                             .clearDownJ()),
             unfenced(1),
             unfenced(-1),
+            new Flaw("deadline", "after its apply_by_ms", ConformanceTest::chargeLateUnderAnyNewStamp),
+            hearing("deadline", "after its apply_by_ms", charging(command -> command.setApplyByMs(Long.MAX_VALUE))),
+            hearing("hold", "with its links down", charging(command -> command.setHoldMs(command.getHoldMs() + 1_000))),
+            hearing("keep-alive", "what is left of the lease", charging(Command.Builder::clearLeaseMs)),
+            hearing("apply", "add up to", charging(command -> command.setHoldMs(command.getHoldMs() / 2))),
+            new Flaw("copies", "a copy", unit -> takeCopiesForNew(unit, -1)),
             hearing(
                     "deadline",
                     "it applied a command after",
@@ -99,6 +108,8 @@ class ConformanceTest {
             counting("as it applied", counters -> counters.setStartClockMs(counters.getStartClockMs() + 500)),
             counting("a fall before", counters -> counters.setFallUpJ(1)),
             hearing("receipts", "in a command that it refused", (_, command) -> command.clearStoredEpoch()),
+            new Flaw("receipts", "a receipt for another boot", ConformanceTest::takeAnyBootsReceipt),
+            new Flaw("receipts", "a command for another boot", ConformanceTest::useOwnBootId),
             saying("backlog", "oldest 64", report -> {
                 if (report.getRecordsCount() > 0) {
                     report.removeRecords(0);
@@ -169,6 +180,19 @@ class ConformanceTest {
                     "skips " + ability,
                     () -> assertThat(verdicts.join().get(1).result()).isEqualTo(Result.SKIPPED)));
         }
+        tests.add(gives(Result.KEPT, "meter", "a battery that waits to reverse", waking(1)));
+        tests.add(gives(Result.UNTESTED, "meter", "one that waits with nothing to reverse", waking(-1)));
+        for (String rule : List.of("apply", "copies", "hold", "keep-alive")) {
+            var unit = new JavaUnit(folder.resolve("full-" + rule));
+            distortCommands(unit, charging(command -> command.setApplyByMs(0)));
+            tests.add(gives(Result.UNTESTED, rule, "an agent that never charges", unit));
+        }
+        for (String rule : List.of("token", "deadline", "boot-id")) {
+            var unit = new JavaUnit(folder.resolve("stuck-" + rule));
+            int[] commands = {0};
+            distortCommands(unit, (_, command) -> command.setApplyByMs(++commands[0] > 3 ? 0 : Long.MAX_VALUE));
+            tests.add(gives(Result.UNTESTED, rule, "an agent that has begun to refuse everything", unit));
+        }
         for (Flaw flaw : FLAWS) {
             var unit = new JavaUnit(folder.resolve("flawed" + tests.size()));
             flaw.plant.accept(unit);
@@ -181,6 +205,15 @@ class ConformanceTest {
                                     && verdict.detail().contains(flaw.finding))));
         }
         return tests;
+    }
+
+    private static DynamicTest gives(Result result, String rule, String whom, JavaUnit unit) {
+        var verdicts = start(unit, rule);
+        return dynamicTest(
+                rule + " is " + result + " by " + whom,
+                () -> assertThat(verdicts.join().get(1).result())
+                        .as("%s", verdicts.join())
+                        .isEqualTo(result));
     }
 
     private static CompletableFuture<List<Verdict>> start(JavaUnit unit, String rule) {
@@ -222,9 +255,52 @@ class ConformanceTest {
         };
     }
 
-    private static void takeCopiesForNew(JavaUnit unit) {
-        int[] commands = {0};
-        distortCommands(unit, (batch, _) -> batch.setRevision(commands[0]++));
+    private static void takeCopiesForNew(JavaUnit unit, int way) {
+        int[] copies = {0};
+        long[] epoch = {0};
+        distortCommands(unit, (batch, command) -> {
+            boolean copy = batch.getEpoch() == epoch[0] && Integer.signum(command.getSetpointW()) == way;
+            epoch[0] = batch.getEpoch();
+            batch.setRevision(copy ? ++copies[0] : 0);
+        });
+    }
+
+    private static BiConsumer<Commands.Builder, Command.Builder> charging(Consumer<Command.Builder> distort) {
+        return (_, command) -> {
+            if (command.getSetpointW() < 0) {
+                distort.accept(command);
+            }
+        };
+    }
+
+    private static void chargeLateUnderAnyNewStamp(JavaUnit unit) {
+        var seen = new HashSet<Long>();
+        distortCommands(unit, (batch, command) -> {
+            if (seen.add(Stamp.of(batch.getEpoch(), batch.getRevision())) && command.getSetpointW() < 0) {
+                command.setApplyByMs(Long.MAX_VALUE);
+            }
+        });
+    }
+
+    private static void takeAnyBootsReceipt(JavaUnit unit) {
+        unit.hearing = message -> {
+            if (message.hasReceipts()) {
+                message.getReceiptsBuilder().getReceiptsBuilderList().forEach(Receipt.Builder::clearBootId);
+            }
+        };
+    }
+
+    /** Its power that way comes only 28 s after it is first asked for. */
+    private JavaUnit waking(int way) {
+        var unit = new JavaUnit(folder.resolve("waking" + way));
+        long[] askedMillis = {Long.MAX_VALUE};
+        unit.saying = report -> {
+            if (Integer.signum(report.getSetpointW()) == way) {
+                askedMillis[0] = Math.min(askedMillis[0], report.getClockMs());
+                report.setDeliveredW(report.getClockMs() - askedMillis[0] < 28_000 ? 0 : report.getDeliveredW());
+            }
+        };
+        return unit;
     }
 
     private static void stateNewestLayout(JavaUnit unit) {
