@@ -14,6 +14,4 @@ Believing one such rest: a tester of the fix showed that a cloud of 4 s then sto
 
 **Cost.** A hybrid that does not follow its house rests for 7 s whenever its sun moves 300 W against its load, or rises by 2% of its rating under a discharge. In the sun it offers 2% of its rating less.
 
-**Left.** [S22](S22-ceiling-that-nothing-shows.md).
-
 **Test.** `CurtailedSunTest`.

@@ -1,14 +1,16 @@
-# S22: A ceiling that no reading under load shows (open)
+# S22: A ceiling that no reading under load showed
 
 Found by: a tester of the fix of [S12](S12-curtailed-sun.md).
 
-**Shows.** With a real agent and node. A discharge ends near the inverter's own limit on feeding in, and the sun then rises. Or that limit falls to the AC power of a charge.
-Every register reads as under a steady sun, though the unit delivers less or nothing.
+**Showed.** With a real agent and node. A discharge ended near the inverter's own limit on feeding in, and the sun then rose: 19.9 Wh were billed for a true 3.6. Or an oven went off under a charge, so that the sun would have been turned down without it: 9 targets were falsely `met`.
 
-**Cause.** No register has the limit, or the sun that the panels could give. Only a rest shows them, at most five minutes later, and only if they are still so.
+**Cause.** No register has the limit, or the sun that the panels could give. The agent took a sun that stood still for one that was free.
 
-**Tried.** A rest that shows more sun puts the discharge before it in doubt. That needs a later record to carry it, and takes back no `met`.
+**Fix.** `Headroom` is sure only of a power that the AC terminals and the site have lately been seen to give. A charge is in doubt as far as the site would export more than at its last rest.
+A discharge that stands at its own peak is lowered a little, and is sure while it stays below that peak. With no believed site meter, a load in the sun is in doubt. See [the decision](../decisions/unseen-ceilings.md), which also has what no agent can see.
 
-**Not tried.** Brief steps of the setpoint under load, which would show a sun that is held down by a discharge.
+**Tried.** Doubting a return to the peak only if the sun brought it. A real node raised the setpoint by just what had been taken off, and one `met` was still false.
 
-**Test.** `CurtailedSunTest`, two that are expected to fail.
+**Cost.** A hybrid that does not follow its house gives 50 W less, or 0.5% of its rating, under a steady discharge in the sun. Under a charge it rests whenever an exporting site's house draws 300 W less. With `--own-control none` and no site meter it proves nothing in the sun.
+
+**Test.** `FeedInLimitTest`, and the last two of `CurtailedSunTest`.

@@ -1,11 +1,13 @@
-# S23: A report during a late step of the battery states no doubt (open)
+# S23: A report during a late step of the battery stated no doubt
 
 Found by: a tester of the fix of [S15](S15-spike-of-the-site-meter.md), which caused it.
 
-**Showed.** That fix came with a change to `BusySiteTest`, which then skipped each report within 300 ms of a step of the battery. The former check, put back, fails in one of its six cases: a report is 560 W off, and states no doubt.
+**Showed.** That fix came with a change to `BusySiteTest`, which then skipped each report within 300 ms of a step of the battery. The former check, put back, failed in one of its six cases: a report was 560 W off, and stated no doubt.
 
-**Cause.** The battery now answers a step of its house 1.2 s later, which is past the former check's second of grace. The report is made 100 to 200 ms after that answer, and does not show it yet.
+**Cause.** The battery answers a step of its house 1.2 s later. A report that is made 100 to 200 ms after that answer does not show it yet.
 
-**Not chosen.** Undoing S15, by which a wrong reading reversed the battery.
+**Fix.** What the battery was lately asked for its house's sake is in doubt until the reading shows it (`HouseSteps.unshownWatts`).
 
-**Test.** `BusySiteTest.alsoIfTheAgentFollowsTheHouse`. The other five cases pass the former check beside it.
+**Cost.** None to proofs or pay: such a reading is off its setpoint anyway, and records are not touched.
+
+**Test.** `BusySiteTest.soIsAReportDuringAStepOfTheBatteryASecondAfterTheHouses`.

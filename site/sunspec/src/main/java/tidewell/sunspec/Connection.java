@@ -58,7 +58,7 @@ final class Connection {
         }
         if (!resting && !site.signIsSure() && mayPass(askedWatts - baselineWatts, meterWatts, site.slackWatts() / 2)) {
             heldBeyond = true;
-            site.forgetSign();
+            site.questionSign();
         }
     }
 

@@ -8,7 +8,7 @@ import java.util.DoubleSummaryStatistics;
  */
 final class Curtailment {
     /** Less is the registers' noise. */
-    private static final double NOISE_WATTS = 20;
+    static final double NOISE_WATTS = 20;
 
     /** A limit on feeding in moves with the house, and no register shows it. */
     private static final long CEILING_MILLIS = 300_000;
@@ -95,6 +95,7 @@ final class Curtailment {
         double sunWatts = acWatts - batteryWatts;
         boolean mayHide = !acIsHeld && loadWatts > NOISE_WATTS;
         boolean mayBeAtACeiling = sunChangeWatts > Math.max(slackWatts, lossesWatts)
+                || (restSunWatts() > slackWatts && sunWatts < slackWatts / 2 + lossesWatts && tradedWatts > 0)
                 || (sunWatts > slackWatts && acWatts > ceilingWatts() - slackWatts / 2);
         hiddenWatts = mayHide && mayBeAtACeiling ? loadWatts : 0;
 
@@ -165,6 +166,10 @@ final class Curtailment {
         // The room that is left lets a rising sun show.
         double roomWatts = (acIsHeld ? foundCeilingWatts : ceilingWatts) - slackWatts - restAcWatts;
         return Math.min(batteryWatts, Math.max(0, restBatteryWatts + Math.max(0, roomWatts)));
+    }
+
+    boolean restedInTheSun() {
+        return restSunWatts() > slackWatts;
     }
 
     private double ceilingWatts() {

@@ -46,6 +46,16 @@ final class HouseSteps {
         return Math.abs(watts) > LEAST_SHARE * ratedWatts ? Math.rint(watts / stepWatts) * stepWatts : 0;
     }
 
+    /** How far the battery may have followed its house since this delivery was read. It has no sign. */
+    double unshownWatts(double deliveredWatts, double baselineWatts, double ratedWatts, long sinceMillis) {
+        double watts = Math.abs(within(
+                lately.getLast().setpointWatts() - deliveredWatts,
+                lately.stream()
+                        .filter(asked -> asked.millis() >= sinceMillis)
+                        .mapToDouble(asked -> baselineWatts - asked.baselineWatts())));
+        return watts > Setpoint.FOLLOW_SHARE * ratedWatts ? watts : 0;
+    }
+
     /** The nearest to this from zero to any of those. */
     static double within(double watts, DoubleStream others) {
         var range = DoubleStream.concat(DoubleStream.of(0), others).summaryStatistics();

@@ -22,6 +22,8 @@ final class MeterTrial {
     /** The step under trial began under load, where only a clear sign counts. */
     private boolean checking;
 
+    private boolean questioned;
+
     private double levelWatts;
     private long levelSinceMillis;
 
@@ -38,9 +40,14 @@ final class MeterTrial {
         return Math.abs(score) > 1;
     }
 
-    void forget() {
-        score = 0;
-        open = false;
+    /** The load is about to end. The sign is forgotten unless that step shows it again. */
+    void question(double watts, double meterWatts, long nowMillis) {
+        if (score == 0) {
+            open = false;
+        } else if (!questioned) {
+            questioned = true;
+            begin(watts, meterWatts, true, nowMillis);
+        }
     }
 
     /** @param atRest no setpoint shows in these readings */
@@ -48,6 +55,10 @@ final class MeterTrial {
         if (Math.abs(watts - levelWatts) > MATCH_SHARE * tellingWatts) {
             levelWatts = watts;
             levelSinceMillis = nowMillis;
+        }
+        if (questioned && atRest) {
+            questioned = false;
+            score = isSure() ? score : 0;
         }
         if (atRest || (!open && score == 0)) {
             begin(watts, meterWatts, false, nowMillis);

@@ -18,9 +18,17 @@ final class OwnControl {
     private static final double SLACK_SHARE = 0.02;
 
     private static final double LEAST_SLACK_WATTS = 100;
+    private static final int NUDGES_OF_A_SLACK = 4;
     private static final int SLACKS_OF_A_STEP = 3;
 
     private record Seen(double watts, long millis) {}
+
+    /** Readings with no setpoint in them, which give the house once the meter's sign is known. */
+    private record Rest(double steeredWatts, double meterWatts) {
+        double houseWatts(int importSign) {
+            return steeredWatts + importSign * meterWatts;
+        }
+    }
 
     private final long windowMillis;
     private final MeterTrial trial;
@@ -28,10 +36,12 @@ final class OwnControl {
     private final Word word;
     private final Median latest = new Median(3);
     private final Median atRest = new Median(Delivery.BASELINE_READINGS);
+    private final Median steeredAtRest = new Median(Delivery.BASELINE_READINGS);
     private final Standing register = new Standing();
     /** The steered power that was read or asked for, as far back as the meter may lag. */
     private final Deque<Seen> lately = new ArrayDeque<>();
 
+    /** The least and the most that the house can have been by each reading, as far back as a wrong one lasts. */
     private final Deque<Seen> houseLately = new ArrayDeque<>();
 
     private boolean sawAHouse;
@@ -42,9 +52,8 @@ final class OwnControl {
     private long seenMillis;
     private long shownSinceMillis;
 
-    // The last readings at rest, which give the house once the meter's sign is known.
-    private double fromWatts;
-    private double fromMeterWatts = Double.NaN;
+    private Rest newestRest = new Rest(0, Double.NaN);
+    private Rest usualRest = newestRest;
     private double houseWatts = Double.NaN;
 
     /** The house, as far as it has shown for longer than one wrong reading does. Only this steers. */
@@ -70,6 +79,7 @@ final class OwnControl {
         seenMillis = nowMillis;
         if (Double.isNaN(shownWatts) || !resting) {
             atRest.clear();
+            steeredAtRest.clear();
         }
         if (Double.isNaN(shownWatts)) {
             latest.clear();
@@ -121,29 +131,48 @@ final class OwnControl {
             return;
         }
         houseLately.removeIf(seen -> seen.millis() < nowMillis - Delivery.ASTRAY_MILLIS);
-        shownSinceMillis = houseLately.isEmpty() ? nowMillis : shownSinceMillis;
         int signBefore = trial.importSign();
         trial.see(watts, meterWatts, stepWatts(), resting, nowMillis);
         if (resting) {
-            fromWatts = watts;
-            fromMeterWatts = meterWatts;
+            newestRest = new Rest(watts, meterWatts);
+            double usualWatts = steeredAtRest.with(watts).orElse(watts);
+            usualRest = Double.isNaN(restMeterWatts) ? usualRest : new Rest(usualWatts, restMeterWatts);
         }
         if (signBefore != trial.importSign() || Double.isNaN(lastingHouseWatts)) {
-            houseWatts = lastingHouseWatts = fromWatts + trial.importSign() * fromMeterWatts;
-        } else if (resting || showsItsHouse()) {
-            var range = lately.stream().mapToDouble(Seen::watts).summaryStatistics();
-            double leastWatts = range.getMin() + importWatts();
-            double mostWatts = range.getMax() + importWatts();
-            houseWatts = Math.clamp(houseWatts, leastWatts, mostWatts);
-            if (lastingHouseWatts < leastWatts || lastingHouseWatts > mostWatts) {
-                var agreed = houseLately.stream().mapToDouble(Seen::watts).summaryStatistics();
-                agreed.accept(nowMillis - shownSinceMillis < Delivery.ASTRAY_MILLIS ? lastingHouseWatts : houseWatts);
-                lastingHouseWatts = Math.clamp(lastingHouseWatts, agreed.getMin(), agreed.getMax());
+            lastingHouseWatts = usualRest.houseWatts(trial.importSign());
+            houseWatts = Double.isNaN(lastingHouseWatts) ? Double.NaN : newestRest.houseWatts(trial.importSign());
+            houseLately.clear();
+        }
+        if (resting || showsItsHouse()) {
+            followTheHouse(nowMillis);
+        }
+    }
+
+    private void followTheHouse(long nowMillis) {
+        var range = lately.stream().mapToDouble(Seen::watts).summaryStatistics();
+        double leastWatts = range.getMin() + importWatts();
+        double mostWatts = range.getMax() + importWatts();
+        houseWatts = Math.clamp(houseWatts, leastWatts, mostWatts);
+        shownSinceMillis = houseLately.isEmpty() ? nowMillis : shownSinceMillis;
+        houseLately.add(new Seen(leastWatts, nowMillis));
+        houseLately.add(new Seen(mostWatts, nowMillis));
+        if (nowMillis - shownSinceMillis >= Delivery.ASTRAY_MILLIS) {
+            var possible = houseLately.stream().mapToDouble(Seen::watts).summaryStatistics();
+            double agreedWatts = Math.clamp(lastingHouseWatts, possible.getMin(), possible.getMax());
+            if (agreedWatts != lastingHouseWatts) {
+                // The nearest of a dozen readings falls short by any nudge among them.
+                double nudgeWatts = slackWatts / NUDGES_OF_A_SLACK;
+                lastingHouseWatts = Math.clamp(houseWatts, agreedWatts - nudgeWatts, agreedWatts + nudgeWatts);
             }
         }
-        if (!Double.isNaN(houseWatts)) {
-            houseLately.add(new Seen(houseWatts, nowMillis));
-        }
+    }
+
+    /** Empty unless the meter shows the house. */
+    Optional<Headroom.Export> export() {
+        return showsItsHouse()
+                ? Optional.of(new Headroom.Export(
+                        -importWatts(), steeredWatts - houseWatts, -trial.importSign() * usualRest.meterWatts()))
+                : Optional.empty();
     }
 
     private double importWatts() {
@@ -163,8 +192,8 @@ final class OwnControl {
         return trial.isSure();
     }
 
-    void forgetSign() {
-        trial.forget();
+    void questionSign() {
+        trial.question(steeredWatts, meterWatts, seenMillis);
     }
 
     /** The least change of power that tells anything. */

@@ -5,7 +5,7 @@ final class Setpoint {
     /** A house is followed no more often than this, and only for changes of this share of the rating. */
     private static final long FOLLOW_MILLIS = 500;
 
-    private static final double FOLLOW_SHARE = 0.004;
+    static final double FOLLOW_SHARE = 0.004;
 
     /** Of the rating. A setpoint that passes its site's limit by more, and cannot be changed, is ended. */
     private static final double EXCESS_SHARE = 0.02;

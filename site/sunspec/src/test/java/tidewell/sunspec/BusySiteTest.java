@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidewell.testkit.ExpectedToFail;
 
 /**
  * Ten minutes in which the house steps about every 20 s and the setpoint with each command, with a rest of 20 s in every
@@ -55,18 +53,19 @@ class BusySiteTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"follows, false", "idle, true", "by the clock, true", "takes the surplus, true", "shaves peaks, true"})
+    @CsvSource({
+        "follows, false",
+        "follows, true",
+        "idle, true",
+        "by the clock, true",
+        "takes the surplus, true",
+        "shaves peaks, true"
+    })
     void soIsAReportDuringAStepOfTheBatteryASecondAfterTheHouses(String kind, boolean metered) {
         for (int seed = 1; seed <= SEEDS; seed++) {
             var device = new ModelledInverter();
             play(device, site(device, kind, metered), new Random(seed), true);
         }
-    }
-
-    @Test
-    @ExpectedToFail("S23")
-    void alsoIfTheAgentFollowsTheHouse() {
-        soIsAReportDuringAStepOfTheBatteryASecondAfterTheHouses("follows", true);
     }
 
     private static ModelledSite site(ModelledInverter device, String kind, boolean metered) {

@@ -11,7 +11,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import tidewell.sunspec.Options.Control;
-import tidewell.testkit.ExpectedToFail;
 
 /** A site with limits on what it gives the grid and takes from it. They are judged by its true power. */
 class ConnectionTest {
@@ -122,7 +121,6 @@ class ConnectionTest {
     }
 
     @Test
-    @ExpectedToFail("S24")
     void anOvenEndsNoSmallLoad() {
         site.control = _ -> 0;
         Bench bench = limited(1_500, 9_000, false, Control.NONE);

@@ -7,7 +7,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidewell.testkit.ExpectedToFail;
 
 /** An idle 5 kW hybrid that turns its sun down at a ceiling. True delivery is its AC power, less what that would have been. */
 class CurtailedSunTest {
@@ -117,7 +116,6 @@ class CurtailedSunTest {
     }
 
     @Test
-    @ExpectedToFail("S22")
     void andSoDoesASunThatHasGoneAgainByThen() {
         Bench bench = under(3_000, 1_500);
         bench.keep(1_500, 4_000);
@@ -129,7 +127,6 @@ class CurtailedSunTest {
     }
 
     @Test
-    @ExpectedToFail("S22")
     void aCeilingThatFallsToTheAcPowerOfAChargeIsNoticed() {
         Bench bench = under(5_000, 4_000);
         keepTrue(bench, -2_000, 10);

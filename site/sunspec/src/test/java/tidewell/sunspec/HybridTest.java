@@ -92,8 +92,18 @@ class HybridTest {
         device.addPorts(1);
         device.sunWatts = 2_000;
         device.showsSun = device.setpointHasSun = true;
+        if (watts < 0) {
+            new ModelledSite(device).control = _ -> 0;
+        }
         var bench = new Bench(device, null, new Options(5_000, true, false, Options.Control.NONE));
         bench.pass(8_000);
+        if (watts < 0) {
+            // A charge in the sun needs a believed site meter. The step for that teaches only the least loss.
+            device.lossShare = 0.02;
+            bench.keep(-400, 2_000);
+            bench.pass(14_000);
+            device.lossShare = lossShare;
+        }
         bench.keep(watts, 120_000);
 
         bench.assertTruthWithinDoubt(0);

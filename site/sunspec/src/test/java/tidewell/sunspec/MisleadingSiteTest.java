@@ -86,14 +86,42 @@ class MisleadingSiteTest {
         Bench bench = followed(3_500);
         bench.keep(2_000, 4_000);
         bench.pass(14_000);
-        site.meter = (_, _) -> -20_000;
-        bench.pass(500);
-        bench.command(2_000, 4_000);
-        bench.pass(500);
-        site.meter = (house, inverter) -> house - inverter;
+        beginUnderAWrongReading(bench, 2_000, -20_000);
         bench.keep(2_000, 4_000);
 
         assertThat(bench.latestBatteryWatts(4_400)).allMatch(watts -> Math.abs(watts - 2_400) < 40);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2000, -20000, 350", "-2000, 20000, 450"})
+    void norDoesItOnceTheHouseMovesALittleItsWay(int watts, int wrongWatts, int houseWatts) {
+        Bench bench = followed(3_500);
+        bench.keep(watts, 4_000);
+        bench.pass(40_000);
+        beginUnderAWrongReading(bench, watts, wrongWatts);
+        bench.pass(1_000);
+        site.houseWatts = houseWatts;
+        bench.keep(watts, 4_000);
+
+        assertThat(bench.latestBatteryWatts(5_000)).allMatch(each -> Math.abs(each - watts - 400) < 90);
+    }
+
+    @Test
+    void norWhenALaterStepShowsTheMetersSign() {
+        Bench bench = followed(3_500);
+        beginUnderAWrongReading(bench, 1_000, -20_000);
+        bench.keep(1_000, 8_000);
+        bench.keep(2_000, 6_000);
+
+        assertThat(bench.latestBatteryWatts(5_800)).allMatch(watts -> Math.abs(watts - 2_400) < 40);
+    }
+
+    private void beginUnderAWrongReading(Bench bench, int watts, int wrongWatts) {
+        site.meter = (_, _) -> wrongWatts;
+        bench.pass(500);
+        bench.command(watts, 4_000);
+        bench.pass(500);
+        site.meter = (house, inverter) -> house - inverter;
     }
 
     @Test
