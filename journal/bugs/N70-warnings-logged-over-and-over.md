@@ -1,11 +1,17 @@
-# N70: After a cut of four hours, warnings are logged over and over (open)
+# N70: After a cut of four hours, warnings were logged over and over
 
 Found by: a reader of the design, on real processes.
 
 **Showed.** A node came back with 4,096 kept warnings. Its file stayed, and the pool's log grew by about 60 KB a second.
 
-**Cause.** Whether a warning is logged is read from a cache of as many keys. One new notice pushes out the first, which is then new again and pushes out the next.
+**Cause.** Whether a warning is logged was read from a cache of as many keys. One new notice pushed out the first, which was then new again and pushed out the next.
 
-**Not yet tried.** Hand them over in small pieces, and forget each once its commit is seen.
+**Fix.** A hand-over has its own list of what it waits for, which only commits shorten. Files go in pieces of 1,024, one for each pool at a time. The same mistake had three more forms:
 
-**Test.** `LateWarningsTest.theMostThatANodeKeepsAreDoneWithOnceTheyAreLogged`.
+- A warning that memory had dropped counted as logged, and left the file too. So a longer cut lost its first hours. Files now fill up one after another, and none is written again once it is full.
+- A replica that had skipped a warning's entry by a snapshot offered it each second, unanswered. It is now told that the log is done with it.
+- A write that failed counted as written, and one failed read barred a file until a restart. Both are tried again.
+
+**Test.** `LateWarningsTest`, `WarningsComeToRestTest`.
+
+**Cost.** One more kind of message. `notices/` can grow to 1,024 files, which is eleven days of a cut with up to 32 pools. Beyond that a node keeps only each pool's newest 2,048 warnings, in memory.

@@ -1,11 +1,15 @@
-# N72: A void warning is recorded under another target's epoch (open)
+# N72: A void warning was recorded under another target's epoch
 
 Found by: a reader of the design, on real processes.
 
-**Showed.** After a cut of over 2,048 targets, a warning for one that was never accepted stood in the record under another's epoch. If the epoch went to an order, no long cut is needed.
+**Showed.** After a cut of over 2,048 targets, a warning for one that was never accepted stood in the record under another's epoch. If the epoch went to an order, no long cut was needed.
 
-**Cause.** An unknown `seq` is taken for the same one.
+**Cause.** An unknown `seq` was taken for the same one.
 
-**Not yet tried.** Put the proposal's token into the warning, and compare it with the one that committed the epoch.
+**Fix.** A warning of an epoch that is not yet committed carries the token of its proposal, and replicas keep the first epoch of each of the last 1,024 coordinators. It is recorded only if its `seq` or its token is known to be the epoch's.
 
-**Test.** `LateWarningsTest.oneOfATargetThatWasNeverAcceptedIsNotRecordedUnderAnotherEpoch`.
+Dropping whatever is forgotten would have lost the warning of a follower that was cut off between a proposal and its commit.
+
+**Test.** `LateWarningsTest`.
+
+**Cost.** A few bytes in each snapshot for each coordinator. If a lost proposal's `seq` was accepted again under the same epoch, its warning is dropped after such a long cut.

@@ -51,6 +51,35 @@ class StageTest {
                 .noneMatch(child -> child.info().commandLine().orElse("").contains("-Xmn32m"));
     }
 
+    @Test
+    void norWhenItsProcessIsToldToStop(@TempDir Path temporary) throws Exception {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Endless.class.getName(),
+                        temporary.toString())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try {
+            DrillFailure.unlessSupplied(PATIENCE, () -> unless(isSetUp(temporary), "no node has started"));
+        } finally {
+            process.destroy();
+            process.waitFor();
+        }
+
+        assertThat(temporary).isEmptyDirectory();
+    }
+
+    static final class Endless {
+        private Endless() {}
+
+        public static void main(String[] args) throws Exception {
+            new Stage(Path.of(args[0])).play(false, _ -> false, new CompletableFuture<>());
+        }
+    }
+
     private static List<Path> folders(Path temporary) {
         return Stream.of(temporary.toFile().list()).map(temporary::resolve).toList();
     }

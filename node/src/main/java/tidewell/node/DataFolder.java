@@ -2,13 +2,13 @@ package tidewell.node;
 
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidewell.input.CheckedLines;
 import tidewell.input.Durable;
 import tidewell.input.FolderLock;
 import tidewell.input.InputException;
@@ -86,11 +86,10 @@ final class DataFolder implements AutoCloseable {
         if (Files.exists(path.resolve(LABEL)) && intactLabel(path).isEmpty()) {
             LOG.warn("{} was damaged, and is written anew: check the disk", path.resolve(LABEL));
         }
-        Path draft = path.resolve(LABEL + ".new");
         try {
-            Durable.write(draft, label(config).getBytes(StandardCharsets.UTF_8), path.resolve(LABEL));
+            CheckedLines.write(path.resolve(LABEL), List.of(label(config)));
         } catch (IOException problem) {
-            throw TextFiles.unwritable(draft, problem);
+            throw TextFiles.unwritable(path.resolve(LABEL + ".new"), problem);
         }
     }
 
@@ -101,21 +100,15 @@ final class DataFolder implements AutoCloseable {
 
     private static String label(NodeConfig config) {
         String cluster = "'" + config.cluster() + "'";
-        return sealed("{format: " + FORMAT + ", cluster: " + cluster + ", node: "
-                + config.self().id() + "}");
+        return "{format: " + FORMAT + ", cluster: " + cluster + ", node: "
+                + config.self().id() + "}";
     }
 
-    /** One line of YAML, and its checksum as a comment. Every format keeps this frame. */
-    static String sealed(String line) {
-        var checksum = new CRC32C();
-        checksum.update(line.getBytes(StandardCharsets.UTF_8));
-        return line + "\n# crc32c " + Long.toHexString(checksum.getValue()) + "\n";
-    }
-
+    /** One checked line of YAML. Every format keeps this frame. */
     private static Optional<String> intactLabel(Path path) {
         try {
-            String text = Files.readString(path.resolve(LABEL));
-            return text.lines().findFirst().map(DataFolder::sealed).filter(text::equals);
+            var lines = CheckedLines.of(Files.readAllBytes(path.resolve(LABEL)));
+            return lines.sound().stream().findFirst().filter(_ -> lines.whole());
         } catch (IOException missingOrDamaged) {
             return Optional.empty();
         }

@@ -55,7 +55,7 @@ public final class Node implements AutoCloseable {
     private final Router router = new Router();
     private final Parts parts = new Parts();
 
-    private @Nullable HostedPools pools;
+    private @Nullable NodeCore started;
 
     private Node(NodeConfig config, Machine machine) {
         this.config = config;
@@ -79,7 +79,11 @@ public final class Node implements AutoCloseable {
     }
 
     HostedPools pools() {
-        return Objects.requireNonNull(pools);
+        return core().pools();
+    }
+
+    NodeCore core() {
+        return Objects.requireNonNull(started);
     }
 
     List<Router.Route> routes() {
@@ -107,7 +111,7 @@ public final class Node implements AutoCloseable {
 
         NodeCore core = parts.own(new NodeCore(
                 config, new NodeCore.Shell(machine, clock, peers, tally, failures, credentials, mqtt::links)));
-        pools = core.pools();
+        started = core;
         Catalog catalog = core.catalog();
         Calls calls = core.calls();
         peers.paceBy(core.pools().pace());

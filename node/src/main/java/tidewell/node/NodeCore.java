@@ -55,6 +55,7 @@ import tidewell.node.runtime.Machine;
 import tidewell.node.runtime.OwnedLoop;
 import tidewell.node.runtime.Tally;
 import tidewell.node.runtime.TaskFailures;
+import tidewell.protocol.Background;
 import tidewell.protocol.Loop;
 import tidewell.settlement.Archive;
 import tidewell.web.Router;
@@ -164,7 +165,8 @@ public final class NodeCore implements AutoCloseable {
         new Timers(this::watchdogs, clock, parts.own(shell.machine().worker("timers"))).keepTicking();
         Loop warnings = parts.own(shell.machine().worker("warnings"));
         new WarningKeeper(KeptWarnings.of(premises), pools, clock).keepWriting(warnings);
-        new WarningCourier(KeptWarnings.of(premises), pools, calls, this::replicasOf).keepOffering(warnings);
+        WarningCourier.of(KeptWarnings.of(premises), pools, calls, this::replicasOf, clock)
+                .keepOffering(warnings);
         new AlarmRoute(this::alarms, clock, streams, informed).mount(router);
         new ConditionRoute(pools, streams).mount(router);
         new OnCallRoutes(selfCheck, pools, catalog, calls, clock).mount(router, deskTime);
@@ -199,11 +201,11 @@ public final class NodeCore implements AutoCloseable {
         return catalog().directory().nodes().stream().map(NodeAddress::id).toList();
     }
 
-    /** It stops with the core. */
+    /** It stops with the core, and not before. */
     Loop loop(String task) {
         OwnedLoop loop = shell.machine().loop(task);
         parts.own(() -> loop.stop(() -> {}));
-        return loop;
+        return Background.enduring(task, loop);
     }
 
     private boolean sheds(Strain.Work work) {

@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidewell.input.Durable;
+import tidewell.input.CheckedLines;
 import tidewell.web.identity.Distrust;
 import tidewell.web.identity.Revocation;
 
@@ -20,6 +20,7 @@ import tidewell.web.identity.Revocation;
 final class RevokedSerials {
     private static final String FILE = "revoked.txt";
     private static final String HEADER = "tidewell-revoked 2";
+    private static final String UNCHECKED_HEADER = "tidewell-revoked 1\n";
     private static final String CONFINED = "confined ";
     private static final Logger LOG = LoggerFactory.getLogger(RevokedSerials.class);
 
@@ -30,8 +31,7 @@ final class RevokedSerials {
     RevokedSerials(Path data) {
         file = data.resolve(FILE);
         try {
-            List<String> lines = Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
-            outdated = !lines.isEmpty() && !lines.contains(HEADER);
+            List<String> lines = Files.exists(file) ? read(Files.readAllBytes(file)) : List.of();
             stored = new Distrust(
                     lines.stream()
                             .flatMap(line -> Revocation.parse(line).stream())
@@ -45,6 +45,19 @@ final class RevokedSerials {
         }
     }
 
+    private List<String> read(byte[] bytes) {
+        var lines = CheckedLines.of(bytes);
+        outdated = !lines.whole();
+        String text = new String(bytes, StandardCharsets.ISO_8859_1);
+        if (lines.sound().isEmpty() && text.startsWith(UNCHECKED_HEADER)) {
+            return text.lines().toList();
+        }
+        if (!lines.whole()) {
+            LOG.warn("{} is damaged: check the disk. What it has lost must come from crl.pem or other nodes", file);
+        }
+        return lines.sound();
+    }
+
     Distrust stored() {
         return stored;
     }
@@ -53,14 +66,12 @@ final class RevokedSerials {
         if (distrust.equals(stored) && !outdated) {
             return;
         }
-        String text = Stream.concat(
+        Stream<String> lines = Stream.concat(
                         distrust.revoked().stream().map(Revocation::toString),
                         distrust.confined().stream().map(key -> CONFINED + key))
-                .sorted()
-                .map(line -> line + "\n")
-                .collect(Collectors.joining("", HEADER + "\n", ""));
+                .sorted();
         try {
-            Durable.write(file.resolveSibling(FILE + ".new"), text.getBytes(StandardCharsets.US_ASCII), file);
+            CheckedLines.write(file, Stream.concat(Stream.of(HEADER), lines).toList());
             stored = distrust;
             outdated = false;
         } catch (IOException problem) {

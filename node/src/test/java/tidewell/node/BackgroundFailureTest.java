@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.node.runtime.SerialLoop;
 import tidewell.protocol.Background;
+import tidewell.protocol.Loop;
 import tidewell.web.Json;
 
 class BackgroundFailureTest {
@@ -40,6 +41,21 @@ class BackgroundFailureTest {
                             "(worker): java.lang.IllegalStateException: in a thread",
                             "(a loop): java.lang.IllegalStateException: in a loop",
                             "(a future): java.lang.IllegalStateException: in a future");
+        }
+    }
+
+    @Test
+    void aRoundThatFailsDoesNotEndANodesLoop(@TempDir Path folder) throws Exception {
+        try (var cluster = new TestCluster(folder, 1, null)) {
+            cluster.start(0);
+            Loop loop = cluster.node(0).core().loop("a poll");
+            var next = new CountDownLatch(1);
+
+            loop.execute(() -> fail("in a round"));
+            loop.execute(next::countDown);
+
+            assertThat(next.await(30, TimeUnit.SECONDS)).as("the next round").isTrue();
+            assertThat(criticalFindings(cluster)).singleElement().asString().contains("(a poll)");
         }
     }
 

@@ -10,16 +10,18 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tidewell.input.CheckedLines;
 
 @Timeout(60)
 class FirstStartTest {
-    private static final String EARLIER_LABEL = DataFolder.sealed("{format: 1, cluster: 'tidewell', node: 0}");
+    private static final String EARLIER_LABEL = CheckedLines.text(List.of("{format: 1, cluster: 'tidewell', node: 0}"));
 
     private final BlockingQueue<String> warnings = new LinkedBlockingQueue<>();
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import tidewell.desk.record.cli.BackupCommand;
 import tidewell.desk.record.cli.RestoreCommand;
+import tidewell.input.CheckedLines;
 import tidewell.input.Folders;
 import tidewell.input.InputException;
 import tidewell.web.NodeClient;
@@ -117,7 +118,8 @@ class RevocationTest {
             cluster.start(0);
 
             assertThatThrownBy(() -> client.get("/v1/health", JsonNode.class)).hasMessageContaining("is revoked");
-            assertThat(stored).hasContent("tidewell-revoked 2\nany:-75bcd15\nany:" + serial);
+            assertThat(stored)
+                    .hasContent(CheckedLines.text(List.of("tidewell-revoked 2", "any:-75bcd15", "any:" + serial)));
         }
     }
 }

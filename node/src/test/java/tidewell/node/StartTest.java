@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidewell.input.CheckedLines;
 import tidewell.input.InputException;
 import tidewell.web.identity.Authority;
 import tidewell.web.identity.Identity;
@@ -88,7 +89,7 @@ class StartTest {
             assertThatThrownBy(() -> cluster.start(1)).hasMessageContaining("is held by another node that is running");
             cluster.stop(0);
             assertThatThrownBy(() -> cluster.start(1)).hasMessageContaining("belongs to node 0");
-            Files.writeString(folder.resolve("data0/label.yaml"), DataFolder.sealed("{format: 4}"));
+            Files.writeString(folder.resolve("data0/label.yaml"), CheckedLines.text(List.of("{format: 4}")));
             assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("has format 4");
         }
     }

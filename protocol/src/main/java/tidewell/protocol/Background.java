@@ -3,6 +3,7 @@ package tidewell.protocol;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 
 /**
  * Makes the failure of work that nobody waits for seen. Executors, timers and futures keep an exception to themselves,
@@ -28,6 +29,28 @@ public final class Background {
                 work.run();
             } catch (RuntimeException | Error cause) {
                 failed(name, cause);
+            }
+        };
+    }
+
+    /** One item's failure keeps no other from its turn. */
+    public static <T> void forEach(String name, Iterable<T> items, Consumer<T> work) {
+        for (T item : items) {
+            task(name, () -> work.accept(item)).run();
+        }
+    }
+
+    /** The same loop, for rounds that each start afresh: one that fails does not end it. */
+    public static Loop enduring(String name, Loop loop) {
+        return new Loop() {
+            @Override
+            public void execute(Runnable work) {
+                loop.execute(task(name, work));
+            }
+
+            @Override
+            public void schedule(Runnable work, long delayMillis) {
+                loop.schedule(task(name, work), delayMillis);
             }
         };
     }

@@ -44,7 +44,7 @@ final class OnlyVoters {
                 ? Optional.empty()
                 : Optional.of(new Wait(
                         "node " + self
-                                + " has restarted with a pool's only replica, and does not start it until the catalog confirms that",
+                                + " has restarted with a pool's only replica, or one whose note in departures/ is damaged, and does not start it until the catalog confirms that",
                         "Bring back the nodes that are down. If that cannot be, and this node's disk was neither replaced nor restored, run `tidewell vouch "
                                 + self + "`.",
                         logs));

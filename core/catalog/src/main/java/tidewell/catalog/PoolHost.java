@@ -9,8 +9,14 @@ import tidewell.protocol.log.Unit;
 
 /** The node, as the catalog steers it. Calls come in order on the catalog's loop, and must not wait for long. */
 public interface PoolHost {
-    /** The version of the catalog by which a log was dropped from this node. */
-    record Departure(long clusterId, long version) {}
+    /** A log was once dropped from this node. */
+    sealed interface Departure {
+        /** No copy of the catalog below this version may start it again. */
+        record Noted(long clusterId, long version) implements Departure {}
+
+        /** It may have been by any version. */
+        record Unreadable() implements Departure {}
+    }
 
     /** Where these nodes are. It comes before any placement that names a new one. */
     void nodes(List<NodeAddress> nodes);
@@ -30,7 +36,7 @@ public interface PoolHost {
     void drop(String pool);
 
     /** Keeps this with the pools' data, before their log is dropped. */
-    void noteDeparture(String pool, Departure departure);
+    void noteDeparture(String pool, Departure.Noted departure);
 
     Optional<Departure> departure(String pool);
 

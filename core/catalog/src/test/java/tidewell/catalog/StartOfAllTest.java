@@ -3,6 +3,7 @@ package tidewell.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +12,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Outcome;
@@ -160,8 +163,9 @@ class StartOfAllTest {
         assertThat(enrol().getProblem()).contains("p0 on node " + other);
     }
 
-    @Test
-    void theNodeThatAReplicaHasLeftDoesNotStartItAnew() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theNodeThatAReplicaHasLeftDoesNotStartItAnew(boolean noteIsDamaged) {
         int former = hostsOfP0().getFirst();
         List<Integer> all = List.of(0, 1, 2, 3);
         List<Runnable> oldDisks = all.stream().map(cluster::copyDisk).toList();
@@ -170,6 +174,9 @@ class StartOfAllTest {
         cluster.run(3_000);
         hostsOfP0().forEach(host -> cluster.logsOnDisk.put(host, List.of("p0")));
         cluster.onlyCatalogsGoBack = true;
+        if (noteIsDamaged) {
+            cluster.departures.put(former, new HashMap<>(Map.of("p0", new PoolHost.Departure.Unreadable())));
+        }
         restart(all, oldDisks);
         cluster.run(3_000);
 

@@ -175,11 +175,6 @@ final class Notices {
 
     /** Passes on, once in a while, each warning of a committed epoch that the log still lacks. */
     void retry(Consumer<Notice> toLog) {
-        outlet.dueForLog(state.last().getEpoch(), this::isOfAnotherTarget).forEach(toLog);
-    }
-
-    /** Its target was never accepted, and the epoch went to another. */
-    private boolean isOfAnotherTarget(Notice notice) {
-        return notice.hasSeq() && state.seqOf(notice.getEpoch()).orElse(notice.getSeq()) != notice.getSeq();
+        outlet.dueForLog(state.last().getEpoch(), state::isOfItsEpoch).forEach(toLog);
     }
 }

@@ -43,6 +43,7 @@ final class OpenTargets {
     /** One target, by the log. */
     static final class Open {
         final Allocation first;
+        final long token;
         final long arrivedMillis;
         Due due;
         /** How much older than it said the target may have been when it reached the first node. */
@@ -59,8 +60,9 @@ final class OpenTargets {
         /** As the timer was last told. It changes no more once the target is committed and past its deadline. */
         Watchdog.@Nullable Owed owed;
 
-        Open(Allocation first, long arrivedMillis, Due due) {
+        Open(Allocation first, long token, long arrivedMillis, Due due) {
             this.first = cut = newest = first.toBuilder().clearSetpoints().build();
+            this.token = token;
             this.arrivedMillis = arrivedMillis;
             this.due = due;
             doubtMillis = first.getOffBeatMs();
@@ -121,7 +123,7 @@ final class OpenTargets {
         this.watchdog = watchdog;
     }
 
-    void appended(Allocation entry, long nowMillis) {
+    void appended(Allocation entry, long token, long nowMillis) {
         Allocation allocation = Timeline.complete(entry, state.settings(), state.last());
         long epoch = allocation.getEpoch();
         // A replica that catches up gets targets near their deadline or past it. Later entries say which are settled.
@@ -133,7 +135,7 @@ final class OpenTargets {
             // An entry that was overwritten may have had this epoch, and later ones.
             byEpoch.tailMap(epoch, true).clear();
             if (allocation.getKeptMs() == 0) {
-                var target = new Open(allocation, nowMillis, dating.of(allocation, nowMillis));
+                var target = new Open(allocation, token, nowMillis, dating.of(allocation, nowMillis));
                 doubtTheOneBefore(target);
                 byEpoch.put(epoch, target);
             }
@@ -147,10 +149,11 @@ final class OpenTargets {
         brief(nowMillis);
     }
 
-    void readBack(Allocation allocation, long nowMillis) {
+    void readBack(Allocation allocation, long token, long nowMillis) {
         closeUnlisted(readBack, allocation);
         if (allocation.getRevision() == 0 && allocation.getKeptMs() == 0) {
-            readBack.put(allocation.getEpoch(), new Open(allocation, nowMillis, dating.of(allocation, nowMillis)));
+            readBack.put(
+                    allocation.getEpoch(), new Open(allocation, token, nowMillis, dating.of(allocation, nowMillis)));
         }
     }
 
@@ -197,16 +200,19 @@ final class OpenTargets {
                 owed.add(its);
             }
         }
-        watchdog.expect(subject(last, state.seqOf(last.getEpoch())), owed, deadlineMillis());
+        watchdog.expect(subject(last, state.seqOf(last.getEpoch()), OptionalLong.empty()), owed, deadlineMillis());
     }
 
     private Watchdog.Owed owed(Open open, long nowMillis) {
         if (nowMillis <= open.latestDeadlineMillis()) {
             open.due = open.due.narrowedBy(dating.of(open.first, open.arrivedMillis));
         }
+        boolean committed = open.epoch() <= state.last().getEpoch();
         return new Watchdog.Owed(
-                subject(open.first, Orders.seqOf(open.first)),
-                open.epoch() <= state.last().getEpoch(),
+                subject(
+                        open.first,
+                        Orders.seqOf(open.first),
+                        committed ? OptionalLong.empty() : OptionalLong.of(open.token)),
                 open.earliestDeadlineMillis(nowMillis),
                 open.latestDeadlineMillis(),
                 open.closesMillis());
@@ -233,9 +239,13 @@ final class OpenTargets {
         return (state.roster().defined() ? state.settings() : Pools.defaults("", 0)).getDeadlineMs();
     }
 
-    private Watchdog.Subject subject(Allocation revision, OptionalLong seq) {
+    private Watchdog.Subject subject(Allocation revision, OptionalLong seq, OptionalLong proposalToken) {
         return new Watchdog.Subject(
-                revision.getEpoch(), seq, Aim.of(revision).watts(), inForce.dueMillis(revision.getEpoch()));
+                revision.getEpoch(),
+                seq,
+                Aim.of(revision).watts(),
+                inForce.dueMillis(revision.getEpoch()),
+                proposalToken);
     }
 
     /** Oldest first. */

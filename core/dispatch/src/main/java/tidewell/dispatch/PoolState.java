@@ -50,6 +50,7 @@ final class PoolState {
     private final IssuedCommands issued = new IssuedCommands();
     private final Reenrolments reenrolments = new Reenrolments();
     private final Retirements retirements = new Retirements();
+    private final EpochTokens tokens = new EpochTokens();
     private final NavigableMap<Long, AcceptedTarget> recentBySeq = new TreeMap<>();
     private final RunningSums recentWatts = new RunningSums(MAX_RECENT_TARGETS);
     private Allocation last = Allocation.getDefaultInstance();
@@ -71,6 +72,9 @@ final class PoolState {
             case NOTICE -> apply(entry.getNotice());
             case LEDGER -> {}
             case KIND_NOT_SET -> throw new IllegalStateException("the log has an entry of a newer release: upgrade");
+        }
+        if (entry.hasAllocation() && entry.getAllocation().getRevision() == 0) {
+            tokens.began(last.getEpoch(), entry.getToken());
         }
     }
 
@@ -325,10 +329,25 @@ final class PoolState {
         return targetOf(epoch).filter(AcceptedTarget::getStored).isPresent();
     }
 
+    /** Whether a notice of a committed epoch is known to speak of what that epoch went to, and not of a lost proposal. */
+    boolean isOfItsEpoch(Notice notice) {
+        long epoch = notice.getEpoch();
+        if (notice.hasProposalToken() && !(notice.hasSeq() && targetOf(epoch).isPresent())) {
+            return tokens.of(epoch).equals(OptionalLong.of(notice.getProposalToken()));
+        }
+        // One with no token was raised after its commit, unless an earlier release has kept it.
+        return !notice.hasSeq()
+                || newestTargetBy(epoch).stream().allMatch(target -> target.getSeq() == notice.getSeq());
+    }
+
     private Optional<AcceptedTarget> targetOf(long epoch) {
+        return newestTargetBy(epoch).filter(target -> target.getEpoch() == epoch);
+    }
+
+    private Optional<AcceptedTarget> newestTargetBy(long epoch) {
         for (AcceptedTarget target : recentBySeq.reversed().values()) {
             if (target.getEpoch() <= epoch) {
-                return Optional.of(target).filter(_ -> target.getEpoch() == epoch);
+                return Optional.of(target);
             }
         }
         return Optional.empty();
@@ -423,6 +442,7 @@ final class PoolState {
         if (order.getNumber() > 0) {
             head.setOrder(order).setOrderIsUntold(orderIsUntold);
         }
+        tokens.addTo(head);
         Arrays.stream(storedThrough).forEach(head::addStoredThrough);
         return Stream.concat(Stream.of(head.build().toByteString()), roster.chunks().stream())
                 .toList();
@@ -458,6 +478,7 @@ final class PoolState {
         Arrays.setAll(storedThrough, head::getStoredThrough);
         records.restore(head.getStoredRuns());
         issued.restore(head.getIssued());
+        tokens.restore(head);
         return chunks.subList(end, chunks.size());
     }
 }

@@ -9,7 +9,6 @@ import tidewell.dispatch.notices.Outlet;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Order;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.VirtualTime;
 
 /** The warnings that a node kept while it was cut off, on their way into the log. */
@@ -22,7 +21,6 @@ class LateWarningsTest {
     }
 
     @Test
-    @ExpectedToFail("N70")
     void theMostThatANodeKeepsAreDoneWithOnceTheyAreLogged() {
         var outlet = new Outlet(0, new VirtualTime(0), _ -> {});
         List<Notice> kept = IntStream.range(0, 4_096)
@@ -37,7 +35,6 @@ class LateWarningsTest {
     }
 
     @Test
-    @ExpectedToFail("N72")
     void oneOfATargetThatWasNeverAcceptedIsNotRecordedUnderAnotherEpoch() {
         var bench = new Bench();
         bench.answer(0, 1, 50_000);
@@ -48,5 +45,63 @@ class LateWarningsTest {
         bench.run(3_000);
 
         assertThat(bench.log()).map(Entry::getNotice).noneMatch(notice -> notice.getSeq() == 2);
+    }
+
+    @Test
+    void norOnceTheTargetThatGotItsEpochIsForgotten() {
+        assertThat(recordedAfterALongCut(true)).isEmpty();
+    }
+
+    @Test
+    void butOneWhoseProposalWasCommittedUnseenIsRecordedHoweverLate() {
+        assertThat(recordedAfterALongCut(false)).isNotEmpty().noneMatch(Notice::hasProposalToken);
+    }
+
+    /** Of node 2's warnings for seq 1. It was cut off between that proposal and its commit. */
+    private static List<Notice> recordedAfterALongCut(boolean proposalIsLost) {
+        var bench = new Bench();
+        bench.committing = false;
+        bench.node(0).offer(1, 10_000, 0);
+        bench.run(10);
+        bench.node(2).cutOff = true;
+        if (proposalIsLost) {
+            bench.loseUncommitted();
+        }
+        bench.elect(1);
+        bench.committing = true;
+        bench.run(5_000);
+        List<Notice> kept = bench.node(2).replica.watchdog().unlogged();
+        bench.node(2).paused = true;
+        assertThat(kept).anyMatch(notice -> notice.getEpoch() == 1 && notice.getSeq() == 1);
+        for (int seq = 2; seq < 2_100; seq++) {
+            assertThat(bench.answer(1, seq, 0)).isInstanceOf(Answer.Accepted.class);
+        }
+        bench.restartFromSnapshot(0);
+        bench.run(1_000);
+
+        bench.node(0).replica.log(kept);
+        bench.run(3_000);
+
+        assertThat(bench.node(0).replica.log(kept)).isTrue();
+        return bench.log().stream()
+                .map(Entry::getNotice)
+                .filter(notice -> notice.getNode() == 2 && notice.getSeq() == 1)
+                .toList();
+    }
+
+    @Test
+    void aReplicaThatSkippedAWarningsEntryByASnapshotStopsOfferingIt() {
+        var bench = new Bench();
+        bench.answer(0, 1, 0);
+        List<Notice> kept = List.of(warning(1, 7).build());
+        bench.node(0).replica.log(kept);
+        bench.run(1_000);
+        bench.restartFromSnapshot(2);
+
+        bench.node(2).replica.log(kept);
+        bench.run(3_000);
+
+        assertThat(bench.node(2).replica.watchdog().unlogged()).doesNotContainAnyElementsOf(kept);
+        assertThat(bench.log()).map(Entry::getNotice).containsOnlyOnceElementsOf(kept);
     }
 }

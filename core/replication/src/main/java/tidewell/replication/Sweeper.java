@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidewell.protocol.Background;
 import tidewell.protocol.Loop;
 
 /** Deletes each shared file that is written no more, once its logs are settled. One log's failure holds up no other. */
@@ -77,6 +78,9 @@ final class Sweeper {
                 failing = true;
                 LOG.warn("a file in {} is kept until its logs can be written: {}", disk, problem.getMessage());
             }
+            return false;
+        } catch (RuntimeException bug) {
+            Background.failed("sweeping " + disk, bug);
             return false;
         }
     }

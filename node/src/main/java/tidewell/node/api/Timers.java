@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.function.Supplier;
 import tidewell.dispatch.notices.Tardiness;
 import tidewell.dispatch.notices.Watchdog;
+import tidewell.protocol.Background;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Loop;
 
@@ -28,7 +29,7 @@ public final class Timers {
                 () -> {
                     keepTicking();
                     long allowanceMillis = tardiness.allowanceMillis();
-                    watchdogs.get().forEach(watchdog -> watchdog.tickBeside(allowanceMillis));
+                    Background.forEach("timers", watchdogs.get(), watchdog -> watchdog.tickBeside(allowanceMillis));
                     tardiness.ticked(clock.nowMillis() - plannedMillis);
                 },
                 EVERY_MILLIS);

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidewell.node.runtime.Machine;
+import tidewell.node.runtime.QuietLog;
 import tidewell.web.Json;
 
 /** Questions from one node to another. A payload is the call's 8-byte id, then JSON. */
@@ -23,6 +24,7 @@ public final class Calls {
 
     private final Peers peers;
     private final Machine machine;
+    private final QuietLog unanswered;
     // A random start keeps a reply to an earlier process from being taken for one to this.
     private final AtomicLong ids;
     private final Map<Long, CompletableFuture<ByteString>> open = new ConcurrentHashMap<>();
@@ -31,6 +33,7 @@ public final class Calls {
 
     public Calls(Peers peers, Machine machine) {
         this.machine = machine;
+        unanswered = new QuietLog(Calls.class, machine.clock());
         ids = new AtomicLong(machine.random().nextLong());
         this.peers = peers;
         peers.on(Part.CALL, this::called);
@@ -99,7 +102,12 @@ public final class Calls {
         if (handler != null) {
             long id = idOf(call);
             var _ = handler.apply(from, call.payload())
-                    .thenAccept(answer -> peers.send(from, new Message(Part.REPLY, call.group(), pack(id, answer))));
+                    .thenAccept(answer -> peers.send(from, new Message(Part.REPLY, call.group(), pack(id, answer))))
+                    .exceptionally(failure -> {
+                        unanswered.warn(
+                                "node " + from + " gets no answer to its call `" + call.group() + "`: " + failure);
+                        return null;
+                    });
         }
     }
 

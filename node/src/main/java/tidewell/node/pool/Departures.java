@@ -5,36 +5,49 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.catalog.PoolHost.Departure;
+import tidewell.input.CheckedLines;
 import tidewell.input.Durable;
 
 /** When each log last left this node. It is kept apart from the catalog's folder, since it is to show that to be old. */
 record Departures(Path folder) {
-    private static final String FORMAT = "1";
+    private static final String FORMAT = "2";
+    private static final Pattern NOTE = Pattern.compile(FORMAT + " (-?\\d+) (\\d+)");
+
+    /** Up to 0.6.0. */
+    private static final Pattern UNCHECKED_FILE = Pattern.compile("1 (-?\\d+) (\\d+)\n");
 
     private static final Logger LOG = LoggerFactory.getLogger(Departures.class);
 
-    void note(String pool, Departure departure) {
-        String text = FORMAT + " " + departure.clusterId() + " " + departure.version() + "\n";
+    void note(String pool, Departure.Noted departure) {
+        String line = FORMAT + " " + departure.clusterId() + " " + departure.version();
         try {
-            Durable.write(Durable.createFolder(folder).resolve(".new"), text.getBytes(US_ASCII), folder.resolve(pool));
+            CheckedLines.write(Durable.createFolder(folder).resolve(pool), List.of(line));
         } catch (IOException problem) {
             LOG.warn("{} has moved away, which could not be noted in {}: {}", pool, folder, problem.toString());
         }
     }
 
-    /** A note that cannot be read must not keep a pool from running. */
     Optional<Departure> of(String pool) {
+        Path file = folder.resolve(pool);
         try {
-            String[] words = Files.readString(folder.resolve(pool)).strip().split(" ", -1);
-            return words.length == 3 && words[0].equals(FORMAT)
-                    ? Optional.of(new Departure(Long.parseLong(words[1]), Long.parseLong(words[2])))
-                    : Optional.empty();
-        } catch (IOException | NumberFormatException missingOrDamaged) {
-            return Optional.empty();
+            byte[] bytes = Files.readAllBytes(file);
+            List<String> sound = CheckedLines.of(bytes).sound();
+            Matcher note = sound.isEmpty()
+                    ? UNCHECKED_FILE.matcher(new String(bytes, US_ASCII))
+                    : NOTE.matcher(sound.getFirst());
+            return Optional.of(
+                    note.matches()
+                            ? new Departure.Noted(Long.parseLong(note.group(1)), Long.parseLong(note.group(2)))
+                            : new Departure.Unreadable());
+        } catch (IOException | NumberFormatException problem) {
+            return Files.exists(file) ? Optional.of(new Departure.Unreadable()) : Optional.empty();
         }
     }
 }

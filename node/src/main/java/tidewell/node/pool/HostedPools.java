@@ -162,7 +162,7 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     }
 
     @Override
-    public void noteDeparture(String pool, Departure departure) {
+    public void noteDeparture(String pool, Departure.Noted departure) {
         departures.note(pool, departure);
     }
 

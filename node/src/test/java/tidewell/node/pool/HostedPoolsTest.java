@@ -1,7 +1,10 @@
 package tidewell.node.pool;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -21,6 +25,7 @@ import tidewell.catalog.Placement;
 import tidewell.catalog.PoolHost;
 import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
+import tidewell.dispatch.PoolReplica;
 import tidewell.dispatch.PoolStatus;
 import tidewell.node.Eventually;
 import tidewell.node.peer.Calls;
@@ -31,8 +36,10 @@ import tidewell.node.runtime.RealMachine;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.Layout;
+import tidewell.protocol.Loop;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Notice;
+import tidewell.replication.Disk;
 import tidewell.settlement.Archive;
 
 @Timeout(90)
@@ -97,6 +104,51 @@ class HostedPoolsTest {
     }
 
     @Test
+    void aStartThatFailsHalfwayFreesTheFolderForTheNext() {
+        var placement =
+                new Placement(Pools.defaults("a", 1), new Layout(1, List.of()), List.of(0), List.of(0), List.of());
+        var closed = new AtomicBoolean();
+        Machine real = premises.machine();
+        Machine watched = proxy(Machine.class, (_, method, arguments) -> {
+            Object result = method.invoke(real, arguments);
+            return result instanceof Disk
+                    ? proxy(Disk.class, (_, call, its) -> {
+                        closed.compareAndSet(false, call.getName().equals("close"));
+                        return call.invoke(result, its);
+                    })
+                    : result;
+        });
+        Loop failing = proxy(Loop.class, (_, _, _) -> {
+            if (StackWalker.getInstance()
+                    .walk(calls -> calls.anyMatch(call -> call.getClassName().equals(PoolReplica.class.getName())
+                            && call.getMethodName().equals("start")))) {
+                throw new IllegalStateException("a bug");
+            }
+            return 0L;
+        });
+        var around =
+                new Premises(0, logs, watched, clock, premises.peers(), premises.archive(), premises.notices(), tally);
+
+        try (var shared = new Logs(premises, List.of(), pools.pace())) {
+            assertThatThrownBy(() -> Replica.start(
+                            around,
+                            shared.commons(),
+                            placement,
+                            logs.resolve("a"),
+                            pools.index("a"),
+                            failing,
+                            () -> {}))
+                    .hasMessage("a bug");
+        }
+
+        assertThat(closed).isTrue();
+    }
+
+    private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+    }
+
+    @Test
     void aStuckReplicasLastWordDoesNotStand() throws Exception {
         HostedPool pool = host("a");
         awaitAccepted(pool, 1, 1);
@@ -151,14 +203,13 @@ class HostedPoolsTest {
                 "it waits", () -> pool.watchdog().orElseThrow().unlogged().contains(warning));
         pools.close();
         var kept = KeptWarnings.of(premises);
-        assertThat(KeptWarnings.parse(Files.readAllBytes(kept.files().getFirst()))
-                        .getOrDefault("a", List.of()))
+        assertThat(KeptWarnings.read(kept.files().getFirst()).byPool().getOrDefault("a", List.of()))
                 .contains(warning);
 
         try (var restarted = new HostedPools(premises, _ -> {})) {
             HostedPool again = host(restarted, "a");
             var calls = new Calls(premises.peers(), premises.machine());
-            new WarningCourier(kept, restarted, calls, _ -> List.of(0)).keepOffering(worker);
+            WarningCourier.of(kept, restarted, calls, _ -> List.of(0), clock).keepOffering(worker);
             Eventually.holds(
                     "it is handed over",
                     () -> again.watchdog().stream()
@@ -190,7 +241,8 @@ class HostedPoolsTest {
             pool.run(replica -> replica.dispatch().log(List.of(warning)));
             Eventually.holds("one file has them all", () -> {
                 var read = new FutureTask<>(() -> kept.files().size() == 1
-                        && KeptWarnings.parse(Files.readAllBytes(kept.files().getFirst()))
+                        && KeptWarnings.read(kept.files().getFirst())
+                                .byPool()
                                 .getOrDefault("a", List.of())
                                 .containsAll(waiting));
                 worker.execute(read);
@@ -201,7 +253,7 @@ class HostedPoolsTest {
 
     @Test
     void aDepartureOutlivesARestart() {
-        var departure = new PoolHost.Departure(-7, 12);
+        var departure = new PoolHost.Departure.Noted(-7, 12);
         pools.noteDeparture("a~1", departure);
 
         try (var restarted = new HostedPools(premises, _ -> {})) {

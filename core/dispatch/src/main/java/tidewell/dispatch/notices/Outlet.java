@@ -1,8 +1,10 @@
 package tidewell.dispatch.notices;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tidewell.protocol.Clock;
@@ -12,6 +14,16 @@ import tidewell.protocol.log.Notice;
 /** Streams each of a pool's notices once, and keeps each warning until the log has it. Any thread may use it. */
 public final class Outlet {
     private static final int MAX_REMEMBERED = 4_096;
+
+    /** Fewer, so that their copies in the node's files are known to be settled when those come. The files have the rest. */
+    private static final int MAX_WAITING = MAX_REMEMBERED / 2;
+
+    /** A hand-over of this many leaves room for the node's own warnings. */
+    public static final int MAX_HANDED_OVER = MAX_WAITING / 2;
+
+    /** Each node has one under way at most. */
+    private static final int MAX_HANDOVERS = 16;
+
     private static final int RETRY_MILLIS = 1_000;
 
     /** What clients drop repeats of. */
@@ -41,15 +53,22 @@ public final class Outlet {
         }
     }
 
+    /**
+     * @param replayed it was only read back from the log
+     * @param settled the log has it, or never will
+     */
+    private record Told(boolean replayed, boolean settled) {}
+
     private record Waiting(Notice notice, long tryMillis) {}
 
     private final int node;
     private final Clock clock;
     private final Consumer<Notice> stream;
 
-    /** Whether each was only read back from the log. */
-    private final SequencedMap<Key, Boolean> told = new LinkedHashMap<>();
+    /** What each hand-over still waits for. {@link #told} may forget a key before its sender asks again. */
+    private final SequencedMap<List<Key>, Set<Key>> handovers = new LinkedHashMap<>();
 
+    private final SequencedMap<Key, Told> told = new LinkedHashMap<>();
     private final SequencedMap<Long, Stage> stageByEpoch = new LinkedHashMap<>();
     private final SequencedMap<Key, Waiting> unlogged = new LinkedHashMap<>();
     private final Restoration restoration = new Restoration();
@@ -89,41 +108,88 @@ public final class Outlet {
     }
 
     private boolean tell(Notice notice, long tryMillis, boolean news) {
-        Boolean twinWasReplayed = told.get(Key.of(notice));
-        if (twinWasReplayed != null && !(news && twinWasReplayed)) {
+        Told twin = told.get(Key.of(notice));
+        if (twin != null && !(news && twin.replayed())) {
             return false;
         }
-        told.put(Key.of(notice), notice.getReplayed());
+        told.put(Key.of(notice), new Told(notice.getReplayed(), twin != null && twin.settled()));
         if (!hasReached(notice.getEpoch(), Stage.after(notice))) {
             stageByEpoch.put(notice.getEpoch(), Stage.after(notice));
         }
-        if (twinWasReplayed == null && !NoticeKinds.isGoodNews(notice.getKind()) && notice.getEpoch() > 0) {
-            unlogged.put(
-                    Key.of(notice),
-                    new Waiting(notice.toBuilder().clearReplayed().build(), tryMillis));
+        if (twin == null && isForTheLog(notice)) {
+            await(notice, tryMillis);
         }
-        for (SequencedMap<?, ?> kept : List.<SequencedMap<?, ?>>of(told, stageByEpoch, unlogged)) {
-            if (kept.size() > MAX_REMEMBERED) {
-                kept.pollFirstEntry();
-            }
-        }
+        trim(told, MAX_REMEMBERED);
+        trim(stageByEpoch, MAX_REMEMBERED);
         if (!notice.getReplayed()) {
             restoration.told(notice, clock.nowMillis());
         }
-        stream.accept(notice);
+        stream.accept(published(notice));
         return true;
+    }
+
+    /** As the stream and the log have it. */
+    public static Notice published(Notice notice) {
+        return notice.hasProposalToken()
+                ? notice.toBuilder().clearProposalToken().build()
+                : notice;
+    }
+
+    private static boolean isForTheLog(Notice notice) {
+        return !NoticeKinds.isGoodNews(notice.getKind()) && notice.getEpoch() > 0;
+    }
+
+    private void await(Notice notice, long tryMillis) {
+        unlogged.putIfAbsent(
+                Key.of(notice), new Waiting(notice.toBuilder().clearReplayed().build(), tryMillis));
+        trim(unlogged, MAX_WAITING);
+    }
+
+    private static void trim(SequencedMap<?, ?> kept, int most) {
+        if (kept.size() > most) {
+            kept.pollFirstEntry();
+        }
     }
 
     /** @param news false for an entry that is read back after a restart */
     public synchronized void logged(Notice notice, boolean news) {
         tell(notice.toBuilder().setReplayed(!news).build());
-        unlogged.remove(Key.of(notice));
+        settled(notice);
+    }
+
+    /** The log has it, or never will. */
+    public synchronized void settled(Notice notice) {
+        Key key = Key.of(notice);
+        unlogged.remove(key);
+        told.computeIfPresent(key, (_, twin) -> new Told(twin.replayed(), true));
+        handovers.values().forEach(awaited -> awaited.remove(key));
+    }
+
+    /** False also if it is forgotten. */
+    public synchronized boolean isSettled(Notice notice) {
+        Told twin = told.get(Key.of(notice));
+        return twin != null && twin.settled();
     }
 
     /** Takes warnings that another replica has streamed, and says whether the log is done with them all. */
     public synchronized boolean log(List<Notice> old) {
-        old.forEach(notice -> tell(notice.toBuilder().setReplayed(true).build()));
-        return old.stream().map(Key::of).noneMatch(unlogged::containsKey);
+        List<Key> keys = old.stream().map(Key::of).toList();
+        Set<Key> awaited = handovers.computeIfAbsent(keys, HashSet::new);
+        old.stream()
+                .filter(notice -> isSettled(notice) || !isForTheLog(notice))
+                .map(Key::of)
+                .forEach(awaited::remove);
+        for (Notice notice : old) {
+            if (awaited.contains(Key.of(notice))) {
+                tell(notice.toBuilder().setReplayed(true).build());
+                await(notice, clock.nowMillis());
+            }
+        }
+        if (awaited.isEmpty()) {
+            handovers.remove(keys);
+        }
+        trim(handovers, MAX_HANDOVERS);
+        return awaited.isEmpty();
     }
 
     /** Whether a target has had any notice for its verdict. */
@@ -149,9 +215,9 @@ public final class Outlet {
      * The warnings to offer to the log now. Each comes once in a while until it is {@link #logged}.
      *
      * @param committedEpoch later ones may yet go to another target
-     * @param isVoid true for one whose epoch did
+     * @param isOfItsEpoch false for one whose epoch did
      */
-    public synchronized List<Notice> dueForLog(long committedEpoch, Predicate<Notice> isVoid) {
+    public synchronized List<Notice> dueForLog(long committedEpoch, Predicate<Notice> isOfItsEpoch) {
         if (unlogged.isEmpty()) {
             return List.of();
         }
@@ -160,9 +226,11 @@ public final class Outlet {
                 .filter(waiting -> waiting.notice().getEpoch() <= committedEpoch && waiting.tryMillis() <= nowMillis)
                 .map(Waiting::notice)
                 .toList();
-        due.forEach(notice -> unlogged.compute(
-                Key.of(notice), (_, _) -> isVoid.test(notice) ? null : new Waiting(notice, nowMillis + RETRY_MILLIS)));
-        return due.stream().filter(isVoid.negate()).toList();
+        due.forEach(notice -> unlogged.put(Key.of(notice), new Waiting(notice, nowMillis + RETRY_MILLIS)));
+        due.stream().filter(isOfItsEpoch.negate()).forEach(this::settled);
+        return due.stream()
+                .filter(notice -> unlogged.containsKey(Key.of(notice)))
+                .toList();
     }
 
     public synchronized List<Notice> unlogged() {

@@ -49,8 +49,10 @@ public final class Watchdog {
      * An epoch, as a notice names it.
      *
      * @param dueMillis empty if it is not known, or if the epoch may yet go to another target
+     * @param proposalToken empty once the epoch is committed
      */
-    public record Subject(long epoch, OptionalLong seq, long watts, OptionalLong dueMillis) {}
+    public record Subject(
+            long epoch, OptionalLong seq, long watts, OptionalLong dueMillis, OptionalLong proposalToken) {}
 
     /**
      * A target that awaits its verdict.
@@ -59,7 +61,11 @@ public final class Watchdog {
      * @param lastMillis the latest
      * @param closesMillis when readings are awaited no longer
      */
-    public record Owed(Subject target, boolean committed, long firstMillis, long lastMillis, long closesMillis) {}
+    public record Owed(Subject target, long firstMillis, long lastMillis, long closesMillis) {
+        public boolean committed() {
+            return target.proposalToken().isEmpty();
+        }
+    }
 
     /** An epoch can go to another target. */
     private record Key(long epoch, OptionalLong seq) {}
@@ -72,7 +78,7 @@ public final class Watchdog {
     private final Map<Key, Boolean> spoken = new HashMap<>();
 
     private final long startedMillis;
-    private Subject newest = new Subject(0, OptionalLong.empty(), 0, OptionalLong.empty());
+    private Subject newest = new Subject(0, OptionalLong.empty(), 0, OptionalLong.empty(), OptionalLong.empty());
     private List<Owed> owed = List.of();
 
     // A target stays owed for half a minute, and is looked at 20 times a second. These spare nearly every look the
@@ -368,6 +374,7 @@ public final class Watchdog {
     private Notice.Builder draft(Subject subject, Notice.Kind kind, long watts, String cause) {
         Notice.Builder draft = outlet.draft(subject.epoch(), kind, watts, cause);
         subject.seq().ifPresent(draft::setSeq);
+        subject.proposalToken().ifPresent(draft::setProposalToken);
         return draft;
     }
 }

@@ -19,6 +19,7 @@ import tidewell.web.HttpException;
 /** Once a quarter-hour, works out the pages of the series for the pools that this node coordinates. Nothing waits for it. */
 public final class Settler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Settler.class);
+    private static final String TASK = "settling the series";
     private static final long LOOK_MILLIS = 20_000;
     private static final long LONGEST_WAIT_SECONDS = 3_600;
 
@@ -48,8 +49,13 @@ public final class Settler implements AutoCloseable {
         if (turn.isDone() && !waits && Settling.ripeUntil(nowSecond) != ripeUntil) {
             ripeUntil = Settling.ripeUntil(nowSecond);
             turn = CompletableFuture.runAsync(
-                    () -> archive.ledSince(nowSecond - Settling.OLDEST_SECONDS).forEach(this::settle), thread);
-            Background.watch("settling the series", turn);
+                    () -> Background.forEach(
+                            TASK,
+                            archive.ledSince(nowSecond - Settling.OLDEST_SECONDS)
+                                    .entrySet(),
+                            pool -> settle(pool.getKey(), pool.getValue())),
+                    thread);
+            Background.watch(TASK, turn);
         }
     }
 
