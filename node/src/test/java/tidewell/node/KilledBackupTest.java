@@ -196,7 +196,7 @@ class KilledBackupTest extends BackupFixture {
         for (String pool : POOLS) {
             epochs.put(pool, target(pool));
         }
-        Eventually.holds("units deliver", () -> units.values().stream().allMatch(LiveUnits::anyHasDelivered));
+        Eventually.holds("units deliver", () -> units.values().stream().allMatch(LiveUnits::anyDelivers));
         return epochs;
     }
 

@@ -27,7 +27,6 @@ final class LiveUnits {
     private final Thread thread;
     private volatile boolean closed;
     private volatile boolean silent;
-    private boolean loaded;
 
     private interface Use {
         void run() throws Exception;
@@ -55,7 +54,6 @@ final class LiveUnits {
             joules = deliveredJoules();
             steeredMillis = nowMillis();
             watts = setpointWatts;
-            loaded |= watts != 0;
         }
 
         @Override
@@ -88,7 +86,6 @@ final class LiveUnits {
         stop();
         sites.values().forEach(site -> site.unit = site.boot());
         silent = false;
-        loaded = false;
     }
 
     /** They close their records, and take no more commands. */
@@ -102,9 +99,8 @@ final class LiveUnits {
         stop();
     }
 
-    /** Since they last booted. The target may have run out again by the time that this is asked. */
-    synchronized boolean anyHasDelivered() {
-        return loaded;
+    synchronized boolean anyDelivers() {
+        return sites.values().stream().anyMatch(site -> site.watts != 0);
     }
 
     /** Of the wanted units that have any. */

@@ -37,6 +37,7 @@ public final class Network {
     final Fiber.Strays strays = new Fiber.Strays();
     private final Map<Integer, Listener> listeners = new TreeMap<>();
     private final Set<Integer> unpowered = new HashSet<>();
+    private final Map<Integer, Integer> powerCuts = new TreeMap<>();
     private final List<Cut> cuts = new ArrayList<>();
     private Weather weather = Weather.LAN;
 
@@ -61,6 +62,11 @@ public final class Network {
     /** Until it next listens, it closes and refuses no connection, and is only silent. */
     public void powerOff(int node) {
         unpowered.add(node);
+        powerCuts.merge(node, 1, Integer::sum);
+    }
+
+    int powerCuts(int node) {
+        return powerCuts.getOrDefault(node, 0);
     }
 
     public boolean hasPower(int node) {

@@ -91,6 +91,7 @@ public final class WebCall {
     private final class ServersEnd implements VirtualServer.Caller {
         private final Program server;
         private final long arrivedMicros;
+        private final int powerCutsBefore = network.powerCuts(node);
 
         ServersEnd(Program server, long arrivedMicros) {
             this.server = server;
@@ -111,6 +112,10 @@ public final class WebCall {
                     ? ByteString.copyFrom(piece.content().nioBuffer())
                     : ByteString.EMPTY;
             toClient(server.life.trueMicros(), () -> {
+                // What a computer has not sent is lost with its power. The client sees only that the connection closes.
+                if (network.powerCuts(node) != powerCutsBefore) {
+                    return;
+                }
                 if (part instanceof HttpResponse response) {
                     status = response.status().code();
                     response.headers().forEach(header -> headers.put(header.getKey(), List.of(header.getValue())));

@@ -50,7 +50,7 @@ final class AlarmChecker {
     private void checkIsTheOnlyOne(Id id, int node, JsonNode event) {
         // Each timer that hears no coordinator has an alarm of its own, whose id is older than its start.
         boolean timers = Instant.parse(event.path("start").asString()).toEpochMilli() > id.startMillis;
-        if (timers || judgedMicros.putIfAbsent(id, town.timeline.nowMicros()) != null || !town.timesAreSure) {
+        if (timers || judgedMicros.putIfAbsent(id, town.timeline.nowMicros()) != null) {
             return;
         }
         town.count("episodes");

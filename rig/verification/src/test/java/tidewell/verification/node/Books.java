@@ -122,6 +122,8 @@ final class Books {
     long limitedMicros = NEVER;
     /** From when it first gave it a unit, or took one away. */
     long unitsChangedMicros = NEVER;
+    /** When the command that created or restored the pool was confirmed. Until then a node need not know it. */
+    long definedMicros = NEVER;
 
     @Nullable
     Tester tester;

@@ -76,7 +76,6 @@ final class Faults {
         menu.addAll(Collections.nCopies(timeline.overloaded ? menu.size() : 0, this::overload));
         timeline.expect(cause -> Drive.FULL.equals(cause.getMessage()));
         timeline.every(500, this::watchTheForgetful);
-        nodes.onStart = () -> town.timesAreSure &= !clockIsWrong;
     }
 
     /** Until {@link #end}. Disks are spared while there may be only one copy of something, as in a restore. */

@@ -1,13 +1,17 @@
 package tidewell.verification.node;
 
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import tidewell.verification.machine.Network;
 import tidewell.verification.world.Check;
 import tidewell.verification.world.Timeline;
 import tools.jackson.databind.JsonNode;
@@ -17,8 +21,12 @@ final class FleetDesk {
     private static final int MOST_POOLS = 3;
     private static final int LONG_KEEP_MILLIS = 300_000;
     private static final String SCHEDULE_OF = "the schedule of ";
+    private static final long END_SECOND = second("2027-03-01T09:00Z");
     private static final int MOST_HOMES = 26;
     private static final String NAMEPLATE = "discharge_kw=10 charge_kw=10 capacity_kwh=20";
+    /** The two that pass say only that a change counts a little later. */
+    private static final Pattern UNEXPECTED_WARNING = Pattern.compile(
+            "warning: (?!pool \\S+ gets its shards once every node runs|[^|]* so it counts only from )");
 
     private final Town town;
     private final Timeline timeline;
@@ -156,6 +164,7 @@ final class FleetDesk {
             confirmed.values().forEach(values -> values.remove("band_pct"));
         }
         require(person.insist("pools apply " + person.save("pools.csv", poolsTable())));
+        books.definedMicros = timeline.nowMicros();
         expectMarketsBands();
         confirmed(books.name)
                 .putAll(Map.of("period_ms", "" + books.periodMillis, "deadline_ms", "" + books.deadlineMillis));
@@ -385,12 +394,23 @@ final class FleetDesk {
         return change(person, "changes of settings", pool, "pools set " + pool + " " + values, values);
     }
 
-    /** A refusal may follow an attempt that took effect unseen, so it leaves these values unknown. */
+    /** A refusal changes nothing. But after an attempt that may have taken effect unseen, it leaves these values unknown. */
     private boolean change(Person person, String kind, String subject, String command, String values) {
         touchedMicros.put(subject, Books.NEVER);
-        boolean done = person.insist(command).done();
+        Person.Result first = person.ask(command);
+        Person.Result last = person.insistAfter(first, command);
+        boolean done = last.done();
+        timeline.require(
+                !done || !UNEXPECTED_WARNING.matcher(last.text()).find(),
+                Check.FLEET,
+                "`%s` was done only with a warning: %s",
+                command,
+                last.text());
         touchedMicros.put(subject, timeline.nowMicros());
         town.count(done ? kind : "changes refused");
+        if (first.refused()) {
+            return false;
+        }
         for (String value : values.isEmpty() ? List.<String>of() : List.of(values.split(" ", -1))) {
             String[] pair = value.split("=", 2);
             confirmed(subject).compute(pair[0], (_, _) -> done ? pair[1] : null);
@@ -407,7 +427,15 @@ final class FleetDesk {
     }
 
     /** Says whether the node gave them all. */
-    boolean checkListings(Person person, int node) {
+    boolean checkListingsAtRest(Person person, int node) {
+        return checkListings(person, node, false);
+    }
+
+    private void checkListings(Person person, int node) {
+        checkListings(person, node, town.pools.size() > 1);
+    }
+
+    private boolean checkListings(Person person, int node, boolean unitsMayMove) {
         var rows = new TreeMap<String, JsonNode>();
         var pools = person.getJson(node, "/v1/pools");
         if (pools.isEmpty()) {
@@ -435,7 +463,7 @@ final class FleetDesk {
             JsonNode row = rows.get(subject);
             // A unit that arrives while the pools are listed in turn may be in none of them.
             boolean shown = row == null
-                    ? town.pools.size() > 1 && !town.pools.containsKey(subject) && values.containsKey("pool")
+                    ? unitsMayMove && !town.pools.containsKey(subject) && values.containsKey("pool")
                     : shows(row, column, value);
             timeline.require(
                     shown,
@@ -450,31 +478,43 @@ final class FleetDesk {
         return true;
     }
 
-    /** Says whether the node gave them. Every row of the desk's reaches to nine o'clock, and one of zero may be left out. */
+    /** Says whether the node gave them. */
     boolean checkSchedules(Person person, int node) {
         Optional<JsonNode> listing = person.getJson(node, "/v1/schedule");
-        listing.ifPresent(all -> town.pools
-                .keySet()
-                .forEach(pool -> confirmed(SCHEDULE_OF + pool).forEach((column, value) -> {
-                    double listed = all.path("schedule")
-                            .valueStream()
-                            .filter(row -> row.path("pool").asString().equals(pool)
-                                    && row.path("until").asString().startsWith("2027-03-01T09:00")
-                                    && row.hasNonNull(column))
-                            .mapToDouble(row -> row.path(column).asDouble())
-                            .findFirst()
-                            .orElse(0);
-                    timeline.require(
-                            listed == Double.parseDouble(value),
-                            Check.FLEET,
-                            "%s=%s of %s was confirmed, and node %d lists %s",
-                            column,
-                            value,
-                            pool,
-                            node,
-                            all);
-                })));
+        listing.ifPresent(all -> town.pools.keySet().forEach(pool -> checkSchedule(pool, node, all)));
         return listing.isPresent();
+    }
+
+    /** At each second from now on. Every row of the desk's reaches to nine o'clock, and one of zero may be left out. */
+    private void checkSchedule(String pool, int node, JsonNode all) {
+        long nowSecond = Math.ceilDiv(Network.START_MICROS + timeline.nowMicros(), 1_000_000);
+        confirmed(SCHEDULE_OF + pool).forEach((column, value) -> {
+            var listedKw = new TreeMap<Long, Double>();
+            for (JsonNode row : all.path("schedule")) {
+                if (row.path("pool").asString().equals(pool) && row.hasNonNull(column)) {
+                    LongStream.range(
+                                    second(row.path("from").asString()),
+                                    second(row.path("until").asString()))
+                            .forEach(second ->
+                                    listedKw.merge(second, row.path(column).asDouble(), Double::sum));
+                }
+            }
+            timeline.require(
+                    LongStream.range(nowSecond, END_SECOND)
+                                    .allMatch(second -> listedKw.getOrDefault(second, 0.0) == Double.parseDouble(value))
+                            && listedKw.tailMap(END_SECOND).values().stream().allMatch(kw -> kw == 0),
+                    Check.FLEET,
+                    "%s=%s of %s was confirmed, and node %d lists %s",
+                    column,
+                    value,
+                    pool,
+                    node,
+                    all);
+        });
+    }
+
+    private static long second(String time) {
+        return OffsetDateTime.parse(time).toEpochSecond();
     }
 
     private static boolean shows(JsonNode row, String column, String value) {

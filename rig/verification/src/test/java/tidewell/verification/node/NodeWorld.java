@@ -198,6 +198,7 @@ public final class NodeWorld {
         grid.forgetSince(archivist.wholeSinceMicros().orElseThrow());
         faults.keepImagesAsRelics();
         town.nodes.loseAll();
+        town.pools.values().forEach(books -> books.definedMicros = Books.NEVER);
         String tables = " --pools " + boss.save("pools.csv", fleet.poolsTable()) + " --units "
                 + boss.save("units.csv", fleet.unitsTable());
         return restore(town.pools.values(), tables, result -> result.done() || givesUpTheRest(result));
@@ -234,11 +235,7 @@ public final class NodeWorld {
         String logs = oneShard ? "p0~" + timeline.random().nextInt(2) : "p0(~.*)?";
         town.did(oneShard ? "restores of one shard" : "restores of one pool", "every replica of " + logs + " is lost");
         town.nodes.loseLogs(logs);
-        return restore(
-                List.of(books),
-                "",
-                result -> result.text().matches(".*pool p0: \\d+ segments.*")
-                        || (oneShard && result.text().contains("pool p0: it has a record of its own")));
+        return restore(List.of(books), "", result -> result.text().matches(".*pool p0: \\d+ segments.*"));
     }
 
     private boolean restore(Collection<Books> lost, String tables, Predicate<Person.Result> worked) {
@@ -262,6 +259,7 @@ public final class NodeWorld {
         }
         var _ = over.thenRun(faults::end);
         boolean restored = inTime(Check.BACKED_UP, "the restore", () -> worked.test(boss.ask(command)));
+        lost.forEach(books -> books.definedMicros = Math.min(books.definedMicros, timeline.nowMicros()));
         over.complete(true);
         town.troubles.add(new Spell(lostMicros, timeline.nowMicros()));
         return restored && inTime(Check.BACKED_UP, "the copying of what was restored", this::allAreWhole);
@@ -390,7 +388,7 @@ public final class NodeWorld {
                 series.checkExport(boss);
             }
         }
-        inTime(Check.RECOVERS, "the refusal of listings", () -> fleet.checkListings(boss, town.nodes.any()));
+        inTime(Check.RECOVERS, "the refusal of listings", () -> fleet.checkListingsAtRest(boss, town.nodes.any()));
         inTime(Check.RECOVERS, "the refusal of schedules", () -> fleet.checkSchedules(boss, town.nodes.any()));
         inTime(Check.BACKED_UP, "the failing of backups", () -> archivist.backUp(boss));
     }

@@ -41,8 +41,6 @@ final class Nodes {
 
     record Running(Program program, NodeCore core) {}
 
-    Runnable onStart = () -> {};
-
     private final Network network;
     private final Timeline timeline;
     private final Path folder;
@@ -114,7 +112,6 @@ final class Nodes {
             return;
         }
         timeline.tell("node " + node + " starts");
-        onStart.run();
         NodeConfig config = configure(node);
         if (refusesItsDisk(config)) {
             return;

@@ -19,6 +19,10 @@ final class Operator {
     /** A tick or two, and the time in which a new process learns its peers' clocks. */
     private static final long TIME_TO_SPEAK_MICROS = 400_000;
 
+    /** The table of docs/reference/http-api.md. */
+    private static final Map<Integer, String> ANSWER_BY_STATUS =
+            Map.of(200, "accepted", 409, "refused", 422, "refused", 423, "refused", 503, "refused", 504, "unknown");
+
     private final Town town;
     private final Timeline timeline;
     private final Books books;
@@ -104,6 +108,16 @@ final class Operator {
         JsonNode json = Json.MAPPER.readTree(reply.body().toByteArray());
         String answer = json.path("answer").asString("with an error");
         town.count("targets " + answer);
+        timeline.require(
+                answer.equals(ANSWER_BY_STATUS.get(reply.status()))
+                        || (reply.status() == 404 && sentMicros < books.definedMicros),
+                Check.NO_EXCEPTION,
+                "%s: node %d answered %s with %d %s",
+                books.name,
+                node,
+                target,
+                reply.status(),
+                json);
         if (!answer.equals("accepted")) {
             target.attemptsNotRefused -= answer.equals("refused") ? 1 : 0;
             return;

@@ -78,13 +78,16 @@ final class Person {
 
     /** Gives the command to one node after another, until one does or refuses it. */
     Result insist(String command) {
-        while (true) {
-            Result result = ask(command);
-            if (result.done() || result.refused()) {
-                return result;
-            }
+        return insistAfter(ask(command), command);
+    }
+
+    Result insistAfter(Result first, String command) {
+        Result result = first;
+        while (!result.done() && !result.refused()) {
             sleep(RETRY_MILLIS);
+            result = ask(command);
         }
+        return result;
     }
 
     /** Runs {@code tidewell} with these words, against any node. */

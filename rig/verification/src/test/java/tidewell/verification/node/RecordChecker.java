@@ -88,7 +88,7 @@ final class RecordChecker {
             require(rows.put(row.key(), row) == null, Check.RECORDED, row.key() + " is there twice");
             Sent sent = books.commands.get(row.key());
             boolean applied = sent != null && sent.applied;
-            if (sent != null && town.timesAreSure) {
+            if (sent != null) {
                 checkTimeAndOwner(row, sent);
             }
             String outcome = row.text("outcome");

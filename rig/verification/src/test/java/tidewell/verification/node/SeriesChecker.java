@@ -30,7 +30,7 @@ record SeriesChecker(Town town, Books books) {
     /** Empty if the node did not give it. */
     Optional<String> read(Person person, String query) {
         Optional<String> series = person.get(town.nodes.any(), "/v1/pools/" + books.name + "/series.csv" + query);
-        series.filter(_ -> town.timesAreSure).map(Rows::of).ifPresent(this::check);
+        series.map(Rows::of).ifPresent(this::check);
         if (query.isEmpty()
                 && series.map(Rows::of).orElse(List.of()).stream()
                         .anyMatch(row -> !row.text("settled_kw").isEmpty())) {
@@ -48,9 +48,7 @@ record SeriesChecker(Town town, Books books) {
         if (sound) {
             town.count("exported series");
             try {
-                Optional.of(Rows.of(Files.readString(export.resolve("series.csv"))))
-                        .filter(_ -> town.timesAreSure)
-                        .ifPresent(this::check);
+                check(Rows.of(Files.readString(export.resolve("series.csv"))));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -37,12 +37,10 @@ record StandingChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
                         .summaryStatistics();
                 long standsUntilMicros = Math.min(endMicros, target.dueMicros + keeps.getMin());
                 checkLapses(target, standsUntilMicros);
-                if (town.timesAreSure) {
-                    books.notices.stream()
-                            .filter(told -> told.isOf(target)
-                                    && told.raisedMicros() < standsUntilMicros - Books.CLOCKS_APART_MICROS)
-                            .forEach(told -> checkNotice(told, target));
-                }
+                books.notices.stream()
+                        .filter(told -> told.isOf(target)
+                                && told.raisedMicros() < standsUntilMicros - Books.CLOCKS_APART_MICROS)
+                        .forEach(told -> checkNotice(told, target));
                 if (Math.abs(target.watts) > PLAIN_WATTS) {
                     checkFollowed(target, standsUntilMicros);
                     checkStaysOut(target, target.dueMicros + keeps.getMax(), endMicros);

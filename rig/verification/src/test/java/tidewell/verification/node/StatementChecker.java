@@ -33,7 +33,7 @@ record StatementChecker(Town town, Books books) {
         Person.Result issued = person.ask("statement --pool " + books.name + " --day 2027-03-01 --out " + folder);
         town.timeline.require(issued.done(), Check.RECORDED, "no statement is issued: %s", issued.text());
         // What a restore has lost is in no bound, and a schedule is taken off the power first.
-        if (issued.done() && books.losses.isEmpty() && books.scheduledMicros == Books.NEVER && town.timesAreSure) {
+        if (issued.done() && books.losses.isEmpty() && books.scheduledMicros == Books.NEVER) {
             town.count("statements");
             List<Row> quarters = read(folder.resolve(books.name));
             check(

@@ -123,9 +123,6 @@ final class Tester {
             town.timeline.require(
                     !last.text().startsWith("Testing"), Check.FLEET, "a test began anew: %s", last.text());
         }
-        if (!town.timesAreSure) {
-            return;
-        }
         if (last.text().contains("PASSED")) {
             town.count("tests passed");
             requireHeld(0, WATTS);

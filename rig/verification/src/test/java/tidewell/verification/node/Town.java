@@ -32,8 +32,6 @@ final class Town {
     final int makersWithClouds;
     final int makersWithLateMeters;
     final Map<String, Long> counts = new TreeMap<>();
-    /** False once a node has started beside a wrong clock, after which no majority of clocks need say what is right. */
-    boolean timesAreSure = true;
 
     /** Pools take their settings from a market, awards come as bids, and each record is exported. */
     boolean inMarkets;
