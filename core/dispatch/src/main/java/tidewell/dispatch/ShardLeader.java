@@ -152,7 +152,7 @@ final class ShardLeader implements Leader {
             reporter.tick();
             parts.relief().worked(startMillis, world.nowMillis());
         }
-        if (startMillis >= handOverAgainMillis && reporter.isCutFromCoordinator()) {
+        if (startMillis >= handOverAgainMillis && reporter.shouldHandOver()) {
             handOverAgainMillis = startMillis + HAND_OVER_EVERY_MILLIS;
             handOver();
         }

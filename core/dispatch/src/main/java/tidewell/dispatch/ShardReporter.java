@@ -63,6 +63,7 @@ final class ShardReporter {
     private final Supplier<ShardStatus> status;
     private final BooleanSupplier awaitsRevision;
     private final Breaks breaks;
+    private final Isolation isolation;
     private final SharesInForce shares;
     private final RunDown runDown = new RunDown();
     private final Deque<Start> starts = new ArrayDeque<>();
@@ -82,7 +83,13 @@ final class ShardReporter {
     private long closedEndMillis;
 
     ShardReporter(
-            Parts parts, Planner planner, Supplier<ShardStatus> status, BooleanSupplier awaitsRevision, Breaks breaks) {
+            Parts parts,
+            Planner planner,
+            Supplier<ShardStatus> status,
+            BooleanSupplier awaitsRevision,
+            Breaks breaks,
+            Isolation isolation) {
+        this.isolation = isolation;
         this.breaks = breaks;
         this.awaitsRevision = awaitsRevision;
         this.parts = parts;
@@ -94,6 +101,7 @@ final class ShardReporter {
     }
 
     void heard(int node, ClockEcho reading) {
+        isolation.answered();
         echoByNode.put(node, new Echo(reading, world.nowMillis()));
     }
 
@@ -107,8 +115,13 @@ final class ShardReporter {
         coordinatorNamedMillis = world.nowMillis();
     }
 
+    /** Another replica may reach the coordinator. */
+    boolean shouldHandOver() {
+        return isCutFromCoordinator() || isolation.givesUp();
+    }
+
     /** The pool has a coordinator, and only the link to it is down. */
-    boolean isCutFromCoordinator() {
+    private boolean isCutFromCoordinator() {
         Echo answer = echoByNode.get(coordinator);
         long answeredMillis = answer == null ? startedMillis : answer.heardMillis();
         return coordinator != ReplicatedLog.NOBODY && coordinatorNamedMillis - answeredMillis > UNANSWERED_MILLIS;
@@ -178,6 +191,7 @@ final class ShardReporter {
             return;
         }
         sumsDueMillis = nowMillis + SUMS_AFTER_MILLIS;
+        isolation.asked();
         if (!parts.estimating().isReady()) {
             // It could not steer yet anyway, so it is not lost unless its planner takes longer.
             if (nowMillis < startedMillis + parts.state().settings().getFenceMs()) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tidewell.testkit.ExpectedToFail;
 
 class OneCutLinkTest {
     /** More than any two of the three shards can give. */
@@ -29,7 +28,6 @@ class OneCutLinkTest {
     }
 
     @Test
-    @ExpectedToFail("L50")
     void soDoesOneWhoseLeaderReachesNoneOfThePoolsReplicas() {
         var scene =
                 new Scene(1, Scene.POOL.toBuilder().setKeepTargetMs(3_600_000).build(), 3);
