@@ -65,6 +65,7 @@ final class Requests {
         if (request.hasSignature()) {
             tally.minutes().file(request.getSignature(), draft, tally, census);
         }
+        DirectorySize.check(request, draft);
         if (request.getDryRun()) {
             draft.discard();
         }

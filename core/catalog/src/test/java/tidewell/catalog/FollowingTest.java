@@ -93,6 +93,28 @@ class FollowingTest {
     }
 
     @Test
+    void anOldDiskLearnsAChangeFromTheOneNodeThatItReachesThoughTheCatalogHasNoLeader() {
+        var cluster = clusterWithFleet(10, 1);
+        Runnable oldDisk = cluster.copyDisk(7);
+        cluster.insist(0, Edits.pools(777));
+        cluster.run(2_000);
+        IntStream.range(0, 9).forEach(cluster::kill);
+        oldDisk.run();
+
+        cluster.start(7);
+        cluster.run(4_000);
+
+        assertThat(cluster.node(7)
+                        .catalog
+                        .directory()
+                        .pool("p0")
+                        .orElseThrow()
+                        .settings()
+                        .getSoldW())
+                .isEqualTo(777_000);
+    }
+
+    @Test
     void aNodeThatTheLeaderAnswersPollsEvery400Millis() {
         var cluster = clusterWithFleet(10, 1);
         int before = cluster.node(7).messagesReceived;

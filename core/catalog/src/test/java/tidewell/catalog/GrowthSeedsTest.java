@@ -27,6 +27,17 @@ class GrowthSeedsTest {
     @ParameterizedTest(name = "{0}")
     @MethodSource("seeds")
     void nothingCommittedIsLostAndTheNodeMendsItself(int seed, @TempDir Path root) {
+        play(seed, root, false);
+    }
+
+    /** The pool may then wait until the catalog is founded again and rebuilt, which takes 15 s each. */
+    @ParameterizedTest(name = "{0}")
+    @ValueSource(ints = {160, 501, 539, 622, 638, 927, 1177, 1203, 1424, 1540, 1641, 1816})
+    void alsoIfTheCatalogIsJustGettingItsSecondVoter(int seed, @TempDir Path root) {
+        play(seed, root, true);
+    }
+
+    private static void play(int seed, Path root, boolean mayHitTheOnlyVoter) {
         var random = new SplittableRandom(seed);
         int founders = random.nextInt(4) == 0 ? 2 : 1;
         int size = random.nextInt(2, 5);
@@ -49,7 +60,7 @@ class GrowthSeedsTest {
         }
         write(cluster, random.nextInt(random.nextBoolean() ? 1_000 : 20_000));
 
-        cluster.await(() -> !catalogIsGettingItsSecondVoter(cluster), 60_000);
+        cluster.await(() -> mayHitTheOnlyVoter || !catalogIsGettingItsSecondVoter(cluster), 60_000);
         cluster.cutOff = random.nextInt(4) == 0 ? Set.of() : Set.of(0);
         cluster.crash(0);
         disks.get(random.nextInt(disks.size())).run();
@@ -63,7 +74,7 @@ class GrowthSeedsTest {
             IntStream.range(1, size).forEach(cluster::start);
         }
         cluster.cutOff = Set.of();
-        assertThat(cluster.commits("p0", 10_000)).isTrue();
+        assertThat(cluster.commits("p0", mayHitTheOnlyVoter ? 45_000 : 10_000)).isTrue();
         write(cluster, 80_000);
 
         assertThat(cluster.history.breaches).isEmpty();

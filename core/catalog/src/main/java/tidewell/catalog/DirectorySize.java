@@ -1,0 +1,46 @@
+package tidewell.catalog;
+
+import tidewell.catalog.wire.CatalogRequest;
+import tidewell.catalog.wire.PoolRow;
+
+/** An empty node gets the directory in one message, which has 64 MiB at most. So no request may make it that large. */
+final class DirectorySize {
+    private static final long MAX_BYTES = 56 << 20;
+
+    /** The rest is left for changes of units, such as a suspension. */
+    private static final long MAX_PLANNED_BYTES = 48 << 20;
+
+    private DirectorySize() {}
+
+    static void check(CatalogRequest request, Draft draft) {
+        switch (request.getKindCase()) {
+            case SCHEDULE, ENERGY_SCHEDULE, TRIAL -> check(draft, MAX_PLANNED_BYTES);
+            case POOLS, LIMITS, UNITS -> check(draft, MAX_BYTES);
+            default -> {} // It adds next to nothing, or brings back what has fitted before.
+        }
+    }
+
+    private static void check(Draft draft, long mostBytes) {
+        long bytes = bytes(draft.directory());
+        if (bytes > mostBytes && bytes > bytes(draft.base().directory())) {
+            throw Tally.refusal(
+                    0,
+                    ("the settings, schedules and recent changes of all pools and shards would take more than %d MiB."
+                                    + " Load a smaller table, or less far ahead.")
+                            .formatted(mostBytes >> 20));
+        }
+    }
+
+    /** Each shard that is still to come gets a copy of its pool's settings. */
+    private static long bytes(Directory directory) {
+        long bytes = 0;
+        for (PoolRow row : directory.poolRows()) {
+            bytes += row.getSerializedSize();
+            if (row.getWantedShards() > 1 && row.getWantedShards() > new ShardTree(row).buckets()) {
+                bytes += (long) row.getWantedShards()
+                        * row.getSettings().toBuilder().clearLimits().build().getSerializedSize();
+            }
+        }
+        return bytes;
+    }
+}
