@@ -16,6 +16,7 @@ public final class StallWatch {
 
     private final Clock clock;
     private long lastSeenMillis;
+    private long stalledMillis;
     private long doubtUntilMillis = Long.MIN_VALUE;
 
     public StallWatch(Clock clock) {
@@ -32,9 +33,17 @@ public final class StallWatch {
     public synchronized boolean justWoke() {
         long nowMillis = clock.nowMillis();
         if (nowMillis - lastSeenMillis > STALL_MILLIS) {
+            stalledMillis = lastSeenMillis < doubtUntilMillis ? stalledMillis : lastSeenMillis;
             doubtUntilMillis = nowMillis + DOUBT_MILLIS;
         }
         lastSeenMillis = nowMillis;
         return nowMillis < doubtUntilMillis;
+    }
+
+    /** How long what was read so long ago can have lain in a socket before, by the last stall. */
+    public synchronized long unseenMillis(long ageMillis) {
+        justWoke();
+        long readMillis = clock.nowMillis() - ageMillis;
+        return readMillis < doubtUntilMillis ? Math.max(0, readMillis - stalledMillis) : 0;
     }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -77,10 +78,10 @@ public final class CatalogApi {
     private final Tickets tickets;
     private final Semaphore uploads = new Semaphore(MAX_UPLOADS);
 
-    private CatalogApi(Catalog catalog, Clock clock, DeskTime time) {
+    private CatalogApi(Catalog catalog, Tickets tickets, DeskTime time) {
         this.time = time;
         this.catalog = catalog;
-        tickets = new Tickets(clock);
+        this.tickets = tickets;
     }
 
     /** Orders are in each pool's own log, and not in the catalog. */
@@ -88,8 +89,9 @@ public final class CatalogApi {
         boolean isStopped(String pool) throws IOException, InterruptedException;
     }
 
-    public static void mount(Router router, Catalog catalog, Clock clock, DeskTime time, Stops stops) {
-        var api = new CatalogApi(catalog, clock, time);
+    public static void mount(
+            Router router, Catalog catalog, Clock clock, LongUnaryOperator unseenMillis, DeskTime time, Stops stops) {
+        var api = new CatalogApi(catalog, new Tickets(clock, unseenMillis), time);
         router.get("/v1/pools", Access.READ_FILTERED, List.of("stale"), api::listPools)
                 .post("/v1/pools", Access.ADMINISTER, tableKeys("leap"), api::editPools)
                 .get("/v1/schedule", Access.READ_FILTERED, List.of("stale"), api::listSchedule)

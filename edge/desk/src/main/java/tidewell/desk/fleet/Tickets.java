@@ -5,6 +5,7 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongUnaryOperator;
 import java.util.regex.Pattern;
 import tidewell.input.InputException;
 import tidewell.protocol.Clock;
@@ -23,11 +24,13 @@ final class Tickets {
     private static final Pattern FORM = Pattern.compile("([0-9a-f]{16})-([0-9]{1,18})");
 
     private final Clock clock;
+    private final LongUnaryOperator unseenMillis;
     private final long startedMillis;
     private final String process =
             HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
 
-    Tickets(Clock clock) {
+    Tickets(Clock clock, LongUnaryOperator unseenMillis) {
+        this.unseenMillis = unseenMillis;
         this.clock = clock;
         startedMillis = clock.nowMillis();
     }
@@ -42,7 +45,14 @@ final class Tickets {
     /** Once its body is read: the longest ago that the request can have been sent, as far as anything shows. */
     long ageMillis(Request request) throws IOException {
         Optional<String> ticket = request.header(NodeClient.TICKET_HEADER);
-        return Math.max(request.waitedMillis(), ticket.map(this::ageMillis).orElseGet(request::dateByItsConnection));
+        return Math.max(
+                request.waitedMillis(), ticket.map(this::ageMillis).orElseGet(() -> connectionAgeMillis(request)));
+    }
+
+    /** Not every kernel tells how long a connection had waited to be accepted. */
+    private long connectionAgeMillis(Request request) {
+        long ageMillis = request.dateByItsConnection();
+        return ageMillis + unseenMillis.applyAsLong(ageMillis);
     }
 
     private long ageMillis(String ticket) {

@@ -33,6 +33,7 @@ abstract class DeskFixture {
     Cluster cluster;
     WebServer server;
     volatile boolean stopped;
+    volatile long stalledMillis;
     volatile Instant now = Instant.parse("2027-01-05T09:05:00Z");
 
     private final Clock clock = new Clock() {
@@ -56,6 +57,7 @@ abstract class DeskFixture {
                 router,
                 cluster.node(3).catalog(),
                 clock,
+                _ -> stalledMillis,
                 new DeskTime(clock, CompletableFuture.completedFuture(true)),
                 _ -> stopped);
         server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)

@@ -50,6 +50,14 @@ class HeldChangeTest extends DeskFixture {
     }
 
     @Test
+    void norDoesOneThatIsReadAfterAStallThoughTheKernelCallsItNew() throws IOException {
+        stalledMillis = 3_000;
+
+        assertThat(overtaken(change())).isEqualTo(503);
+        assertThat(run("pools", "list", "--csv")).contains("north,101,");
+    }
+
+    @Test
     void onlyThisProcesssTicketsAreTaken() throws IOException {
         assertThat(status(change().header(NodeClient.TICKET_HEADER, "0123456789abcdef-0")))
                 .isEqualTo(503);
