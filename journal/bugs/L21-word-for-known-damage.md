@@ -13,7 +13,7 @@ The same word now ends the wait of a sole voter, and of a damaged majority. A pl
 A tester of this fix found that a damaged majority still went on if its own log was the longest, since it reached its floor. That now counts for nothing until a word is given, or a leader is heard.
 
 A founder that starts empty still takes the plain word. It cannot tell a replaced disk from one that never got an entry, and the advice excludes replaced disks.
-The word draws no new lineage. That would keep the absent nodes out by itself, but given to a node that is only cut off, it would keep out the sound majority.
+The word for damage draws a new lineage if most voters have answered. A node that comes back with more than those had is then kept out, and keeps its log. With fewer answers it draws none: this node may only be cut off, and would keep out a sound majority.
 
 **Test.** `KnownDamageTest`, `DiskFaultsTest.withAMajorityDamaged...`, `DamagedOnlyReplicaTest`.
 

@@ -10,7 +10,7 @@ Found by: a tester of the log.
 The borrower cuts nothing, so it keeps all that it has acknowledged, and its log is the start of another's.
 My first loan did not say how far the lender knew it to be committed. In log seed 113 an emptied borrower was then elected, applied its own removal of long ago as leader, and MicroRaft ended itself.
 
-Where the logs differ before their ends, or the lender has only a snapshot, only a leader may replace entries. `status` then names the full node, and a word for the sound disks ends the wait. A disk that hangs with no error is not named.
+Where the logs differ before their ends, or the lender has only a snapshot, only a leader may replace entries. `status` then names the full node, and a word for the sound disks ends the wait. So it does a disk that has hung for 5 s with no error.
 
 **Test.** `FullDiskAtAStartTest`.
 

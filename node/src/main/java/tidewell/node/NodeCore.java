@@ -145,11 +145,13 @@ public final class NodeCore implements AutoCloseable {
                 pools,
                 catalog,
                 runner::failure,
+                runner::isStuck,
                 shell.failures(),
                 clock,
                 shell.credentials(),
                 shell.links()));
-        var targets = new Targets(pools, calls, shell.machine(), clock, watchForStalls(), metrics::answered);
+        StallWatch stalls = watchForStalls();
+        var targets = new Targets(pools, calls, shell.machine(), clock, stalls, metrics::answered);
         new TargetRoute(whereabouts, targets).mount(router);
         new OrderRoute(whereabouts, pools, shell.machine()).mount(router);
         var streams = new EventStreams(this::isRemoved);
@@ -174,7 +176,7 @@ public final class NodeCore implements AutoCloseable {
         metrics.mount(router, selfCheck);
         Description.mount(router);
         var logs = parts.own(new ClusterLogs(config, premises.archive(), catalog, calls, shell.credentials()));
-        CatalogApi.mount(router, catalog, clock, deskTime, new LoggedStops(logs));
+        CatalogApi.mount(router, catalog, clock, stalls::unseenMillis, deskTime, new LoggedStops(logs));
         SettlementRoutes.mount(router, logs, new QueryPace(clock::nowMillis, () -> sheds(Strain.Work.READING)));
         parts.own(new Settler(premises.archive(), logs, clock)).keepSettling(loop("settling the series"));
         return targets;

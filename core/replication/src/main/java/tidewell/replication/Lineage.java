@@ -52,7 +52,7 @@ final class Lineage {
 
         /** A sole voter's next term replaces what a learner got of its last one, and what it had not yet synced itself. */
         private static boolean leavesOut(Ancestor step, int node, LogEnd end) {
-            if (step.getGoneCount() == 0) {
+            if (wentOnAlone(step)) {
                 return end.getTerm() > step.getLogEnd().getTerm() || refutes(end, step);
             }
             return step.getGoneList().contains(node)
@@ -85,11 +85,17 @@ final class Lineage {
      * @param heirs the nodes whose logs it has heard of
      */
     void branch(Collection<Integer> heirs, Collection<Integer> gone, LogEnd end, Runnable then) {
-        var last = Ancestor.newBuilder()
-                .setLineage(line.mark)
-                .addAllHeirs(heirs)
-                .addAllGone(gone)
-                .setLogEnd(end);
+        branch(Ancestor.newBuilder().addAllHeirs(heirs).addAllGone(gone).setLogEnd(end), then);
+    }
+
+    /** The same without entries that damage has taken, from the best log among the heirs. */
+    void branchAfterDamage(Collection<Integer> heirs, Position best, Runnable then) {
+        var end = LogEnd.newBuilder().setTerm(best.term()).setIndex(best.index());
+        branch(Ancestor.newBuilder().addAllHeirs(heirs).setAcceptedDamage(true).setLogEnd(end), then);
+    }
+
+    private void branch(Ancestor.Builder last, Runnable then) {
+        last.setLineage(line.mark);
         long dropped = Math.max(0, line.ancestors.size() + 1 - MAX_ANCESTORS);
         begin(
                 Stream.concat(line.ancestors.stream().skip(dropped), Stream.of(last.build()))
@@ -166,7 +172,7 @@ final class Lineage {
     }
 
     private void blame(int peer, Ancestor parting, int wentOn, int stayed, LogEnd stayedEnd) {
-        if (parting.getGoneCount() == 0) {
+        if (wentOnAlone(parting)) {
             forked(peer, refutes(stayedEnd, parting) ? wentOn : stayed);
         } else {
             keepOut(peer, stayed, "%s went on without node %d, which a person gave up".formatted(group.name(), stayed));
@@ -188,6 +194,10 @@ final class Lineage {
         if (conflicts.put(peer, cause) == null) {
             LOG.error(cause);
         }
+    }
+
+    private static boolean wentOnAlone(Ancestor step) {
+        return step.getGoneCount() == 0 && !step.getAcceptedDamage();
     }
 
     /** A true sole voter holds every committed entry. */

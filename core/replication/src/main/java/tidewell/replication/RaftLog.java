@@ -73,8 +73,6 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     /** Beyond a round trip. A replica that lags by more could not answer a target in time. */
     private static final long MAX_LAG_MILLIS = 2_000;
 
-    private static final long HUNG_DISK_MILLIS = 5_000;
-
     private final Group group;
     private final Disk disk;
     private final Outlet outlet;
@@ -308,8 +306,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private Optional<String> diskProblem() {
         return store.problem()
                 .or(() -> damage)
-                .or(() -> store.lagMillis() > HUNG_DISK_MILLIS
-                        ? Optional.of("a write has waited for over " + HUNG_DISK_MILLIS / 1_000 + " s")
+                .or(() -> store.hangs()
+                        ? Optional.of("a write has waited for over " + Store.HUNG_MILLIS / 1_000 + " s")
                         : Optional.empty());
     }
 

@@ -22,6 +22,8 @@ import tidewell.replication.format.LogItem;
  * goes to the log's own file, with one sync for all that queued up during the last.
  */
 final class Store {
+    static final long HUNG_MILLIS = 5_000;
+
     private static final int MAX_SHARING_STEPS = 16;
 
     private final Clock clock;
@@ -271,7 +273,11 @@ final class Store {
     }
 
     boolean cannotWrite() {
-        return worker.problem().isPresent();
+        return worker.problem().isPresent() || hangs();
+    }
+
+    boolean hangs() {
+        return lagMillis() > HUNG_MILLIS;
     }
 
     Optional<String> problem() {

@@ -45,7 +45,7 @@ public final class OnCallRoutes {
         this.calls = calls;
         this.clock = clock;
         calls.answer(STATUS, _ -> CompletableFuture.supplyAsync(self::status, MAY_BLOCK));
-        vouching = new VouchRoute(pools, catalog, calls, clock);
+        vouching = new VouchRoute(pools, catalog, calls, clock, self.machine());
     }
 
     public void mount(Router router, DeskTime time) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -20,6 +21,7 @@ import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
 import tidewell.node.pool.Premises;
 import tidewell.node.pool.Sighting;
+import tidewell.node.runtime.Machine;
 import tidewell.node.runtime.TaskFailures;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Shards;
@@ -41,6 +43,7 @@ public final class SelfCheck {
             HostedPools pools,
             Catalog catalog,
             Supplier<Optional<String>> catalogFailure,
+            BooleanSupplier catalogIsStuck,
             TaskFailures failures,
             AgreedClock clock,
             Optional<Credentials> credentials,
@@ -101,6 +104,10 @@ public final class SelfCheck {
                                         .isYetToServe(pool.placement().pool()));
     }
 
+    Machine machine() {
+        return premises.machine();
+    }
+
     Strain strain() {
         return premises.machine().metronome().strain();
     }
@@ -111,6 +118,8 @@ public final class SelfCheck {
         return subject.catalogFailure()
                 .get()
                 .map(cause -> "its part in the catalog failed: " + cause)
+                .or(() -> Optional.of("the thread of the catalog is stuck")
+                        .filter(_ -> subject.catalogIsStuck().getAsBoolean()))
                 .or(() -> subject.pools().all().stream()
                         .filter(pool -> stuck(pool, nowMillis))
                         .map(pool -> "the thread of " + pool.placement().pool() + " is stuck")
@@ -180,6 +189,11 @@ public final class SelfCheck {
     }
 
     private void checkHistories(List<Finding> found) {
+        if (subject.catalogIsStuck().getAsBoolean()) {
+            found.add(Finding.critical(
+                    "the catalog on " + self + " is stuck",
+                    "Check its disk and that of its witness, then restart the node."));
+        }
         if (subject.catalog().isCatchingUp()) {
             found.add(Finding.warning(
                     self + " is still catching up with the catalog",
@@ -257,6 +271,15 @@ public final class SelfCheck {
                     name));
         }
         pool.sighting().ifPresent(seen -> {
+            if (seen.log().need() == ReplicaStatus.Need.WORD_FOR_DISK
+                    && seen.log().lastIndex() == 0
+                    && subject.catalog().directory().isYetToServe(name)) {
+                found.add(Finding.warning(
+                        "a new log does not start until it hears from " + awaited(seen.log()),
+                        "Bring that back, or remove it with `tidewell nodes remove`.",
+                        name));
+                return;
+            }
             checkWait("its pools", seen.log(), found, name);
             if (seen.disputesDefinition()) {
                 found.add(Finding.critical(
@@ -271,13 +294,17 @@ public final class SelfCheck {
         });
     }
 
+    private static String awaited(ReplicaStatus log) {
+        return (log.waitingFor().size() > 1 ? "nodes " : "node ") + Text.list(log.waitingFor());
+    }
+
     private void checkWait(String of, ReplicaStatus log, List<Finding> found, String... pools) {
         log.conflict()
                 .ifPresent(conflict -> found.add(Finding.critical(
                         conflict,
-                        "Stop that node, move its data folder away, and start it empty while the others run.",
+                        "Stop that node, move its data folder away, and start it empty while the others run. If it is then named again, it had the only vote: move that log out of pools/ on all nodes, and restore a backup.",
                         pools)));
-        String nodes = (log.waitingFor().size() > 1 ? "nodes " : "node ") + Text.list(log.waitingFor());
+        String nodes = awaited(log);
         String vouch = "tidewell vouch " + premises.node();
         switch (log.need()) {
             case NOTHING -> {}

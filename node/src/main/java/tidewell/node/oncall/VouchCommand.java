@@ -84,7 +84,9 @@ public final class VouchCommand implements Subcommand, Runnable {
             if (vouched.damaged()) {
                 throw new InputException("Node " + number + " has damaged logs, which do not take this word"
                         + (groups.isEmpty() ? "" : ". It was taken by " + Text.list(groups))
-                        + ". `tidewell status` says what they need.");
+                        + (damaged
+                                ? ". They need the catalog first: do what `tidewell status` says of that, or wait 20 s if it was damaged too. Then run this again."
+                                : ". `tidewell status` says what they need."));
             }
             command.commandLine()
                     .getOut()

@@ -19,6 +19,7 @@ import tidewell.catalog.wire.PoolEdits;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
+import tidewell.node.runtime.Machine;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Shards;
 import tidewell.replication.ReplicaStatus;
@@ -33,7 +34,10 @@ import tidewell.web.identity.Identity;
 
 /** A person's word for a node's disk, and for voters that are gone. */
 final class VouchRoute {
-    private static final Duration PATIENCE = Duration.ofSeconds(5);
+    private static final Duration PATIENCE = Duration.ofSeconds(8);
+
+    /** A word for damage lapses after this. Later, the catalog may be back only because the node with the lost entries is. */
+    private static final Duration LEAP_PATIENCE = Duration.ofSeconds(4);
 
     /** A replica that has not answered by then is restarting or stuck, and is left out of the answer. */
     private static final long REPLICA_PATIENCE_SECONDS = 3;
@@ -51,8 +55,10 @@ final class VouchRoute {
     private final Catalog catalog;
     private final Calls calls;
     private final Clock clock;
+    private final Machine machine;
 
-    VouchRoute(HostedPools pools, Catalog catalog, Calls calls, Clock clock) {
+    VouchRoute(HostedPools pools, Catalog catalog, Calls calls, Clock clock, Machine machine) {
+        this.machine = machine;
         this.clock = clock;
         this.pools = pools;
         this.catalog = catalog;
@@ -82,11 +88,10 @@ final class VouchRoute {
         String person = request.identity().toString();
         return calls.ask(node, VOUCH, new Signed(person, new Word(gone, request.flag("damaged"))), PATIENCE)
                 .thenApply(Response::json)
-                .exceptionally(
-                        _ -> Response.error(
-                                504,
-                                "node " + node
-                                        + " did not answer: ask it directly, with --node. A damaged log also needs the catalog to go on. If that was damaged too, run this again once it has been rebuilt"))
+                .exceptionally(_ -> Response.error(
+                        504,
+                        "node " + node
+                                + " did not answer, and may or may not take this word: ask it directly, with --node"))
                 .join();
     }
 
@@ -110,13 +115,16 @@ final class VouchRoute {
                 .filter(pool ->
                         pool.sighting().filter(seen -> isDamaged(seen.log())).isPresent())
                 .toList();
-        CompletableFuture<Void> leapt = seat.thenCompose(_ -> leap(word.acceptsDamage() ? damaged : List.of()));
+        CompletableFuture<Boolean> leapt = word.acceptsDamage() && !damaged.isEmpty()
+                ? machine.within(LEAP_PATIENCE, seat.thenCompose(_ -> leap(damaged)), false)
+                : CompletableFuture.completedFuture(false);
         Map<String, CompletableFuture<Boolean>> byPool = new TreeMap<>();
         for (HostedPool pool : hosted) {
-            var fit = damaged.contains(pool) ? leapt : CompletableFuture.completedFuture(pool);
             // No log may go on with damage that was not seen in time for the leap.
-            Word own = damaged.contains(pool) ? word : new Word(word.gone(), false);
-            byPool.put(pool.placement().pool(), fit.thenCompose(_ -> inTime(pool.vouch(own))));
+            var fit = damaged.contains(pool) ? leapt : CompletableFuture.completedFuture(false);
+            byPool.put(
+                    pool.placement().pool(),
+                    fit.thenCompose(hasLeapt -> inTime(pool.vouch(new Word(word.gone(), hasLeapt)))));
         }
         return CompletableFuture.allOf(byPool.values().toArray(CompletableFuture<?>[]::new))
                 .thenCompose(_ -> started)
@@ -131,7 +139,7 @@ final class VouchRoute {
                                     .distinct()
                                     .toList(),
                             seatWaited,
-                            !word.acceptsDamage() && (seatDamaged || !damaged.isEmpty()));
+                            (seatDamaged && !word.acceptsDamage()) || (!damaged.isEmpty() && !leapt.join()));
                     LOG.warn("{} vouched for this node's disk with {}: {}", signed.person(), word, vouched);
                     return vouched;
                 });
@@ -142,10 +150,7 @@ final class VouchRoute {
     }
 
     /** Units remember the tokens and epochs that these logs have lost, and would refuse them a second time. */
-    private CompletableFuture<Void> leap(List<HostedPool> damaged) {
-        if (damaged.isEmpty()) {
-            return CompletableFuture.allOf();
-        }
+    private CompletableFuture<Boolean> leap(List<HostedPool> damaged) {
         long latest = damaged.stream()
                 .mapToLong(pool -> pool.placement().settings().getLeap())
                 .max()
@@ -158,12 +163,7 @@ final class VouchRoute {
                 .distinct()
                 .forEach(name -> edits.addEditsBuilder().getSettingsBuilder().setName(name));
         return catalog.submit(CatalogRequest.newBuilder().setPools(edits).build())
-                .thenAccept(outcome -> {
-                    if (outcome.getStatus() != Outcome.Status.DONE) {
-                        LOG.warn("a damaged log cannot go on yet: {}", outcome.getProblem());
-                        throw new IllegalStateException(outcome.getProblem());
-                    }
-                });
+                .thenApply(outcome -> outcome.getStatus() == Outcome.Status.DONE);
     }
 
     private static CompletableFuture<Boolean> inTime(CompletableFuture<Boolean> changed) {

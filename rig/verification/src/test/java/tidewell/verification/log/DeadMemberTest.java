@@ -146,6 +146,25 @@ class DeadMemberTest {
         stage.assertWell();
     }
 
+    /** No rule can end that wait sooner: see journal/bugs/L13f-two-full-disks.md. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1_000})
+    void aSecondsSilenceStopsTheGroupOnlyWithinASecondOfTheFirstsReturnAndOnlyWhileItLasts(int backMillis) {
+        var stage = new Stage(3);
+        stage.commit(3);
+        stage.restart(2, () -> stage.await(() -> stage.log(0).status().voters().size() == 2, 40_000));
+        stage.time.run(backMillis);
+        int before = stage.committed();
+
+        stage.cluster.filter(packet -> packet.from() != 1 && packet.to() != 1);
+        stage.writeFor(10_000);
+
+        assertThat(stage.committed() > before).isEqualTo(backMillis > 0);
+        stage.cluster.filter(_ -> true);
+        stage.await(() -> stage.cluster.leader().isPresent(), 3_000);
+        stage.assertWell();
+    }
+
     @Test
     void aWordGivenInGoodTimesOrToALoneReplicaChangesNothing() {
         var stage = new Stage(3);

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.replication.ReplicaStatus.Need;
 
 /** All lose power, and the node with the best log starts on a full disk. */
 class FullDiskAtAStartTest {
+    private static final long HANG_MILLIS = 3_600_000;
+
     private final Stage stage = new Stage(3);
 
     @Test
@@ -37,8 +41,9 @@ class FullDiskAtAStartTest {
         mend(0);
     }
 
-    @Test
-    void whereALoanDoesNotFitOrArriveItIsNamedAndATrueWordEndsTheWait() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whereALoanDoesNotFitOrArriveItIsNamedAndATrueWordEndsTheWait(boolean hangsWithNoError) {
         stage.commit(3);
         writeAlone(0);
         stage.cluster.filter(packet ->
@@ -46,9 +51,9 @@ class FullDiskAtAStartTest {
         stage.await(() -> stage.log(1).leader() == 1 || stage.log(2).leader() == 2, 5_000);
         int full = stage.log(1).leader() == 1 ? 1 : 2;
         stage.time.run(100);
-        restartAllAndFill(full, () -> {});
+        restartAllAndFill(full, () -> stage.cluster.volume(full).slow(hangsWithNoError ? HANG_MILLIS : 0));
         stage.cluster.filter(packet -> packet.to() == 0 || !Stage.open(packet).hasLoanWithCommitIndex());
-        stage.time.run(5_000);
+        stage.time.run(hangsWithNoError ? 7_000 : 5_000);
 
         for (int node : List.of(0, 3 - full)) {
             assertThat(stage.log(node).status().waitingFor()).containsExactly(full);
@@ -58,6 +63,9 @@ class FullDiskAtAStartTest {
 
         stage.await(() -> stage.cluster.leader().isPresent(), 5_000);
         stage.commit(1);
+        if (hangsWithNoError) {
+            stage.restart(full, () -> stage.cluster.volume(full).slow(0));
+        }
         mend(full);
     }
 

@@ -71,6 +71,29 @@ class KnownDamageTest {
     }
 
     @Test
+    void aNodeThatComesBackWithWhatThatWordGaveUpIsKeptOutAndKeepsIt() {
+        var stage = Stage.withOwnSyncs(3);
+        stage.cluster.filter(packet -> packet.to() != 2);
+        stage.commit(5);
+        long lastIndex = stage.log(0).status().lastIndex();
+        damage(stage);
+        stage.cluster.filter(_ -> true);
+        stage.time.run(3_000);
+        assertThat(stage.log(1).vouch(new Word(List.of(), true))).isTrue();
+        assertThat(stage.log(2).vouch()).isTrue();
+        stage.await(() -> stage.log(1).caughtUp(), 10_000);
+
+        stage.cluster.start(0);
+        stage.time.run(10_000);
+
+        assertThat(stage.log(0).status().conflict().orElse("")).contains("went on without node 0");
+        assertThat(stage.log(0).status().lastIndex()).isEqualTo(lastIndex);
+        assertThat(stage.cluster.leader()).isPresent();
+        stage.wipe(0);
+        stage.await(() -> stage.log(0).caughtUp(), 10_000);
+    }
+
+    @Test
     void aDamagedMajorityWaitsAlsoIfItHasTheLongestLog() {
         var stage = Stage.withOwnSyncs(3);
         stage.cluster.filter(packet -> packet.to() != 2);
