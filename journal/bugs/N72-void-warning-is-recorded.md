@@ -8,6 +8,8 @@ Found by: a reader of the design, on real processes.
 
 **Fix.** A warning of an epoch that is not yet committed carries the token of its proposal, and replicas keep the first epoch of each of the last 1,024 coordinators. It is recorded only if its `seq` or its token is known to be the epoch's.
 
+Sound nodes also streamed such a warning when they were handed it (audit run 11027). They now do so only once it is logged.
+
 Dropping whatever is forgotten would have lost the warning of a follower that was cut off between a proposal and its commit.
 
 **Test.** `LateWarningsTest`.

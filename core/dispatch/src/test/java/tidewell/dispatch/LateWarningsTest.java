@@ -104,4 +104,29 @@ class LateWarningsTest {
         assertThat(bench.node(2).replica.watchdog().unlogged()).doesNotContainAnyElementsOf(kept);
         assertThat(bench.log()).map(Entry::getNotice).containsOnlyOnceElementsOf(kept);
     }
+
+    @Test
+    void noOtherNodeStreamsTheWarningOfALostProposal() {
+        var bench = new Bench();
+        bench.committing = false;
+        bench.node(0).offer(1, 10_000, 0);
+        bench.run(10);
+        bench.node(2).cutOff = true;
+        bench.loseUncommitted();
+        bench.elect(1);
+        bench.committing = true;
+        bench.run(500);
+        assertThat(bench.answer(1, 2, 20_000)).isEqualTo(new Answer.Accepted(1));
+        bench.run(4_000);
+        assertThat(bench.node(2).notices).anyMatch(notice -> notice.getSeq() == 1);
+
+        bench.node(2).cutOff = false;
+        bench.node(2).replica.stop();
+        bench.node(2).paused = true;
+        bench.run(2_000);
+
+        for (int node : List.of(0, 1)) {
+            assertThat(bench.node(node).notices).noneMatch(notice -> notice.getSeq() == 1);
+        }
+    }
 }

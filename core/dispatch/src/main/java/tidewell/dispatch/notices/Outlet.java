@@ -99,6 +99,15 @@ public final class Outlet {
         return tell(notice, clock.nowMillis(), false);
     }
 
+    /** Another replica's. One of a mere proposal is streamed only once it is logged: its epoch may go to another target. */
+    public synchronized void passOn(Notice notice) {
+        if (!notice.hasProposalToken()) {
+            tell(notice);
+        } else if (!isSettled(notice)) {
+            await(notice, clock.nowMillis());
+        }
+    }
+
     /**
      * The coordinator logs its own notices, unless it is lost first. They are news, even if a replica that is behind has
      * taken their entries for old ones.
@@ -153,7 +162,8 @@ public final class Outlet {
 
     /** @param news false for an entry that is read back after a restart */
     public synchronized void logged(Notice notice, boolean news) {
-        tell(notice.toBuilder().setReplayed(!news).build());
+        boolean handedOver = handovers.values().stream().anyMatch(awaited -> awaited.contains(Key.of(notice)));
+        tell(notice.toBuilder().setReplayed(!news || handedOver).build());
         settled(notice);
     }
 
@@ -181,7 +191,7 @@ public final class Outlet {
                 .forEach(awaited::remove);
         for (Notice notice : old) {
             if (awaited.contains(Key.of(notice))) {
-                tell(notice.toBuilder().setReplayed(true).build());
+                passOn(notice.toBuilder().setReplayed(true).build());
                 await(notice, clock.nowMillis());
             }
         }
