@@ -169,7 +169,7 @@ public final class NodesCommand implements Subcommand {
         if (command != null) {
             run(command, before);
         }
-        vigil.await(listing -> Objects.equals(listing.node(id).process(), before.process())
+        vigil.awaitThroughOutage(listing -> Objects.equals(listing.node(id).process(), before.process())
                 ? List.of("waiting for node " + id + " to restart. If it is upgraded from 0.6.0 or earlier, it waits"
                         + " until you restart all the others too")
                 : listing.unsettled());

@@ -54,13 +54,31 @@ final class Vigil {
 
     /** Prints what is still open whenever that changes, until nothing is. */
     NodeJson.Listing await(Function<NodeJson.Listing, List<String>> open) throws InterruptedException {
+        return await(open, false);
+    }
+
+    /** The same while a node is down, which may be the only one, or the catalog's only member. */
+    NodeJson.Listing awaitThroughOutage(Function<NodeJson.Listing, List<String>> open) throws InterruptedException {
+        return await(open, true);
+    }
+
+    private NodeJson.Listing await(Function<NodeJson.Listing, List<String>> open, boolean mayBeDown)
+            throws InterruptedException {
         long giveUpNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
         List<String> shown = List.of();
         while (true) {
-            var listing = survey();
-            var remaining = open.apply(listing);
-            if (remaining.isEmpty()) {
-                return listing;
+            List<String> remaining;
+            try {
+                var listing = survey();
+                remaining = open.apply(listing);
+                if (remaining.isEmpty()) {
+                    return listing;
+                }
+            } catch (InputException unanswered) {
+                if (!mayBeDown) {
+                    throw unanswered;
+                }
+                remaining = List.of("waiting for the cluster: " + unanswered.getMessage());
             }
             if (System.nanoTime() - giveUpNanos > 0) {
                 throw new InputException("not done after " + timeoutSeconds + " s: " + String.join("; ", remaining)
