@@ -39,7 +39,7 @@ record StandingChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
                 checkLapses(target, standsUntilMicros);
                 books.notices.stream()
                         .filter(told -> told.isOf(target)
-                                && told.raisedMicros() < standsUntilMicros - Books.CLOCKS_APART_MICROS)
+                                && raisedMicros(told, target) < standsUntilMicros - Books.CLOCKS_APART_MICROS)
                         .forEach(told -> checkNotice(told, target));
                 if (Math.abs(target.watts) > PLAIN_WATTS) {
                     checkFollowed(target, standsUntilMicros);
@@ -78,12 +78,17 @@ record StandingChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
                 .reduce(target.acceptedMicros, Math::min);
     }
 
+    /** A node that has just started dates its alarms by its own clock. If that is behind, the time of hearing stands in. */
+    private static long raisedMicros(Books.Told told, Asked target) {
+        return told.raisedMicros() < target.dueMicros ? told.atMicros() : told.raisedMicros();
+    }
+
     /** It was raised while the target stood. */
     private void checkNotice(Books.Told told, Asked target) {
-        long fromMicros = told.raisedMicros() - books.deadlineMillis * 1_000L - OLDEST_PROOF_MICROS;
+        long fromMicros = raisedMicros(told, target) - books.deadlineMillis * 1_000L - OLDEST_PROOF_MICROS;
         if (told.kind().equals("restored")
                 && fromMicros > books.deadlineMicros(target)
-                && told.raisedMicros() < books.limitedMicros) {
+                && raisedMicros(told, target) < books.limitedMicros) {
             town.count("lapses said to have ended");
             require(
                     books.touches(target, 0, fromMicros, told.atMicros()),
@@ -91,7 +96,7 @@ record StandingChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
                     target,
                     "was said to be restored",
                     fromMicros,
-                    told.raisedMicros());
+                    raisedMicros(told, target));
         }
         require(
                 !told.kind().equals("operator_silent"),
@@ -99,7 +104,7 @@ record StandingChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
                 target,
                 "was said to have run out, and stood",
                 target.dueMicros,
-                told.raisedMicros());
+                raisedMicros(told, target));
     }
 
     /** Whatever else is done to the pool, only a fault brings it to rest for long. */
