@@ -9,9 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import tidewell.drill.local.Ports;
@@ -27,7 +25,6 @@ import tidewell.node.Rehearsal;
  */
 public final class Stage implements Rehearsal {
     static final int NODES = 3;
-    private static final int CLEARING_SECONDS = 30;
 
     /** The traffic is small and brief, so it is not worth the optimising compiler's time. */
     private static final List<String> TRAFFIC_OPTIONS = List.of(
@@ -77,23 +74,7 @@ public final class Stage implements Rehearsal {
     @Override
     public void play(boolean tls, IntPredicate ownPort, CompletionStage<?> cutShort)
             throws IOException, InterruptedException {
-        var stopping = new CompletableFuture<Boolean>();
-        var cleared = new CompletableFuture<Boolean>();
-        // A process that is told to stop runs no finally block. The hook has nothing to wait for once this is over.
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            stopping.complete(true);
-            cleared.completeOnTimeout(false, CLEARING_SECONDS, TimeUnit.SECONDS).join();
-        }));
-        var _ = cutShort.thenRun(() -> stopping.complete(true));
-        try {
-            playIn(Files.createTempDirectory(temporary, "tidewell-rehearsal"), tls, ownPort, stopping);
-        } finally {
-            cleared.complete(true);
-        }
-    }
-
-    private void playIn(Path folder, boolean tls, IntPredicate ownPort, CompletionStage<?> cutShort)
-            throws IOException, InterruptedException {
+        Path folder = Files.createTempDirectory(temporary, "tidewell-rehearsal");
         try {
             writeConfigs(folder, tls, ownPort);
             follow(startTraffic(folder, tls), folder, cutShort);

@@ -69,7 +69,7 @@ class StageTest {
             process.waitFor();
         }
 
-        assertThat(temporary).isEmptyDirectory();
+        DrillFailure.unlessSupplied(PATIENCE, () -> unless(folders(temporary).isEmpty(), "its folder is left"));
     }
 
     static final class Endless {
