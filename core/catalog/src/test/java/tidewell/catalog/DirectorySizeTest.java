@@ -24,6 +24,7 @@ class DirectorySizeTest {
             founding.pool("p" + pool)
                     .setSettings(Pools.defaults("p" + pool, 100_000_000))
                     .setWantedReplicas(1)
+                    .addFounders(0)
                     .addReplicas(0);
         }
         contents = contents.with(founding.delta().orElseThrow());
