@@ -184,7 +184,7 @@ public final class Outlet {
     /** Takes warnings that another replica has streamed, and says whether the log is done with them all. */
     public synchronized boolean log(List<Notice> old) {
         List<Key> keys = old.stream().map(Key::of).toList();
-        Set<Key> awaited = handovers.computeIfAbsent(keys, HashSet::new);
+        Set<Key> awaited = handovers.computeIfAbsent(keys, _ -> new HashSet<>(keys));
         old.stream()
                 .filter(notice -> isSettled(notice) || !isForTheLog(notice))
                 .map(Key::of)
