@@ -1,4 +1,4 @@
-# P33: Targets have no priority under overload (open)
+# P33: Targets have no priority under overload
 
 Found by: a tester of power.
 
@@ -8,6 +8,8 @@ Found by: a tester of power.
 
 **Tried.** A quarter of the time for ticks gave 25%. That, with a refusal after 700 ms, gave 47%, but only 8% of the power.
 
-**Not tried.** A queue of their own. Or serving a steady subset of the pools in full, and refusing the rest at the door.
+**Fix.** [Triage](../decisions/triage.md): a node serves a steady subset of its pools, and every replica refuses the rest at once.
 
-**Test.** `SerialLoopTest.aTargetGoesBeforeTheMessagesThatWait`, expected to fail. It shows the one queue, and only a drill shows what that costs.
+**Cost.** After an overload, the pools that were set aside take up to 10 s more to come back. A summary has a new field.
+
+**Tests.** `TriageTest`. It replaces the marked `SerialLoopTest.aTargetGoesBeforeTheMessagesThatWait`, which asked for the other way: a queue of their own.

@@ -18,6 +18,7 @@ public final class Metronome {
     private static final int TICKS_PER_SECOND = 500;
 
     private final Strain strain = new Strain();
+    private final Triage triage = new Triage(strain);
     private final int ticksPerSecond;
     private int replicas;
 
@@ -45,7 +46,7 @@ public final class Metronome {
     /** Takes note of a replica's tick, and says how long its next is. */
     synchronized int ticked(long plannedMillis, long nowMillis, int units) {
         strain.ticked(plannedMillis, nowMillis, replicas);
-        if (strain.sheds(Strain.Work.REPORTS, nowMillis)) {
+        if (strain.sheds(Strain.Work.REPORTS, nowMillis) || !triage.servesAll()) {
             return LONGEST_MILLIS;
         }
         return units < LARGE_POOL_UNITS ? smallPoolsMillis() : USUAL_MILLIS;
@@ -55,7 +56,11 @@ public final class Metronome {
     synchronized boolean starves(int units, long nowMillis) {
         return units < LARGE_POOL_UNITS
                 && smallPoolsMillis() > USUAL_MILLIS
-                && strain.sheds(Strain.Work.REVISIONS, nowMillis);
+                && (strain.sheds(Strain.Work.REVISIONS, nowMillis) || !triage.servesAll());
+    }
+
+    public Triage triage() {
+        return triage;
     }
 
     public Strain strain() {

@@ -234,6 +234,11 @@ final class OpenTargets {
         owningShards = owning;
     }
 
+    /** No more readings will come to prove them. */
+    void leaveThosePastTheirDeadline(long nowMillis) {
+        byEpoch.values().forEach(open -> open.left |= nowMillis > open.latestDeadlineMillis());
+    }
+
     /** The usual one, for a replica that has not learned its pool's settings yet. */
     int deadlineMillis() {
         return (state.roster().defined() ? state.settings() : Pools.defaults("", 0)).getDeadlineMs();

@@ -190,7 +190,7 @@ final class PowerVerdict {
         }
         Standing standing = parts.planner().standing(sitting.nowMillis());
         astray = standing.astray();
-        dark = standing.dark();
+        dark = standing.dark() && !parts.relief().turn().takesNoTarget(sitting.nowMillis());
         if (standing.insideMillis() != Standing.NEVER && !target.wasCorridorTooWide(standing.insideMillis())) {
             provedMillis = standing.insideMillis();
         }

@@ -24,8 +24,11 @@ final class Relief {
     private static final int WAIT_REMEMBERED_MILLIS = 2_500;
     /** Further behind than this, the planner has not seen what became of its last target. */
     private static final int STALE_PICTURE_MILLIS = 3_000;
+    /** A pool that was set aside has had its next target by then, and so does not go back to an old one. */
+    private static final int RETURNING_MILLIS = 8_000;
 
     private final Supplier<Strain> strain;
+    private final Turn turn;
     private final Replacement replacement = new Replacement(nowMillis -> sheds(Work.REVISIONS, nowMillis));
     private long restEndsMillis = Long.MIN_VALUE;
     private long revisedMillis = Long.MIN_VALUE;
@@ -36,19 +39,26 @@ final class Relief {
     private long waitForgottenMillis = Long.MIN_VALUE;
     private long readUntilMillis = Long.MIN_VALUE;
 
-    Relief(Supplier<Strain> strain) {
+    Relief(Supplier<Strain> strain, Turn turn) {
+        this.turn = turn;
         this.strain = strain;
     }
 
     /** A peer has no say in the reports and revisions that starve it. If this node has room, though, the pool can do without that peer. */
     boolean sheds(Work work, long nowMillis) {
-        return strain.get()
-                .sheds(nowMillis < peerStarvedMillis + STALE_PICTURE_MILLIS ? Work.READING : work, nowMillis);
+        return turn.othersAreSetAside()
+                || turn.wasSetAsideWithin(RETURNING_MILLIS, nowMillis)
+                || strain.get()
+                        .sheds(nowMillis < peerStarvedMillis + STALE_PICTURE_MILLIS ? Work.READING : work, nowMillis);
     }
 
     /** What this replica tells its peers. */
     boolean isStarved(long nowMillis) {
-        return strain.get().sheds(Work.REVISIONS, nowMillis);
+        return strain.get().sheds(Work.REVISIONS, nowMillis) || turn.othersAreSetAside();
+    }
+
+    Turn turn() {
+        return turn;
     }
 
     void peerIsStarved(long nowMillis) {
@@ -58,6 +68,7 @@ final class Relief {
     /** Whether or not it is accepted. */
     void offered(long seq, long nowMillis) {
         replacement.offered(seq, nowMillis);
+        turn.offered(seq, nowMillis);
     }
 
     Replacement replacement() {
@@ -81,9 +92,11 @@ final class Relief {
         return sheds(Work.READING, nowMillis) ? readUntilMillis : Long.MAX_VALUE;
     }
 
-    /** Ticks have stood still for so long that nothing may be planned. */
+    /** Reports have gone unread for so long that nothing may be planned. */
     boolean isPictureStale(long nowMillis) {
-        return sheds(Work.REVISIONS, nowMillis) && (tickWasStale || tickedMillis < nowMillis - STALE_PICTURE_MILLIS);
+        return turn.takesNoTarget(nowMillis)
+                || (sheds(Work.REVISIONS, nowMillis)
+                        && (tickWasStale || tickedMillis < nowMillis - STALE_PICTURE_MILLIS));
     }
 
     /** The least time between two reports of a unit that the planner is to hear, or 0. */

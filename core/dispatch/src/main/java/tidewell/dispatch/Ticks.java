@@ -43,6 +43,10 @@ final class Ticks {
         metronome.join();
     }
 
+    Triage triage() {
+        return metronome.triage();
+    }
+
     Strain strain() {
         return metronome.strain();
     }

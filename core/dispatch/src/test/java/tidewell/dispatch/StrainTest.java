@@ -14,7 +14,7 @@ class StrainTest {
     private static final List<Integer> SLOWEST = List.of(4_000, 4_000, 4_000);
 
     private final Strain strain = new Strain();
-    private final Relief relief = new Relief(() -> strain);
+    private final Relief relief = new Relief(() -> strain, new Turn(() -> new Triage(strain)));
     private long nowMillis;
 
     @Test

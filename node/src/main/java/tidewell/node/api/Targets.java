@@ -13,6 +13,7 @@ import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
 import tidewell.dispatch.StallWatch;
 import tidewell.dispatch.Strain;
+import tidewell.dispatch.Triage;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
@@ -110,7 +111,9 @@ public final class Targets {
         String pool = placement.pool();
         Answer answer;
         if (stalls.justWoke()) {
-            answer = turnAway(pool, offer);
+            answer = turnAway(pool, offer, AGE_UNKNOWN);
+        } else if (machine.metronome().triage().refuses(pool)) {
+            answer = turnAway(pool, offer, unavailable(Triage.REFUSAL));
         } else if (!withinRate(pool, clock.nowMillis())) {
             answer =
                     unavailable("more than " + PER_POOL_AND_SECOND + " targets a second came for this pool: slow down");
@@ -123,9 +126,9 @@ public final class Targets {
         return answer;
     }
 
-    private Answer turnAway(String pool, Offer offer) {
+    private Answer turnAway(String pool, Offer offer, Answer refusal) {
         pools.find(pool).ifPresent(hosted -> hosted.turnedAway(offer.seq()));
-        return AGE_UNKNOWN;
+        return refusal;
     }
 
     private Answer passOn(Placement placement, Offer offer, long arrivedMillis) throws InterruptedException {
@@ -182,7 +185,7 @@ public final class Targets {
 
     private CompletableFuture<Answer> attempt(String pool, Offer offer, long waitedMillis) {
         if (stalls.justWoke()) {
-            return CompletableFuture.completedFuture(turnAway(pool, offer));
+            return CompletableFuture.completedFuture(turnAway(pool, offer, AGE_UNKNOWN));
         }
         CompletableFuture<Answer> answer = pools.find(pool)
                 .map(hosted -> hosted.offer(offer.olderBy(waitedMillis)))

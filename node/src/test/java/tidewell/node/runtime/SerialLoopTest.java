@@ -12,7 +12,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import tidewell.testkit.ExpectedToFail;
 
 @Timeout(60)
 class SerialLoopTest {
@@ -30,25 +29,6 @@ class SerialLoopTest {
 
         System.gc();
         assertThat(state.refersTo(null)).isTrue();
-    }
-
-    /** A pool's loop is offered its peers' messages, and executes its targets. */
-    @Test
-    @ExpectedToFail("P33")
-    void aTargetGoesBeforeTheMessagesThatWait() {
-        SerialLoop loop = loop();
-        var processor = new CompletableFuture<Void>();
-        List<String> ran = new ArrayList<>();
-        loop.execute(processor::join);
-        IntStream.range(0, 100).forEach(_ -> loop.offer(100, () -> ran.add("summary")));
-        loop.execute(() -> ran.add("target"));
-
-        processor.complete(null);
-        loop.stop(() -> {});
-
-        assertThat(ran.indexOf("target"))
-                .as("messages that went before the target")
-                .isZero();
     }
 
     private static WeakReference<?> heldByATimer(SerialLoop owner) {

@@ -1,0 +1,127 @@
+package tidewell.dispatch;
+
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which pools a node serves, once it sheds all else and still loses targets. Shared among all, the processor would bring
+ * each target most of its way and none to its units. So it serves the first pools by name, and sets the rest aside. Any
+ * thread may use it. See journal/decisions/triage.md.
+ */
+public final class Triage {
+    public static final String REFUSAL =
+            "the nodes lack the processor for all their pools, and have set this one aside";
+
+    /** It has a target of each pool. */
+    private static final int ROUND_MILLIS = 2_000;
+    /** A pause or a failover costs one round. */
+    private static final int BAD_ROUNDS = 2;
+    /** After a cut, targets wait this long behind the work from before it. */
+    private static final int DRAINING_MILLIS = 4_000;
+    /** A pool that is served again has its first target after this long. */
+    private static final int RETURNING_MILLIS = 3_000;
+    /** A target that is committed later moves no unit by the usual deadline. */
+    private static final int USELESS_MILLIS = 3_000;
+    /** More pools are served while no target and no tick takes this long. */
+    private static final int PROMPT_MILLIS = 1_400;
+    /** And all of them, if none takes this long. */
+    private static final int AT_EASE_MILLIS = 200;
+
+    private static final double MOST_GROWTH = 2;
+
+    private final Strain strain;
+    private final NavigableSet<String> pools = new TreeSet<>();
+    private final Set<String> setAside = ConcurrentHashMap.newKeySet();
+    /** Null while all are served. */
+    private volatile @Nullable String lastServed;
+
+    private long countsFromMillis = Long.MIN_VALUE;
+    private long roundEndsMillis = Long.MIN_VALUE;
+    private int badRounds;
+    private int taken;
+    private int lost;
+    private long slowestMillis;
+
+    Triage(Strain strain) {
+        this.strain = strain;
+    }
+
+    /** Whether the pool's coordinator, on this node or another, has set it aside. */
+    public boolean refuses(String pool) {
+        return setAside.contains(pool);
+    }
+
+    /** For a pool that this node coordinates. */
+    boolean hasRoomFor(String pool) {
+        String last = lastServed;
+        return last == null || pool.compareTo(last) <= 0;
+    }
+
+    boolean servesAll() {
+        return lastServed == null;
+    }
+
+    synchronized void ticked(String pool, boolean isSetAside, long lateMillis, long nowMillis) {
+        pools.add(pool);
+        var _ = isSetAside ? setAside.add(pool) : setAside.remove(pool);
+        if (nowMillis >= countsFromMillis) {
+            slowestMillis = Math.max(slowestMillis, lateMillis);
+        }
+        if (nowMillis >= roundEndsMillis) {
+            endRound(nowMillis);
+        }
+    }
+
+    synchronized void left(String pool) {
+        pools.remove(pool);
+        setAside.remove(pool);
+    }
+
+    /** A target of a pool that is served was committed, so long after it was due. */
+    synchronized void taken(long ageMillis, long nowMillis) {
+        if (ageMillis > USELESS_MILLIS) {
+            lost(nowMillis - ageMillis);
+        } else if (nowMillis - ageMillis >= countsFromMillis) {
+            taken++;
+            slowestMillis = Math.max(slowestMillis, ageMillis);
+        }
+    }
+
+    /** One that came at this time was not. */
+    synchronized void lost(long cameMillis) {
+        lost += cameMillis >= countsFromMillis ? 1 : 0;
+    }
+
+    private void endRound(long nowMillis) {
+        String last = lastServed;
+        int served = last == null ? pools.size() : pools.headSet(last, true).size();
+        boolean starved = strain.sheds(Strain.Work.REVISIONS, nowMillis);
+        if (!starved || lost + taken > 0) {
+            badRounds = starved && 2 * lost > taken ? badRounds + 1 : 0;
+        }
+        roundEndsMillis = nowMillis + (badRounds > 0 ? ROUND_MILLIS / 2 : ROUND_MILLIS);
+        if (badRounds >= BAD_ROUNDS) {
+            serve(Math.max(served / 3, served * taken / (taken + lost)), nowMillis + DRAINING_MILLIS);
+        } else if (last != null && (!starved || slowestMillis < AT_EASE_MILLIS)) {
+            serve(pools.size(), nowMillis);
+        } else if (last != null && badRounds + lost == 0 && slowestMillis < PROMPT_MILLIS) {
+            double growth = Math.min((double) PROMPT_MILLIS / slowestMillis, MOST_GROWTH);
+            serve((int) (served * growth) + 1, nowMillis + RETURNING_MILLIS);
+        }
+        taken = lost = 0;
+        slowestMillis = 0;
+    }
+
+    private void serve(int count, long settledMillis) {
+        int least = Math.max(1, count);
+        lastServed = least >= pools.size()
+                ? null
+                : pools.stream().skip(least - 1).findFirst().orElseThrow();
+        badRounds = 0;
+        countsFromMillis = settledMillis;
+        roundEndsMillis = settledMillis + ROUND_MILLIS;
+    }
+}

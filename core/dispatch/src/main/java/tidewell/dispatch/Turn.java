@@ -1,0 +1,80 @@
+package tidewell.dispatch;
+
+import java.util.function.Supplier;
+
+/** One replica's part in its node's {@link Triage}: what became of its targets, and whether its pool is set aside. */
+final class Turn {
+    /** Three of a starved coordinator's summaries. */
+    private static final int WORD_HOLDS_MILLIS = 3_500;
+    /** Units have reported by then, so that there is something to plan on. */
+    private static final int LISTENING_MILLIS = 2_500;
+
+    private static final long NEVER = Long.MIN_VALUE / 2;
+    private static final long NO_SEQ = -1;
+
+    private final Supplier<Triage> triage;
+    private String pool = "";
+    private long wordMillis = NEVER;
+    private long setAsideMillis = NEVER;
+    private boolean setAside;
+    private long takenSeq = NO_SEQ;
+    private long awaitedSeq = NO_SEQ;
+    private long awaitedMillis;
+
+    Turn(Supplier<Triage> triage) {
+        this.triage = triage;
+    }
+
+    /** @param dispensable this replica coordinates, and the pool follows nothing but its operator */
+    void tick(String name, boolean leads, boolean dispensable, long plannedMillis, long nowMillis) {
+        pool = name;
+        setAside = leads ? dispensable && !triage.get().hasRoomFor(pool) : nowMillis < wordMillis + WORD_HOLDS_MILLIS;
+        setAsideMillis = setAside ? nowMillis : setAsideMillis;
+        triage.get().ticked(pool, takesNoTarget(nowMillis), nowMillis - plannedMillis, nowMillis);
+    }
+
+    void stop() {
+        triage.get().left(pool);
+    }
+
+    void coordinatorSays(boolean isSetAside, long nowMillis) {
+        wordMillis = isSetAside ? nowMillis : NEVER;
+    }
+
+    /** Its reports are not read. Units repeat their records until those are stored. */
+    boolean isSetAside() {
+        return setAside;
+    }
+
+    boolean wasSetAsideWithin(int millis, long nowMillis) {
+        return setAside || nowMillis < setAsideMillis + millis;
+    }
+
+    boolean takesNoTarget(long nowMillis) {
+        return wasSetAsideWithin(LISTENING_MILLIS, nowMillis);
+    }
+
+    boolean othersAreSetAside() {
+        return !triage.get().servesAll();
+    }
+
+    void offered(long seq, long nowMillis) {
+        if (takesNoTarget(nowMillis)) {
+            awaitedSeq = NO_SEQ;
+        } else if (seq > Math.max(takenSeq, awaitedSeq)) {
+            if (awaitedSeq > takenSeq) {
+                triage.get().lost(awaitedMillis);
+            }
+            awaitedSeq = seq;
+            awaitedMillis = nowMillis;
+        }
+    }
+
+    void taken(long seq, long ageMillis, long nowMillis) {
+        // One that a newer has overtaken is not followed, and was counted as lost.
+        if (seq > takenSeq && seq >= awaitedSeq) {
+            triage.get().taken(ageMillis, nowMillis);
+        }
+        takenSeq = seq;
+    }
+}

@@ -1,0 +1,102 @@
+package tidewell.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tidewell.protocol.unit.Report;
+
+/** Overload may cost targets, but not all of them. */
+class TriageTest {
+    private static final int PERIOD_MILLIS = 2_000;
+    private static final int STEP_MILLIS = 100;
+    private static final List<String> POOLS =
+            IntStream.range(100, 200).mapToObj(number -> "a" + number).toList();
+
+    private final Metronome metronome = new Metronome();
+    private final Triage triage = metronome.triage();
+    private long nowMillis;
+    private Runnable step = () -> nowMillis += STEP_MILLIS;
+
+    /** A period in which the served pools share a processor that is enough for so many. Gives those that got their target. */
+    private List<String> period(int room) {
+        List<String> served = POOLS.stream().filter(triage::hasRoomFor).toList();
+        long dueMillis = nowMillis;
+        long tookMillis = (long) PERIOD_MILLIS * served.size() / room;
+        served.forEach(_ -> {
+            if (tookMillis > PERIOD_MILLIS) {
+                triage.lost(dueMillis);
+            } else {
+                triage.taken(tookMillis, dueMillis + tookMillis);
+            }
+        });
+        while (nowMillis < dueMillis + PERIOD_MILLIS) {
+            step.run();
+            metronome.strain().ticked(nowMillis - tookMillis / 2, nowMillis, 1);
+            POOLS.forEach(pool -> triage.ticked(pool, !triage.hasRoomFor(pool), tookMillis / 2, nowMillis));
+        }
+        return tookMillis > PERIOD_MILLIS ? List.of() : served;
+    }
+
+    private List<List<String>> periods(int count, int room) {
+        var served = new ArrayList<List<String>>();
+        IntStream.range(0, count).forEach(_ -> served.add(period(room)));
+        return served;
+    }
+
+    @Test
+    void theSamePoolsAreServedThroughoutAnOverloadAndAllAfterIt() {
+        periods(20, 25);
+        List<List<String>> served = periods(100, 25);
+
+        assertThat(served.getFirst()).hasSizeGreaterThan(15);
+        assertThat(served).containsOnly(served.getFirst());
+        assertThat(periods(5, 10_000).getLast()).isEqualTo(POOLS);
+    }
+
+    @Test
+    void oneLostPeriodSetsNoPoolAside() {
+        periods(10, 110);
+        period(50);
+
+        assertThat(periods(10, 110)).containsOnly(POOLS);
+    }
+
+    @Test
+    void aPoolThatIsSetAsideRefusesOnEveryNodeAndNeverGoesBackToItsOldTarget() {
+        var bench = new Bench(Bench.POOL.toBuilder().setKeepTargetMs(300_000).build());
+        Bench.Node leader = bench.node(0);
+        var followers = new Metronome();
+        leader.replica.tickBy(metronome);
+        bench.node(1).replica.tickBy(followers);
+        nowMillis = leader.nowMillis();
+        step = () -> {
+            bench.run(STEP_MILLIS);
+            nowMillis = leader.nowMillis();
+        };
+        assertThat(bench.answer(0, 1, 50_000)).isInstanceOf(Answer.Accepted.class);
+        leader.planner.revisionsDue = 10_000;
+        periods(4, 25);
+        int revisions = bench.allocations().size();
+
+        long seq = 2;
+        for (; seq < 8; seq++) {
+            assertThat(bench.answer(0, seq, -50_000)).isInstanceOf(Answer.Refused.class);
+            new TestLink(bench, 0, TestLink.ANY_MAKER).send(Report.newBuilder());
+            period(25);
+        }
+        assertThat(followers.triage().refuses("north")).isTrue();
+        assertThat(leader.planner.heard).isEmpty();
+        assertThat(bench.node(2).status().alarm().orElseThrow().getDetail()).contains(Triage.REFUSAL);
+
+        while (bench.answer(0, seq++, -50_000) instanceof Answer.Refused && seq < 20) {
+            period(10_000);
+        }
+        assertThat(seq).isLessThan(20);
+        assertThat(bench.allocations().stream().skip(revisions))
+                .isNotEmpty()
+                .allMatch(revision -> revision.getTargetW() < 0);
+    }
+}

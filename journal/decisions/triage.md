@@ -1,0 +1,23 @@
+# Under overload, some pools are served in full
+
+Shared among all pools, too little processor brings each target most of its way, and none to its units ([P33](../bugs/P33-targets-have-no-priority.md)).
+
+| option | verdict |
+| --- | --- |
+| Targets go first in each pool's queue | Not built. They wait for threads that all pools share, and behind each other. Planned on reports that nobody has read, they also give wrong power. |
+| Each node chooses among all its replicas | A follower that left reports unread would hide units from a coordinator that has room. |
+| **The coordinator chooses, by an order that all nodes share** | Chosen. Its summaries tell the followers, which then refuse at the door too. |
+| Serve the largest pools first | A change of `sold_kw` would shuffle the subset. Names are steady, and a person can foresee them. |
+
+`Triage` counts what became of the targets of the pools that are served. It cuts when a starved node has lost over a third of them in two rounds running, and adds pools while none is slow.
+The lateness of ticks alone would not do: large pools at half their processor tick late, and still deliver most targets.
+
+A pool that is set aside is treated as one whose reports were missed. Its units count as silent, no `short` is said of them, and its open targets end as `unproved`.
+
+## What went wrong on the way
+
+- The first version halved the subset in each round, and counted late commits as taken. The old backlog then cut it to three pools of 60.
+- Each retry of a refused target woke its pool's thread. Only the first does now.
+- Losses come in one burst for each period, so a short round could see none, and forgot the bad round before it.
+- It was thought that setting pools aside frees nearly all of their cost. It frees about a third: the compiler, the drill's 13 retries of each refused target, and the pools' own ticks go on.
+  So 150 pools at half their processor serve about one in ten, and not one in two. Cheaper refusals would raise that.
