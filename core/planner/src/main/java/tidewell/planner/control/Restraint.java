@@ -45,13 +45,15 @@ final class Restraint {
     double bound(Targets.Target target) {
         findSteered();
         changeWatts = 0;
+        // Such commands may carry the rises that made up for a cut which was lost.
+        boolean trustsNoCut = survey.commitTime.leastGapSeconds > 0 && commands.next(0) >= 0;
         for (int sign = -1; sign <= 1; sign += 2) {
-            repeatUnconfirmedCuts(sign);
+            repeatUnconfirmedCuts(sign, trustsNoCut ? 0 : REPEAT_SECONDS);
             double mostWatts = Math.max(0, sign * target.watts) + STEERED_BAND_SHARE * target.bandWatts;
             holdBackRises(sign, mostWatts);
             double excessWatts = -mostWatts;
             for (int slot = 0; slot < table.rows(); slot++) {
-                excessWatts += loadWatts(slot, sign);
+                excessWatts += trustsNoCut ? mostLoadWatts(slot, sign) : loadWatts(slot, sign);
             }
             stop(sign, lower(sign, withdrawUnforeseen(sign, excessWatts)), target.bandWatts);
         }
@@ -64,11 +66,11 @@ final class Restraint {
     }
 
     /** A command that lowered a load may never have left its holder. No plan counts on it, unless it is sent again. */
-    private void repeatUnconfirmedCuts(int sign) {
+    private void repeatUnconfirmedCuts(int sign, double afterSeconds) {
         for (int slot = steered.nextSetBit(0); slot >= 0; slot = steered.nextSetBit(slot + 1)) {
             if (!commands.has(slot)
                     && mayCommand(slot)
-                    && survey.nowSeconds() > table.unit(slot).link.sentSeconds() + REPEAT_SECONDS
+                    && survey.nowSeconds() >= table.unit(slot).link.sentSeconds() + afterSeconds
                     && formerLoadWatts(slot, sign) > loadOf(slot, sign, setpointWatts(slot)) + 1) {
                 command(slot, (int) setpointWatts(slot));
             }
@@ -80,10 +82,8 @@ final class Restraint {
         double excessWatts = -mostWatts;
         double risesWatts = 0;
         for (int slot = 0; slot < table.rows(); slot++) {
-            double loadWatts = loadWatts(slot, sign);
-            double formerWatts = formerLoadWatts(slot, sign);
-            excessWatts += commands.has(slot) ? loadWatts : Math.max(loadWatts, formerWatts);
-            risesWatts += commands.has(slot) ? Math.max(0, loadWatts - formerWatts) : 0;
+            excessWatts += mostLoadWatts(slot, sign);
+            risesWatts += commands.has(slot) ? Math.max(0, loadWatts(slot, sign) - formerLoadWatts(slot, sign)) : 0;
         }
         for (int slot = commands.next(0); slot >= 0 && excessWatts > 0; slot = commands.next(slot + 1)) {
             double riseWatts = loadWatts(slot, sign) - formerLoadWatts(slot, sign);
@@ -170,6 +170,11 @@ final class Restraint {
         return steered.get(slot)
                 ? loadOf(slot, sign, setpointWatts(slot))
                 : Math.max(loadOf(slot, sign, commands.wattsOr(slot, 0)), formerLoadWatts(slot, sign));
+    }
+
+    /** The same if earlier commands were lost too. */
+    private double mostLoadWatts(int slot, int sign) {
+        return Math.max(loadWatts(slot, sign), commands.has(slot) ? 0 : formerLoadWatts(slot, sign));
     }
 
     /** The same without this revision. A command has replaced another only if a report says so. */
