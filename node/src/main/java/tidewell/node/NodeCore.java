@@ -15,7 +15,7 @@ import tidewell.catalog.Placement;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.desk.fleet.CatalogApi;
 import tidewell.desk.fleet.DeskTime;
-import tidewell.desk.record.http.LoggedStops;
+import tidewell.desk.record.http.LoggedDuties;
 import tidewell.desk.record.http.QueryPace;
 import tidewell.desk.record.http.SettlementRoutes;
 import tidewell.desk.record.http.Settler;
@@ -176,7 +176,7 @@ public final class NodeCore implements AutoCloseable {
         metrics.mount(router, selfCheck);
         Description.mount(router);
         var logs = parts.own(new ClusterLogs(config, premises.archive(), catalog, calls, shell.credentials()));
-        CatalogApi.mount(router, catalog, clock, stalls::unseenMillis, deskTime, new LoggedStops(logs));
+        CatalogApi.mount(router, catalog, clock, stalls::unseenMillis, deskTime, new LoggedDuties(logs));
         SettlementRoutes.mount(router, logs, new QueryPace(clock::nowMillis, () -> sheds(Strain.Work.READING)));
         parts.own(new Settler(premises.archive(), logs, clock)).keepSettling(loop("settling the series"));
         return targets;

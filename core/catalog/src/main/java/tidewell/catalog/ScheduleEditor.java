@@ -26,6 +26,7 @@ import tidewell.input.Numbers;
 import tidewell.protocol.Award;
 import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.StepFunction;
+import tidewell.protocol.Trials;
 import tidewell.protocol.log.Change.Item.Subject;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
@@ -103,6 +104,7 @@ final class ScheduleEditor {
             return;
         }
         draft.pool(pool).setSettings(old.toBuilder().setSchedule(schedule)).setDefinitionVersion(draft.version());
+        requireUnitsFor(draft.pool(pool).getSettings(), edits.getFirst());
         boolean begins = !hasAwards(was) && hasAwards(schedule.build());
         List<ScheduleEdit> awards =
                 edits.stream().filter(UP.given().or(DOWN.given())).toList();
@@ -114,6 +116,19 @@ final class ScheduleEditor {
         }
         tally.changed("changed", () -> described(pool, was, edits, begins));
         noteStretches(old, draft.pool(pool).getSettings());
+    }
+
+    private void requireUnitsFor(PoolSettings pool, ScheduleEdit first) {
+        long nowSecond = request.getNowS();
+        long backSecond = Trials.backSecond(pool.getTrial());
+        if (pool.getTrial().getGroup().isEmpty()
+                && nowSecond < backSecond
+                && TrialEditor.owesPower(pool, nowSecond, backSecond)) {
+            throw Tally.refusal(
+                    first.getLine(),
+                    "all units of pool %s are under test until %s, so none would deliver this. Let it begin later, or end the test with `tidewell prequalify --pool %1$s --stop`."
+                            .formatted(pool.getName(), Instant.ofEpochSecond(backSecond)));
+        }
     }
 
     /** Each stretch of the time to come in which a power differs. */

@@ -167,16 +167,18 @@ final class TrialEditor {
     }
 
     private void requireNothingSold(long backSecond) {
-        PoolSettings settings = pool.getSettings();
-        long nowSecond = request.getNowS();
-        if ((Award.haveBegun(settings, backSecond)
-                        && !Award.most(settings, nowSecond, backSecond).isNothing())
-                || EnergySchedule.mostWatts(settings, 1, nowSecond, backSecond) > 0
-                || EnergySchedule.mostWatts(settings, -1, nowSecond, backSecond) > 0) {
+        if (owesPower(pool.getSettings(), request.getNowS(), backSecond)) {
             throw refusal(
                     "has an award or an energy schedule before %s, and would have no unit left for it. Test a group, or later."
                             .formatted(Instant.ofEpochSecond(backSecond)));
         }
+    }
+
+    static boolean owesPower(PoolSettings pool, long fromSecond, long toSecond) {
+        return (Award.haveBegun(pool, toSecond)
+                        && !Award.most(pool, fromSecond, toSecond).isNothing())
+                || EnergySchedule.mostWatts(pool, 1, fromSecond, toSecond) > 0
+                || EnergySchedule.mostWatts(pool, -1, fromSecond, toSecond) > 0;
     }
 
     private InputException refusal(String cause) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import tidewell.protocol.Orders;
 import tidewell.protocol.Timeline;
+import tidewell.protocol.Trials;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Order;
@@ -13,10 +14,16 @@ import tidewell.protocol.log.PoolSettings;
 final class ControlRoom {
     /** A manual target that is forgotten ends by itself. */
     private static final Duration LONGEST_MANUAL = Duration.ofHours(24);
+    /** A seq that was a mistake counts against no other for longer. */
+    private static final int REFUSED_SEQ_PERIODS = 2;
 
     private final Parts parts;
     private final PoolState state;
     private long toldNumber;
+    /** The operator's newest under an order, and until when it shows a lower one to be old. */
+    private long refusedSeq = -1;
+
+    private long refusedSeqEndsMillis = Long.MIN_VALUE;
 
     ControlRoom(Parts parts) {
         this.parts = parts;
@@ -43,14 +50,20 @@ final class ControlRoom {
      */
     boolean admits(Attempt target) {
         Order order = order(parts);
+        long nowMillis = parts.world().nowMillis();
+        boolean overtaken = target.seq() < refusedSeq && nowMillis < refusedSeqEndsMillis && !target.isSetpoint();
         if (Orders.overrides(order)) {
+            if (!overtaken) {
+                refusedSeq = target.seq();
+                refusedSeqEndsMillis = nowMillis
+                        + (long) REFUSED_SEQ_PERIODS * state.settings().getPeriodMs();
+            }
             target.refuse(
                     Answer.Cause.OVERRIDDEN, cause(order) + ": keep sending, and targets are followed once it resumes");
             return false;
         }
-        long nowMillis = parts.world().nowMillis();
         if (state.last().hasOrder()
-                && nowMillis - target.dueMillis() > parts.target().leastAgeMillis(nowMillis)) {
+                && (overtaken || nowMillis - target.dueMillis() > parts.target().leastAgeMillis(nowMillis))) {
             target.refuse(
                     Answer.Cause.OVERRIDDEN,
                     "the target was due before the control room gave the pool back: send the next");
@@ -90,6 +103,11 @@ final class ControlRoom {
         }
         if (Math.abs(order.getWatts()) > state.settings().getSoldW()) {
             return Optional.of("kw is more than the pool's sold_kw: check its unit, or raise sold_kw first");
+        }
+        if (parts.trialStage() != Trials.Stage.OVER
+                && state.settings().getTrial().getGroup().isEmpty()) {
+            return Optional.of(
+                    "all of the pool's units are under test: end that first, with `tidewell prequalify --stop`");
         }
         long leftMicros = order.getUntilUs() - wallMicros();
         return Optional.of("until must lie in the next %d hours: check its date and zone"

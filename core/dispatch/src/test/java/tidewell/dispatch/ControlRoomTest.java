@@ -62,6 +62,29 @@ class ControlRoomTest {
     }
 
     @Test
+    void aTargetThatWasHeldUpThroughAStopIsRefusedThoughItStatesNoAge() {
+        bench.answer(0, 1, 10_000);
+        give(order(Order.Kind.STOP));
+        assertRefused(bench.answer(0, 3, 10_000), Answer.Cause.OVERRIDDEN);
+        give(order(Order.Kind.RESUME));
+
+        assertRefused(bench.answer(1, 2, 90_000), Answer.Cause.OVERRIDDEN);
+        assertThat(allocatedWatts()).isZero();
+        assertThat(bench.answer(1, 4, 10_000)).isInstanceOf(Answer.Accepted.class);
+    }
+
+    @Test
+    void noManualTargetIsTakenWhileAllUnitsAreUnderTest() {
+        long nowSecond = bench.node(0).wallSeconds();
+        var tested = Bench.POOL.toBuilder();
+        tested.getTrialBuilder().setUnits(2).setFromS(nowSecond + 20).setUntilS(nowSecond + 600);
+        bench = new Bench(tested.build());
+
+        assertRefused(give(manual(50_000, 60)), Answer.Cause.INVALID);
+        assertThat(give(order(Order.Kind.STOP))).isInstanceOf(Answer.Accepted.class);
+    }
+
+    @Test
     void aStopEndsTargetAndScheduleAtOnceAndTheOperatorIsToldWithNoAlarm() {
         bench = new Bench(TRADING);
         bench.answer(0, 1, 50_000);

@@ -84,13 +84,15 @@ public final class CatalogApi {
         this.tickets = tickets;
     }
 
-    /** Orders are in each pool's own log, and not in the catalog. */
-    public interface Stops {
-        boolean isStopped(String pool) throws IOException, InterruptedException;
+    /** Orders and targets are in each pool's own log, and not in the catalog. */
+    public interface Duties {
+        record Duty(boolean stopped, boolean askedForPower) {}
+
+        Duty of(String pool, long sinceMicros) throws IOException, InterruptedException;
     }
 
     public static void mount(
-            Router router, Catalog catalog, Clock clock, LongUnaryOperator unseenMillis, DeskTime time, Stops stops) {
+            Router router, Catalog catalog, Clock clock, LongUnaryOperator unseenMillis, DeskTime time, Duties duties) {
         var api = new CatalogApi(catalog, new Tickets(clock, unseenMillis), time);
         router.get("/v1/pools", Access.READ_FILTERED, List.of("stale"), api::listPools)
                 .post("/v1/pools", Access.ADMINISTER, tableKeys("leap"), api::editPools)
@@ -125,7 +127,7 @@ public final class CatalogApi {
                         DRY_RUN,
                         request -> api.editNodes(request, NodeEdits.newBuilder().setRebalance(true)));
         api.tickets.mount(router);
-        new TrialRoutes(catalog, time, api::ask, api::change, stops).mount(router);
+        new TrialRoutes(catalog, time, api::ask, api::change, duties).mount(router);
         new FleetRoutes(catalog, time, api::ask).mount(router);
         new TreeMap<>(ACTIONS)
                 .forEach((action, state) -> router.action(

@@ -20,7 +20,10 @@ import tidewell.web.Response;
 import tidewell.web.Router;
 
 /** The routes by which {@code tidewell prequalify} runs a pool's test. */
-record TrialRoutes(Catalog catalog, DeskTime time, FleetRoutes.Asker asker, Changer changer, CatalogApi.Stops stops) {
+record TrialRoutes(Catalog catalog, DeskTime time, FleetRoutes.Asker asker, Changer changer, CatalogApi.Duties duties) {
+    /** A pool that was asked for power within this time is in a market. */
+    private static final long IN_MARKET_MICROS = 60_000_000;
+
     /** Sends a change to the catalog, and words the answer. */
     interface Changer {
         Response change(Request request, CatalogRequest.Builder change) throws IOException, InterruptedException;
@@ -60,13 +63,23 @@ record TrialRoutes(Catalog catalog, DeskTime time, FleetRoutes.Asker asker, Chan
     private Response begin(Request request) throws IOException, InterruptedException {
         var edit = TrialEdit.newBuilder().setBegin(trial(request.json(Wanted.class)));
         // A test from before the stop can still be taken up, and judged.
-        if (asker.ask(of(request, edit).setDryRun(true)).containsCounts("begun")
-                && stops.isStopped(request.path("pool"))) {
-            throw new InputException(
-                    "pool %1$s is stopped, so no unit would follow the test: see `tidewell pools order %1$s`"
-                            .formatted(request.path("pool")));
+        if (asker.ask(of(request, edit).setDryRun(true)).containsCounts("begun")) {
+            requireFree(request.path("pool"), edit.getBegin().getGroup().isEmpty());
         }
         return edit(request, edit);
+    }
+
+    private void requireFree(String pool, boolean wholly) throws IOException, InterruptedException {
+        CatalogApi.Duties.Duty duty = duties.of(pool, time.micros() - IN_MARKET_MICROS);
+        if (duty.stopped()) {
+            throw new InputException(
+                    "pool %1$s is stopped, so no unit would follow the test: see `tidewell pools order %1$s`"
+                            .formatted(pool));
+        }
+        if (wholly && duty.askedForPower()) {
+            throw new InputException("pool " + pool
+                    + " was asked for power in the last minute, and would have no unit left for that: test a --group");
+        }
     }
 
     private Response edit(Request request, TrialEdit.Builder edit) throws IOException, InterruptedException {

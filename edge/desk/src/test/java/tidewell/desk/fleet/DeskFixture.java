@@ -34,6 +34,7 @@ abstract class DeskFixture {
     WebServer server;
     volatile boolean stopped;
     volatile long stalledMillis;
+    volatile boolean asked;
     volatile Instant now = Instant.parse("2027-01-05T09:05:00Z");
 
     private final Clock clock = new Clock() {
@@ -59,7 +60,7 @@ abstract class DeskFixture {
                 clock,
                 _ -> stalledMillis,
                 new DeskTime(clock, CompletableFuture.completedFuture(true)),
-                _ -> stopped);
+                (_, _) -> new CatalogApi.Duties.Duty(stopped, asked));
         server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
                 .serve(router);
         time = Thread.ofPlatform().start(() -> {

@@ -76,6 +76,22 @@ class TrialDeskTest extends DeskFixture {
         assertThat(post("", test("new", 5))).contains("unchanged");
     }
 
+    @Test
+    void aWholePoolsTestAndItsMarketExcludeEachOther() throws IOException {
+        asked = true;
+        assertThat(post("", WHOLE_POOL)).contains("was asked for power in the last minute");
+        assertThat(post("?dry_run=true", test("new", 5))).contains("begun");
+
+        asked = false;
+        assertThat(post("", WHOLE_POOL)).contains("begun");
+        for (String column : List.of("up_kw", "scheduled_kw")) {
+            assertThat(run("schedule", "apply", file("pool,from," + column + "\nnorth,2027-01-05T09:15:00Z,5.0\n")))
+                    .contains("are under test until");
+        }
+        assertThat(run("schedule", "apply", file("pool,from,scheduled_kw\nnorth,2027-01-05T09:30:00Z,5.0\n")))
+                .endsWith("1 changed\n");
+    }
+
     private static Map<String, Object> test(String group, double kw) {
         return Map.of("group", group, "seconds", List.of(60), "kw", List.of(kw));
     }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,7 +21,6 @@ import picocli.CommandLine.Spec;
 import tidewell.input.InputException;
 import tidewell.input.Numbers;
 import tidewell.input.Subcommand;
-import tidewell.input.Table;
 import tidewell.input.Yaml;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
@@ -43,9 +41,6 @@ public final class PrequalifyCommand implements Subcommand, Callable<Integer> {
 
     /** A node that fails may be restarting, and the test goes on without it. */
     private static final int MOST_ATTEMPTS = 12;
-
-    /** A pool that was asked for power within this time is in a market. */
-    private static final int IN_MARKET_SECONDS = 60;
 
     private static final double LEAST_KW = 0.1;
     private static final double MOST_KW = 1e8;
@@ -167,23 +162,7 @@ public final class PrequalifyCommand implements Subcommand, Callable<Integer> {
         if (group != null) {
             wanted.put("group", group);
         }
-        if (group == null
-                && change(pool, "test?dry_run=true", wanted).path("counts").has("begun")) {
-            requireOutOfMarket(pool);
-        }
         return change(pool, "test?dry_run=" + dryRun, wanted);
-    }
-
-    private void requireOutOfMarket(RemotePool pool) throws IOException {
-        long nowSecond = present(pool).path("now_s").asLong();
-        String lately = series(pool, period(nowSecond - IN_MARKET_SECONDS, nowSecond + 2));
-        Table.read("the series", new StringReader(lately), List.of("target_kw"), row -> {
-            if (!row.text("target_kw", "0").equals("0")) {
-                throw new InputException(
-                        "pool " + name
-                                + " was asked for power in the last minute, and would have no unit left for that: test a --group");
-            }
-        });
     }
 
     private void awaitEnd(RemotePool pool, JsonNode test) throws IOException, InterruptedException {
