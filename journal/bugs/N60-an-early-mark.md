@@ -11,6 +11,7 @@ The coordinator's word therefore lists a target as on track after its own last c
 
 **Cost.** A failover that spans a marked target's last call now raises an alarm, as it did for other targets.
 
-**What is left** belongs to [N30](N30-misses-with-no-alarm.md). A coordinator that calls a target on track, and is lost within 1.2 s of its deadline, is still believed.
+**A coordinator that is lost late** was at first still believed, for 1.2 s. Where its setpoints are over two bands off the target, and so need another revision, that is now 0.45 s.
+Some such time must stay. Until the next word is overdue, a timer has heard the same from a lost coordinator as from one that lives.
 
 **Test.** `AMarkIsNoVerdictTest`.

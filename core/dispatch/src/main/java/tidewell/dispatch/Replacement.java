@@ -95,13 +95,17 @@ final class Replacement {
 
     /** Whether the next target's plan may be the next revision. Setpoints that are off the target count on an earlier one. */
     boolean isWorthAwaiting(Allocation last, PoolSettings pool, long nowMillis) {
-        Aim aim = Aim.of(last);
         return isExpected(nowMillis)
                 && nowMillis >= settledMillis
                 && nowMillis < nextDueMillis
                 && pool.getPeriodMs() <= BRIDGED_MILLIS
-                && (double) Math.abs(last.getAllocatedW() + last.getHeldW() - aim.watts())
-                        <= SETTLED_BANDS * aim.bandWatts(pool);
+                && !isOffItsTarget(last, pool);
+    }
+
+    static boolean isOffItsTarget(Allocation revision, PoolSettings pool) {
+        Aim aim = Aim.of(revision);
+        return (double) Math.abs(revision.getAllocatedW() + revision.getHeldW() - aim.watts())
+                > SETTLED_BANDS * aim.bandWatts(pool);
     }
 
     /** What to take off each hold, so that it counts from the target's due time however late its revision is. */

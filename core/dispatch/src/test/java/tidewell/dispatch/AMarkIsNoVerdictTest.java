@@ -46,6 +46,18 @@ class AMarkIsNoVerdictTest {
         assertThat(bench.heard).anyMatch(notice -> notice.getEpoch() == 2 && NoticeKinds.isAlarm(notice));
     }
 
+    /** A word that is any younger at the last call cannot be told from that of a coordinator that lives. */
+    @ParameterizedTest
+    @ValueSource(ints = {2_800, 3_000, 3_250})
+    void alsoIfItWasLostLateAndItsSetpointsNeededAnotherRevision(int lostMillis) {
+        bench.node(0).planner.shortWatts = 10_000;
+        bench.node(0).planner.revisionsDue = 1;
+
+        loseMajorityAt(lostMillis);
+
+        assertThat(bench.heard).anyMatch(notice -> notice.getEpoch() == 2 && NoticeKinds.isAlarm(notice));
+    }
+
     @Test
     void withItsCoordinatorOnTrackNothingMoreIsSaid() {
         bench.run(6_000);

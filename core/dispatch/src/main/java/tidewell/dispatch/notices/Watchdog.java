@@ -27,6 +27,8 @@ public final class Watchdog {
     private static final int DEFERRED_MILLIS = 20;
     /** The coordinator's word that the pool is on track holds for this long, which is enough to elect a successor. */
     private static final int TRUSTED_MILLIS = 1_200;
+    /** A coordinator that still revises has spoken several times within this. */
+    private static final int REVISING_MILLIS = 450;
     /** After standing still past a deadline, a node first reads what its peers have sent meanwhile. */
     private static final int CATCHING_UP_MILLIS = 500;
     /** A lapse may be older than this process, which therefore has only this long to find a coordinator. */
@@ -94,6 +96,7 @@ public final class Watchdog {
     private int deadlineMillis = Pools.defaults("", 0).getDeadlineMs();
     private Assurance word = Assurance.getDefaultInstance();
     private long untakenWatts;
+    private long planHoldsMillis = TRUSTED_MILLIS;
     // The newest word of another node: when it was given, and when it came.
     private long heardMicros;
     private long heardMillis = NEVER;
@@ -152,6 +155,16 @@ public final class Watchdog {
     /** The energy schedule asks this much more than the log has taken up. */
     public synchronized void untaken(long watts) {
         untakenWatts = watts;
+    }
+
+    /**
+     * Setpoints that do not sum to their target reach it only by revisions to come. So a word that they are on track holds
+     * only while more words follow.
+     *
+     * @param longerMillis what slow ticks and links add to the wait for the next
+     */
+    public synchronized void planned(boolean needsRevisions, long longerMillis) {
+        planHoldsMillis = needsRevisions ? REVISING_MILLIS + longerMillis : TRUSTED_MILLIS;
     }
 
     /** What this node's log holds now. */
@@ -323,8 +336,10 @@ public final class Watchdog {
         if (awaitsMeters || nowMillis + leadMillis < each.firstMillis()) {
             return;
         }
-        boolean vouchedFor =
-                heard && each.committed() && word.getOnTrackEpochsList().contains(target.epoch());
+        boolean vouchedFor = heard
+                && nowMillis - wordMillis < planHoldsMillis
+                && each.committed()
+                && word.getOnTrackEpochsList().contains(target.epoch());
         if (!hasSpokenOf(each)) {
             if (nowMillis <= each.lastMillis()) {
                 boolean onTrack = trusted && vouchedFor;
