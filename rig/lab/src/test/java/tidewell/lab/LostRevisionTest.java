@@ -86,7 +86,8 @@ class LostRevisionTest {
 
             assertThat((double) loss.nextWatts)
                     .isPositive()
-                    .isLessThan(loss.formerWatts + 0.03 * pool.pool().soldWatts());
+                    .isLessThan((double) loss.formerWatts
+                            + 0.03 * (double) pool.pool().soldWatts());
         });
     }
 }
