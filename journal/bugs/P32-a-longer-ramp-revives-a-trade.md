@@ -9,6 +9,8 @@ Found by: a tester of the control room's tools.
 **Fix.** When the ramp changes, the catalog notes the old one for each step whose ramp has begun, by the old length or the new. A trade cannot change such a step either.
 Dispatch and statements read the same function. Not chosen: dating the change in the pool's log, since the catalog would then not know which steps may still be changed.
 
+A tester of the fix found that ramps of two lengths could then overlap, and give -141 kW between trades of 100 and -100. So a new ramp also waits for the end of every kept one.
+
 **Cost.** A schedule has a new field, `kept_ramps`.
 
 **Tests.** `ScheduleDeskTest.aNewRampHoldsOnlyForStepsWhoseRampHasYetToBegin`. `WhatHasEndedStaysEndedTest.aLongerRampBringsNoTradeBack` has no catalog, so it now changes the ramp by the catalog's function.

@@ -54,19 +54,25 @@ public final class EnergySchedule {
                 .findFirst();
     }
 
-    /** The new ramp holds only for steps whose ramp has yet to begin, by the old length and by the new. */
+    /**
+     * The new ramp holds only for steps whose ramp has yet to begin, by the old length and by the new. Ramps of two lengths
+     * never overlap, since their sum could pass every trade.
+     */
     public static PoolSettings withRamp(PoolSettings pool, int rampMillis, long nowSecond) {
         var next = pool.toBuilder().setScheduleRampMs(rampMillis);
         if (!exists(pool)) {
             return next.build();
         }
         Schedule.Builder schedule = next.getScheduleBuilder().clearKeptRamps();
+        long settledSecond = nowSecond;
         for (long stepSecond : steps(pool).getFromSList()) {
             OptionalInt kept = keptRampMillis(pool, stepSecond);
             int itsMillis = kept.orElse(rampMillis(pool));
-            if (stepSecond < firstUnbegunSecond(Math.max(itsMillis, rampMillis), nowSecond)
-                    && (kept.isPresent() || stepSecond > nowSecond - REACH_SECONDS)) {
-                schedule.addKeptRampsBuilder().setStepS(stepSecond).setRampMs(itsMillis);
+            boolean near = stepSecond < firstUnbegunSecond(itsMillis, nowSecond)
+                    || stepSecond < firstUnbegunSecond(rampMillis, settledSecond);
+            if (near && (kept.isPresent() || stepSecond > nowSecond - REACH_SECONDS)) {
+                var ramp = schedule.addKeptRampsBuilder().setStepS(stepSecond).setRampMs(itsMillis);
+                settledSecond = Math.max(settledSecond, endSecond(ramp));
             }
         }
         return next.build();
@@ -74,10 +80,15 @@ public final class EnergySchedule {
 
     /** From when the steps can be changed with no jump in power: a ramp begins half its length before its step. */
     public static long firstChangeableSecond(PoolSettings pool, long nowSecond) {
-        return pool.getSchedule().getKeptRampsList().stream()
-                .filter(kept -> kept.getStepS() < firstUnbegunSecond(kept.getRampMs(), nowSecond))
-                .mapToLong(kept -> kept.getStepS() + 1)
-                .reduce(firstUnbegunSecond(rampMillis(pool), nowSecond), Math::max);
+        long settledSecond = pool.getSchedule().getKeptRampsList().stream()
+                .filter(kept -> kept.getRampMs() != rampMillis(pool))
+                .mapToLong(EnergySchedule::endSecond)
+                .reduce(nowSecond, Math::max);
+        return firstUnbegunSecond(rampMillis(pool), settledSecond);
+    }
+
+    private static long endSecond(Schedule.KeptRampOrBuilder ramp) {
+        return ramp.getStepS() + Math.ceilDiv(ramp.getRampMs(), 2_000);
     }
 
     private static long firstUnbegunSecond(int rampMillis, long nowSecond) {

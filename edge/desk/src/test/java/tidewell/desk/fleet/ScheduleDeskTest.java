@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,6 +81,24 @@ class ScheduleDeskTest extends DeskFixture {
         assertThat(EnergySchedule.wattsAt(north(), now.toEpochMilli()))
                 .as("a ramp that has begun")
                 .isEqualTo(EnergySchedule.wattsAt(before, now.toEpochMilli()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60000, 2000, true", "60000, 2000, false", "2000, 60000, true", "2000, 60000, false"})
+    void rampsOfTwoLengthsNeverPassEveryTrade(int oldMillis, int newMillis, boolean rampFirst) throws IOException {
+        String row = "pool,from,scheduled_kw\nnorth,2027-01-05T09:00Z,";
+        run("pools", "set", "north", "schedule_ramp_ms=" + oldMillis);
+        run("schedule", "apply", file(row + "100\n"));
+        now = now.plusSeconds(oldMillis / 2_000 + 2);
+
+        run("pools", "set", "north", "schedule_ramp_ms=" + (rampFirst ? newMillis : oldMillis));
+        run("schedule", "apply", file(row + "-100\n"));
+        run("pools", "set", "north", "schedule_ramp_ms=" + newMillis);
+
+        assertThat(LongStream.range(0, 200)
+                        .map(second -> EnergySchedule.wattsAt(north(), now.toEpochMilli() + second * 1_000)))
+                .allMatch(watts -> Math.abs(watts) <= 100_000)
+                .endsWith(-100_000L);
     }
 
     private PoolSettings north() {
