@@ -55,7 +55,7 @@ class LostRevisionTest {
         private Setpoints shift() {
             formerWatts = sumWatts();
             List<Integer> cut = loadBySlot.keySet().stream()
-                    .sorted(Comparator.comparing(slot -> -loadBySlot.getOrDefault(slot, 0)))
+                    .sorted(Comparator.comparingInt(slot -> -loadBySlot.getOrDefault(slot, 0)))
                     .limit(CUTS)
                     .toList();
             int eachWatts = cut.stream()
