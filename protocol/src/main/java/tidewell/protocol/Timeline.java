@@ -17,7 +17,7 @@ public final class Timeline {
 
     /**
      * Gives a revision its phase. The first that is made after its target's time ends the target for good. From then on
-     * what is followed only falls, whatever becomes of the award, the settings or the coordinator.
+     * what is followed only falls, whatever becomes of the award, the limits, the settings or the coordinator.
      *
      * @param ageMillis of the operator's target
      * @param before the last revision, whose phase goes on unless something has changed
@@ -33,7 +33,7 @@ public final class Timeline {
         runOutIfDue(revision, pool, ageMillis);
         long mostWatts = Long.MAX_VALUE;
         if (revision.hasRunOut()) {
-            mostWatts = lapsed ? 0 : Math.abs(before.getPhase().getFollowedW());
+            mostWatts = lapsed ? 0 : givenWatts(before);
             if (revision.getTargetW() == before.getTargetW()
                     && Math.abs(revision.getBeyondAwardW()) < Math.abs(before.getBeyondAwardW())) {
                 revision.setBeyondAwardW(before.getBeyondAwardW());
@@ -41,6 +41,17 @@ public final class Timeline {
         }
         long followedWatts = Math.clamp(followedWatts(pool, revision, ageMillis), -mostWatts, mostWatts);
         givePhase(revision, pool, followedWatts, before, wallMicros);
+    }
+
+    /** What was followed of a revision's target, less what its units lacked the power or the leave for. It has no sign. */
+    private static long givenWatts(Allocation revision) {
+        long followedWatts = revision.getPhase().getFollowedW();
+        long lackedWatts =
+                Long.signum(followedWatts) * (revision.getShortW() - (revision.getTargetW() - followedWatts));
+        return Math.max(
+                0,
+                Math.abs(followedWatts)
+                        - ((double) lackedWatts > revision.getPhase().getBandW() ? lackedWatts : 0));
     }
 
     /** Makes an epoch the ramp of the last one's target. That counts from the target's own end, however late this is logged. */

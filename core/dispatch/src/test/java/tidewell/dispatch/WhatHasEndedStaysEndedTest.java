@@ -34,6 +34,22 @@ class WhatHasEndedStaysEndedTest {
         assertThatItOnlyFell();
     }
 
+    /** As when a grid limit is raised, or units come back. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, -1})
+    void norDoesPowerThatTheUnitsLackedAsItEnded(int sign) {
+        bench = new Bench(awarded(900, 5_000).toBuilder().setLimitToAward(false).build());
+        bench.node(0).planner.shortWatts = sign * 80_000L;
+        bench.answer(0, 1, sign * 100_000L);
+        bench.run(10_500);
+
+        bench.node(0).planner.shortWatts = 0;
+        bench.run(5_000);
+
+        assertThat(bench.allocations())
+                .allMatch(revision -> sign * (revision.getAllocatedW() - revision.getScheduledW()) <= 20_000);
+    }
+
     @Test
     void norDoesLiftingTheLimit() {
         PoolSettings pool = awarded(900, 0);
