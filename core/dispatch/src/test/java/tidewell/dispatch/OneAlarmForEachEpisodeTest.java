@@ -61,6 +61,16 @@ class OneAlarmForEachEpisodeTest {
     }
 
     @Test
+    void aLostCoordinatorIsCriticalAfterTenSecondsAndNotOnlyAtTheNextNotice() {
+        bench.node(0).paused = bench.node(1).paused = true;
+
+        bench.run(9_500);
+        assertThat(alarm(2).orElseThrow().getSeverity()).isEqualTo(Alarm.Severity.WARNING);
+        bench.run(650);
+        assertThat(alarm(2).orElseThrow().getSeverity()).isEqualTo(Alarm.Severity.CRITICAL);
+    }
+
+    @Test
     void aPoolThatGoesDarkIsCriticalAtOnceThoughNothingProvesItShort() {
         bench.nodes.forEach(node -> node.planner.dark = true);
         lapse(new Outlook.Unconfirmed(50_000, "no unit answers"), 700);

@@ -102,6 +102,7 @@ public final class Watchdog {
     private long heardMillis = NEVER;
     private long wordMillis = NEVER;
     private long alarmedMillis = NEVER;
+    private boolean alarmIsMild;
     private long markedMillis = NEVER;
     /** Until then a process that has just started, or a pool that is not in service yet, owes nothing. */
     private long graceMillis;
@@ -291,6 +292,12 @@ public final class Watchdog {
     /** While the coordinator is heard, it will speak in time itself, and the pool's lateness only shows a slow way out. */
     private void look(long ownAllowanceMillis, long poolsMillis) {
         long nowMillis = clock.nowMillis();
+        if (alarmIsMild
+                && alarmedMillis > wordMillis
+                && isAbandoned()
+                && episode.open().isPresent()) {
+            raiseAlarm(lackWatts(newest));
+        }
         boolean heard = nowMillis - wordMillis < TRUSTED_MILLIS;
         long leadMillis = LEAD_MILLIS
                 + Math.max(ownAllowanceMillis, heard ? Math.min(poolsMillis, SLOW_WAY_OUT_MILLIS) : poolsMillis);
@@ -362,28 +369,40 @@ public final class Watchdog {
     }
 
     private void warn(Subject subject, boolean onTrack, int repeat) {
-        long unheardMillis = clock.nowMillis() - Math.max(wordMillis, startedMillis);
-        // What was last known to be missing holds for as long as the units' setpoints can.
-        long watts = clock.nowMillis() - wordMillis > Commanding.LONGEST_HOLD_MILLIS
-                ? subject.watts() + untakenWatts
-                : untakenWatts != 0
-                        ? untakenWatts
-                        : episode.open().map(Alarm::getWatts).orElse(0L);
+        long watts = lackWatts(subject);
         if (!onTrack) {
             alarmedMillis = clock.nowMillis();
-            // Nodes that heard the same last word give their alarms the same id.
-            episode.raise(Alarm.newBuilder()
-                    .setId((wordMillis > NEVER ? word.getGivenUs() : clock.wallMicros()) / 1_000)
-                    .setCause(Alarm.Cause.NO_COORDINATOR)
-                    .setSeverity(
-                            unheardMillis > CRITICAL_AFTER_MILLIS ? Alarm.Severity.CRITICAL : Alarm.Severity.WARNING)
-                    .setWatts(watts)
-                    .setDetail(UNHEARD));
+            raiseAlarm(watts);
         }
         outlet.tell(draft(subject, Notice.Kind.UNCONFIRMED, watts, onTrack ? LATE : UNHEARD)
                 .setAwaitingMeters(onTrack)
                 .setRepeat(repeat)
                 .build());
+    }
+
+    /** What was last known to be missing holds for as long as the units' setpoints can. */
+    private long lackWatts(Subject subject) {
+        if (clock.nowMillis() - wordMillis > Commanding.LONGEST_HOLD_MILLIS) {
+            return subject.watts() + untakenWatts;
+        }
+        return untakenWatts != 0
+                ? untakenWatts
+                : episode.open().map(Alarm::getWatts).orElse(0L);
+    }
+
+    private boolean isAbandoned() {
+        return clock.nowMillis() - Math.max(wordMillis, startedMillis) > CRITICAL_AFTER_MILLIS;
+    }
+
+    private void raiseAlarm(long watts) {
+        alarmIsMild = !isAbandoned();
+        // Nodes that heard the same last word give their alarms the same id.
+        episode.raise(Alarm.newBuilder()
+                .setId((wordMillis > NEVER ? word.getGivenUs() : clock.wallMicros()) / 1_000)
+                .setCause(Alarm.Cause.NO_COORDINATOR)
+                .setSeverity(alarmIsMild ? Alarm.Severity.WARNING : Alarm.Severity.CRITICAL)
+                .setWatts(watts)
+                .setDetail(UNHEARD));
     }
 
     private Notice.Builder draft(Subject subject, Notice.Kind kind, long watts, String cause) {
