@@ -54,7 +54,7 @@ final class Intake {
                     Answer.Cause.INVALID,
                     "seq is over %d, which leaves no room to count on: go on from the last one"
                             .formatted(MAX_SEQ_AT_A_JUMP));
-        } else if (absurdity.isPresent()) {
+        } else if (absurdity.isPresent() && repeated(asLogged(attempt)).isEmpty()) {
             attempt.refuse(Answer.Cause.INVALID, absurdity.get());
         } else if (waiting.size() >= MAX_WAITING) {
             attempt.refuse(Answer.Cause.UNAVAILABLE, "too many targets are waiting for this pool: send fewer");

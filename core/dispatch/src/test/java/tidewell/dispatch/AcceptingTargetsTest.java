@@ -63,6 +63,17 @@ class AcceptingTargetsTest {
     }
 
     @Test
+    void soDoesOneThatHasBecomeAbsurdSince() {
+        bench.answer(0, 10, 90_000);
+        bench.nodes.forEach(node ->
+                node.replica.define(2, Bench.POOL.toBuilder().setSoldW(100).build(), Bench.UNITS));
+        bench.run(500);
+
+        assertThat(bench.answer(1, 10, 90_000)).isEqualTo(new Answer.Accepted(1));
+        assertRefused(bench.answer(1, 11, 90_000), Answer.Cause.INVALID);
+    }
+
+    @Test
     void anOldSeqOrAnotherValueIsAConflict() {
         bench.answer(0, 10, 5_000);
         assertRefused(bench.answer(1, 9, 5_000), Answer.Cause.CONFLICT);

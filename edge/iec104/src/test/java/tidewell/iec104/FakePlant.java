@@ -33,6 +33,8 @@ final class FakePlant implements Plant {
     volatile boolean ready = true;
     volatile int answering = 97;
     volatile boolean isShort;
+    boolean overridden;
+    int overriddenOffers;
     volatile boolean awaitingMeters;
     volatile Optional<Alarm.Severity> alarm = Optional.empty();
     Condition condition = Condition.NORMAL;
@@ -119,6 +121,10 @@ final class FakePlant implements Plant {
     public void refused(String pool, String reason) {}
 
     synchronized Answer judge(Offer offer) {
+        if (overridden) {
+            overriddenOffers++;
+            return new Answer.Refused(Answer.Cause.OVERRIDDEN, "the control room has stopped the pool");
+        }
         if (Math.abs(offer.targetWatts()) > 10_000_000 || (offer.seq() > lastSeq() && offer.ageMillis() > 3_000)) {
             return new Answer.Refused(Answer.Cause.INVALID, "too large or too old");
         }

@@ -46,6 +46,30 @@ class HoldTest {
     }
 
     @Test
+    void aHoldGoesByThePeriodOfNow() {
+        var slow = FakePlant.NORTH.settings().toBuilder().setPeriodMs(60_000);
+        plant.pools = List.of(new Plant.Pool(1, slow.build()));
+        bench.run(5_000);
+        plant.pools = List.of(FakePlant.NORTH);
+        bench.run(2_000);
+
+        bench.send(Bench.setpoint(1, 5));
+        bench.run(15_000);
+
+        assertThat(plant.accepted).hasSizeGreaterThan(6);
+    }
+
+    @Test
+    void aSetpointThatAnOrderOverridesIsOfferedOnce() {
+        plant.overridden = true;
+
+        bench.send(Bench.setpoint(1, 5));
+        bench.run(1_000);
+
+        assertThat(plant.overriddenOffers).isOne();
+    }
+
+    @Test
     void aMasterThatIsSlowWithTestFramesHoldsToo() {
         bench.answersProbes = false;
         bench.send(Bench.setpoint(1, 5));
