@@ -279,7 +279,8 @@ final class OpenTargets {
                 ? Stream.of(last.getEpoch())
                 : Stream.of();
         Stream.concat(last.getOpenEpochsList().stream(), newest)
-                .filter(epoch -> !seen.contains(epoch) && !isSettled(epoch))
+                // A predecessor may have listed a proposal that was lost.
+                .filter(epoch -> epoch <= last.getEpoch() && !seen.contains(epoch) && !isSettled(epoch))
                 .forEach(orphans::add);
     }
 

@@ -3,6 +3,7 @@ package tidewell.dispatch;
 import java.util.Collections;
 import java.util.function.Supplier;
 import tidewell.dispatch.Strain.Work;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 
 /** How one replica does with fewer reports and revisions, while its node's {@link Strain} sheds them. */
@@ -63,6 +64,13 @@ final class Relief {
 
     void peerIsStarved(long nowMillis) {
         peerStarvedMillis = nowMillis;
+    }
+
+    void offered(Attempt attempt, PoolSettings pool, long nowMillis) {
+        if (attempt.order().isEmpty()
+                && Offer.absurdity(attempt.targetWatts(), pool).isEmpty()) {
+            offered(attempt.seq(), nowMillis);
+        }
     }
 
     /** Whether or not it is accepted. */

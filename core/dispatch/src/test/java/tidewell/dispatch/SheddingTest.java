@@ -116,6 +116,15 @@ class SheddingTest {
     }
 
     @Test
+    void anAbsurdTargetReplacesNone() {
+        strain(0, STARVED_MILLIS);
+        accept(1);
+        assertThat(bench.answer(0, 2, 1_000 * Bench.POOL.getSoldW())).isInstanceOf(Answer.Refused.class);
+        bench.run(1_400);
+        assertThat(bench.allocations()).hasSize(2);
+    }
+
+    @Test
     void withProcessorToSpareARefusalChangesNothing() {
         accept(1);
         leader.replica.turnedAway(2);
