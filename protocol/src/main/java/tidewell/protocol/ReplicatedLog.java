@@ -3,6 +3,7 @@ package tidewell.protocol;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** One replica's view of a Raft group. Every call and every callback is on the replica's {@link Loop}. */
 public interface ReplicatedLog {
@@ -44,4 +45,7 @@ public interface ReplicatedLog {
 
     /** Tries to make another replica the leader. */
     void handOver(int node);
+
+    /** A leader whose disk lags then names its successor to this, which picks the moment for {@link #handOver}. */
+    default void whenDiskLags(IntConsumer handOver) {}
 }

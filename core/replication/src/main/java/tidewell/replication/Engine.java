@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -48,6 +49,9 @@ final class Engine implements RaftNodeExecutor, Transport {
     /** A leader whose own disk is this far behind its followers' hands over. */
     private static final long MAX_DISK_LAG_MILLIS = 5_000;
 
+    /** By then it waits no longer for a good moment. */
+    private static final long LONGEST_DISK_LAG_MILLIS = 10_000;
+
     /** A node is current if it lacks no more than this many committed entries. */
     private static final int CURRENT_WITHIN_ENTRIES = 4;
 
@@ -64,10 +68,12 @@ final class Engine implements RaftNodeExecutor, Transport {
             Presence presence,
             Ties ties,
             Loop loop,
-            Post post) {}
+            Post post,
+            IntPredicate handsOverLater) {}
 
     private final RaftLog.Group group;
     private final Store store;
+    private final IntPredicate handsOverLater;
     private final Applier applier;
     private final RaftTime time;
     private final Presence presence;
@@ -90,6 +96,7 @@ final class Engine implements RaftNodeExecutor, Transport {
     Engine(Parts parts, Stored stored, RestartRule.Outcome outcome, boolean damaged, Random random) {
         group = parts.group;
         store = parts.store;
+        handsOverLater = parts.handsOverLater;
         applier = parts.applier;
         time = parts.time;
         presence = parts.presence;
@@ -441,6 +448,7 @@ final class Engine implements RaftNodeExecutor, Transport {
                 && state.commitIndex() > state.leaderState().flushedLogIndex()) {
             Peer.nodesOf(state.remoteVotingMembers()).stream()
                     .max(Comparator.comparingLong(followers::matchIndex))
+                    .filter(node -> !handsOverLater.test(node) || store.lagMillis() > LONGEST_DISK_LAG_MILLIS)
                     .ifPresent(this::handOver);
         }
     }

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -88,6 +89,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private final Lineage lineage;
     private final RollCall rollCall;
     private final Reads reads;
+    private Optional<IntConsumer> onDiskLag = Optional.empty();
     private final Deadlock deadlock;
     private final SettledRoster settled;
     private final Currency currency = new Currency();
@@ -143,7 +145,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         }
         applier = new Applier(machine);
         lineage = new Lineage(group, store, found.ballot(), random);
-        var parts = new Engine.Parts(group, store, applier, time, roundTrip, presence, ties, steps, this::send);
+        var parts = new Engine.Parts(
+                group, store, applier, time, roundTrip, presence, ties, steps, this::send, this::handsOverLater);
         rollCall = new RollCall(parts, found, lineage, random);
         deadlock = new Deadlock(group.self, presence, lineage, time, roundTrip, ~rollCall.nonce());
         settled = new SettledRoster(store, rollCall.standing().getCommitted());
@@ -435,6 +438,16 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
             steps.outside().execute(() -> then.accept(false));
         }
         steps.endSoon();
+    }
+
+    @Override
+    public void whenDiskLags(IntConsumer handOver) {
+        onDiskLag = Optional.of(handOver);
+    }
+
+    private boolean handsOverLater(int node) {
+        onDiskLag.ifPresent(handOver -> handOver.accept(node));
+        return onDiskLag.isPresent();
     }
 
     @Override
