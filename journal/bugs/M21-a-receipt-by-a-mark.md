@@ -19,4 +19,5 @@ The same tester showed that a leader may have missed the spare, and that judging
 **Cost.** One byte for each record in the log. Up to about 100 bytes a unit in a snapshot, and 1,500 for one that only reboots. A command carries a receipt only if its unit has reported since the one before.
 A record that is in hand during the upgrade, or whose run has been forgotten, is logged a second time. Tables have it once.
 
-**Left.** If a controller comes back with no reboot, its next record still makes the spare's commands `refused` until the spare hands in their records.
+**Later.** If a controller came back with no reboot, its next record made the spare's commands `refused` until the spare handed in their records. A record after two changes of boot now proves nothing of earlier commands.
+A leader that never heard the spare cannot know that, and nor can the controller. The spare's records correct it when they come.

@@ -165,9 +165,10 @@ final class RecordQueue {
         }
         long mark = mark(slot, stamp, maker);
         // A unit's first record in a log, or since its leap, proves nothing about earlier commands: their records
-        // may be lost.
+        // may be lost. Nor does a device know what a spare applied while it was away.
         boolean first = record.getFirstSinceBoot()
-                || Stamp.epoch(Math.min(mark, stamp)) <= state.settings().getLeap();
+                || Stamp.epoch(Math.min(mark, stamp)) <= state.settings().getLeap()
+                || (stamp > mark && boots.twoBetween(slot, mark, stamp));
         entry.addSlots(slot)
                 .addStamps(stamp)
                 .addDeliveredW(record.getDeliveredW())

@@ -10,12 +10,14 @@ import java.util.stream.IntStream;
 import tidewell.dispatch.wire.GroupMessage;
 import tidewell.dispatch.wire.LateRecords;
 import tidewell.dispatch.wire.Reenrolment;
+import tidewell.protocol.MeterError;
 import tidewell.protocol.RecordRow;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Shard;
+import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
 
@@ -35,7 +37,7 @@ final class RecordRouter {
     private record Debt(int slot, long throughStamp) {}
 
     /** How the records were handed in. See {@link LateRecords}. */
-    private record Origin(boolean hasLaterSlot, boolean retiredSlot) {}
+    private record Origin(boolean hasLaterSlot, boolean retiredSlot, int meterErrorPermille) {}
 
     private record Route(int log, String maker, Origin origin) {}
 
@@ -57,8 +59,14 @@ final class RecordRouter {
 
     /** @param maker a former one, whose mark by name these records move, or {@link FormerMakers#BY_STAMP} */
     void take(ReportRow report, String maker) {
-        StatedDoubt.putInRecords(state.roster().unit(report.getSlot()), report);
-        take(report, maker, new Origin(false, state.retirements().has(report.getSlot())), RecordQueue.Source.UNIT);
+        Unit unit = state.roster().unit(report.getSlot());
+        StatedDoubt.putInRecords(unit, report);
+        int permille = (int) Math.round(MeterError.share(unit, report) * 1_000);
+        take(
+                report,
+                maker,
+                new Origin(false, state.retirements().has(report.getSlot()), permille),
+                RecordQueue.Source.UNIT);
     }
 
     private void take(ReportRow report, String maker, Origin origin, RecordQueue.Source source) {
@@ -114,7 +122,8 @@ final class RecordRouter {
                                 origin.hasLaterSlot()
                                         || maker.equals(
                                                 state.roster().unit(slot).getMaker()),
-                                origin.retiredSlot()),
+                                origin.retiredSlot(),
+                                origin.meterErrorPermille()),
                         former);
             }
         });
@@ -153,7 +162,9 @@ final class RecordRouter {
                         record -> !origin.retiredSlot() || !state.isOfLaterSlot(slot, stampOf(record), restoredEpoch))
                 .toList();
         var handed = HandedRecords.sort(slot, own, maker, origin.hasLaterSlot(), state, restoredEpoch);
-        take(ReportRow.of(handed.next().getReport()), handed.next().getMaker(), origin, RecordQueue.Source.HANDED);
+        ReportRow next = ReportRow.of(handed.next().getReport());
+        StatedDoubt.putInRecordsWithoutCounters(origin.meterErrorPermille() / 1e3, next);
+        take(next, handed.next().getMaker(), origin, RecordQueue.Source.HANDED);
         return handed.stored();
     }
 
@@ -169,7 +180,11 @@ final class RecordRouter {
         if (reports.size() < MAX_LATE_REPORTS_A_TICK) {
             reports.put(
                     poolSlot,
-                    Report.newBuilder().setSlot(poolSlot).addAllRecords(records).build());
+                    Report.newBuilder()
+                            .setSlot(poolSlot)
+                            .setMeterErrorPermille(route.origin().meterErrorPermille())
+                            .addAllRecords(records)
+                            .build());
         }
     }
 
@@ -242,7 +257,10 @@ final class RecordRouter {
                         slot,
                         report.getRecordsList(),
                         records.getFormerMaker(),
-                        new Origin(records.getHasLaterSlot(), records.getFromRetiredSlot()));
+                        new Origin(
+                                records.getHasLaterSlot(),
+                                records.getFromRetiredSlot(),
+                                report.getMeterErrorPermille()));
                 stored.forEach(stamp -> answer.addInheritedSlots(report.getSlot())
                         .addInheritedStamps(stamp)
                         .addInheritedExtents(state.records().extentAt(slot, stamp)));

@@ -29,7 +29,16 @@ final class StatedDoubt {
             if (record.hasCounters() && joules.isPresent()) {
                 long errorJoules = (long) Math.ceil(share * (double) counted.grossJoules());
                 record.setDoubtJ((int) Math.min(joules.getAsLong() + errorJoules, MOST_JOULES));
-            } else if (!record.hasCounters() && share > 0) {
+            }
+        }
+        putInRecordsWithoutCounters(share, report);
+    }
+
+    /** A record has no field for that doubt, so it loses it when it is passed on. */
+    static void putInRecordsWithoutCounters(double share, ReportRow report) {
+        for (int i = 0; share > 0 && i < report.getRecordsCount(); i++) {
+            RecordRow record = report.getRecords(i);
+            if (!record.hasCounters()) {
                 double grossJoules = Math.abs((double) record.getDeliveredW() * record.getInForceMs()) / 1_000;
                 record.setDoubtJ((int) Math.min((long) Math.ceil(share * grossJoules), MOST_JOULES));
             }

@@ -95,6 +95,10 @@ class AReceiptMeansStoredTest {
         serve(controller, 1);
         controller.report(3);
         bench.run(1_200);
+        assertThat(bench.log())
+                .flatExtracting(entry -> entry.getDeliveries().getFirstSinceBootList())
+                .as("neither shows that a command was refused")
+                .containsExactly(true, true);
 
         for (int report = 0; report < 2; report++) {
             assertThat(spare.send(firstOfBoot(2)).receiptEpochs()).isEmpty();

@@ -50,6 +50,15 @@ final class GuardedInverter {
         }
     }
 
+    double takeLateDoubtJoules() {
+        try {
+            return inverter.takeLateDoubtJoules();
+        } catch (RuntimeException e) {
+            warnings.failed("read the energy in doubt", e);
+            return 0;
+        }
+    }
+
     boolean guessesBaseline() {
         try {
             return inverter.guessesBaseline();

@@ -49,6 +49,7 @@ final class RecordMeter {
     private double doubtJoules;
 
     private double ownDoubtJoules;
+    private long lateDoubtMillis = Long.MIN_VALUE;
 
     RecordMeter(boolean inverterEndsHolds, boolean sumsReadings) {
         this.sumsReadings = sumsReadings;
@@ -93,6 +94,19 @@ final class RecordMeter {
             doubtJoules = Math.max(0, doubtJoules + (known ? inverterJoules - totalDoubtJoules : lastMovedJoules));
         }
         totalDoubtJoules = known ? inverterJoules : totalDoubtJoules;
+    }
+
+    /** Of earlier records. The open one states it, or else the next. */
+    void doubtLate(double joules, long nowMillis) {
+        if (joules > 0) {
+            ownDoubtJoules += joules;
+            lateDoubtMillis = nowMillis;
+        }
+    }
+
+    /** A journal may leave a note out, so a late doubt is noted for as long as a fall. */
+    boolean needsNotes(long nowMillis) {
+        return isCounting(nowMillis) || nowMillis <= lateDoubtMillis + FALL_MILLIS;
     }
 
     /** The record gets its part by time, or more if the setpoint explains that. The fall gets the part of its own time. */

@@ -164,6 +164,11 @@ public final class SiteLimiter implements Inverter {
     }
 
     @Override
+    public double takeLateDoubtJoules() {
+        return inverter.takeLateDoubtJoules();
+    }
+
+    @Override
     public boolean guessesBaseline() {
         return inverter.guessesBaseline();
     }

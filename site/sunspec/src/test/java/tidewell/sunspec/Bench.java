@@ -28,7 +28,7 @@ final class Bench {
 
     final ModelledInverter device;
     final SunSpecInverter inverter;
-    final MemoryJournal journal = new MemoryJournal(1_000);
+    final MemoryJournal journal;
     final DirectUnit unit;
     final List<String> complaints = new ArrayList<>();
     final List<String> warnings = new ArrayList<>();
@@ -55,7 +55,21 @@ final class Bench {
 
     /** @param bus leads to that device */
     Bench(ModelledInverter device, Bus bus, @Nullable Bus meterBus, Options options) {
+        this(device, bus, meterBus, options, new MemoryJournal(1_000));
+    }
+
+    /** The agent starts again on its journal. */
+    Bench restarted() {
+        return new Bench(device, device, null, STEADY, journal);
+    }
+
+    private Bench(ModelledInverter device, Bus bus, @Nullable Bus meterBus, Options options, MemoryJournal journal) {
         this.device = device;
+        epoch = journal.records().stream()
+                .mapToLong(DeliveryRecord::getEpoch)
+                .max()
+                .orElse(0);
+        this.journal = journal;
         inverter = new SunSpecInverter(bus, meterBus, options, () -> device.nowMillis, warnings::add);
         unit = new DirectUnit("u0", inverter, journal, () -> device.nowMillis);
         unit.receive(Downlink.newBuilder()

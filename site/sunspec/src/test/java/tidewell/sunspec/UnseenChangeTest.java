@@ -140,6 +140,17 @@ class UnseenChangeTest {
     }
 
     @Test
+    void andOutlivesARestartBeforeAnyRecord() {
+        site.control = _ -> 0;
+        Bench bench = loaded(Bench.steady(device));
+        site.control = _ -> 1_500;
+        bench.keep(2_000, 60_000);
+        bench.pass(30_000);
+
+        Bench.ready(bench.restarted()).assertTruthWithinDoubt(0);
+    }
+
+    @Test
     void aBatteryThatShowsItselfEmptyBeliesNobody() {
         Bench bench = loaded(Bench.steady(device));
         bench.keep(0, 10_000);

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.catalog.ShardTree;
 import tidewell.dispatch.PoolReplica;
 import tidewell.dispatch.UnitLink;
+import tidewell.protocol.Counted;
 import tidewell.protocol.Makers;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
@@ -298,6 +299,9 @@ class RecordsOfAFormerMakerTest extends ShardsOnOneNode {
     void logged(int log, Entry entry) {
         var records = entry.getDeliveries();
         for (int i = 0; i < records.getSlotsCount(); i++) {
+            assertThat(Counted.of(records, i).statesDoubt())
+                    .as("it keeps the error that its report states")
+                    .isTrue();
             stored.add(new Stored(log, records.getSlots(i), Stamp.epoch(records.getStamps(i))));
         }
     }
@@ -322,8 +326,11 @@ class RecordsOfAFormerMakerTest extends ShardsOnOneNode {
             assertThat(slot).as("the slot that it was told").isNotNegative();
             for (int repeats = 0; repeats < 40; repeats++) {
                 var reports = Reports.newBuilder().setCloud(maker).setSlotsVersion(leap);
-                var report =
-                        reports.addReportsBuilder().setSlot(slot).setBootId(1).setClockMs(time.nowMillis());
+                var report = reports.addReportsBuilder()
+                        .setSlot(slot)
+                        .setBootId(1)
+                        .setMeterErrorPermille(50)
+                        .setClockMs(time.nowMillis());
                 held.forEach(each -> report.addRecordsBuilder().setEpoch(each));
                 replica(owner()).reports(this, reports.build().toByteString(), time.nowMillis());
                 time.pass(500);

@@ -31,6 +31,7 @@ import tidewell.dispatch.UnitLink;
 import tidewell.dispatch.wire.GroupMessage;
 import tidewell.planner.Planner;
 import tidewell.protocol.Commanding;
+import tidewell.protocol.Counted;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Shards;
@@ -71,6 +72,8 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
     private boolean speaks = true;
     private boolean hears = true;
     private boolean greeted;
+    private boolean lacksCounters;
+    private int storedWithoutDoubt;
     private Optional<PoolReplica> deposed = Optional.empty();
 
     @ParameterizedTest
@@ -78,6 +81,16 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
     void eachRecordIsStoredOnceUnderItsCommandsSlot(int newSlot, boolean targetStands) {
         enrolAgain(newSlot, targetStands);
         assertAllAreStoredInTheEnd(newSlot);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void eachKeepsTheDoubtOfItsMeterThoughItHasNoCounters(int newSlot) {
+        lacksCounters = true;
+        enrolAgain(newSlot, false);
+
+        assertAllAreStoredInTheEnd(newSlot);
+        assertThat(storedWithoutDoubt).isZero();
     }
 
     /** A replica that is behind knows no other, and an agent takes the slot of any Welcome. */
@@ -417,6 +430,7 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
         commit(replica(shard), entry);
         var records = parse(Entry.parser(), entry).getDeliveries();
         for (int i = 0; i < records.getSlotsCount(); i++) {
+            storedWithoutDoubt += Counted.of(records, i).statesDoubt() ? 0 : 1;
             stored.add(new Delivery(
                     shard == Shards.NONE ? records.getSlots(i) : 2 * records.getSlots(i) + shard,
                     records.getStamps(i)));
@@ -441,6 +455,13 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
             if (speaks && passed % 500 == 0) {
                 int log = shape.ownerOf(slot).map(Shard::getNumber).orElse(Shards.NONE);
                 var reports = Reports.newBuilder().setShard(log).addReports(agent.report(slot, time.nowMillis()));
+                if (lacksCounters) {
+                    reports.getReportsBuilder(0)
+                            .setMeterErrorPermille(50)
+                            .clearOpenRecord()
+                            .getRecordsBuilderList()
+                            .forEach(record -> record.clearCounters());
+                }
                 replica(log).reports(this, reports.build().toByteString(), time.nowMillis());
                 deposed.ifPresent(leader -> leader.reports(this, reports.build().toByteString(), time.nowMillis()));
             }
