@@ -1,11 +1,14 @@
-# R69: `restore` refuses a wrong table only midway (open)
+# R69: `restore` refused a wrong table only midway
 
 Found by: a tester of the operator's tools, on real processes.
 
-**Showed.** A table of pools with an unknown column got "nothing was done", and the advice to use `--ignore`, which `restore` lacks. The pools had been made, and stayed lost until the next run.
+**Showed.** A table of pools with an unknown column got "nothing was done", and the advice to use `--ignore`, which `restore` lacked. The pools had been made, and stayed lost until the next run.
 
-**Cause.** The tables are first read by the node, once the fleet is loaded.
+**Cause.** The tables were first read by the node, once the fleet was loaded.
 
-**Not yet tried.** Check both tables before anything is changed, and take the options of `apply`.
+**Fix.** The command first gives the running fleet, the backup's and both tables to a catalog in its own memory (`RestorePreview`). So it also finds what is wrong only beside the backup, such as a retired unit, by the code that the node has.
+It takes `--ignore`, `--zone` and `--odd-ratings`.
 
-**Test.** `BackupTest.aWrongTableIsRefusedBeforeAnythingIsRestored`.
+**Cost.** With a table, the command holds the fleet once more in memory. The running nodes have become the cluster by then, which a wrong table does not undo.
+
+**Test.** `BackupTest.aWrongTableIsRefusedBeforeAnythingIsRestored` and `soIsOneThatIsWrongOnlyBesideTheBackupsFleet`.

@@ -8,4 +8,4 @@ Found by: `RestoreTest`, once, on busy cores.
 
 **Fix.** Shards get their records first, then the table goes, and then each pool's own log.
 
-**Test.** `RestoreAfterAFailedTryTest`, which lets a first try end at its table.
+**Test.** `RestoreAfterAFailedTryTest`, which lets a first try end before its table.

@@ -23,7 +23,6 @@ import tidewell.input.Folders;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.settlement.proof.Checkpoint;
-import tidewell.testkit.ExpectedToFail;
 
 /** A backup brings back everything, and neither it nor a restore harms what is there. */
 @Timeout(120)
@@ -75,23 +74,20 @@ class BackupTest extends BackupFixture {
         apply("pools", "pool,sold_kw\nfresh,100\n");
         succeed(new BackupCommand(), backup());
         loseEverything();
-        Path today = Files.writeString(folder.resolve("today.csv"), "pool,offtake_positive,replicas\nfresh,true,5\n");
+        Path today = Files.writeString(folder.resolve("today.csv"), "pool,offtake_positive\nfresh,true\n");
+        Path mislaid = Files.move(backup().resolve("b"), folder.resolve("mislaid"));
 
         assertThat(run(new RestoreCommand(), backup(), "--pools", today).status())
                 .isNotZero();
         Eventually.holds("it waits", () -> read("/v1/pools/fresh/restoration").contains("\"lost\":true"));
 
-        succeed(
-                new RestoreCommand(),
-                backup(),
-                "--pools",
-                Files.writeString(today, "pool,offtake_positive\nfresh,true\n"));
+        Files.move(mislaid, backup().resolve("b"));
+        succeed(new RestoreCommand(), backup(), "--pools", today);
         long epoch = cluster.accepted(0, "fresh", 9, 5);
         assertThat(read("/v1/pools/fresh/revisions.csv")).contains("fresh," + epoch + ",0,9,-5,");
     }
 
     @Test
-    @ExpectedToFail("R69")
     void aWrongTableIsRefusedBeforeAnythingIsRestored() throws Exception {
         succeed(new BackupCommand(), backup());
         loseEverything();
@@ -100,6 +96,26 @@ class BackupTest extends BackupFixture {
         assertThat(run(new RestoreCommand(), backup(), "--pools", today).text()).contains("contract");
 
         assertThat(fleet().getPoolsCount()).isZero();
+        succeed(new RestoreCommand(), backup(), "--pools", today, "--ignore=contract");
+        assertThat(fleet().getPools(0).getSettings().getSoldW()).isEqualTo(120_000);
+    }
+
+    @Test
+    void soIsOneThatIsWrongOnlyBesideTheBackupsFleet() throws Exception {
+        apply("units", "unit,standing\na-1,retired\n");
+        succeed(new BackupCommand(), backup());
+        loseEverything();
+        Path pools = Files.writeString(folder.resolve("pools.csv"), "pool,sold_kw,replicas\nc,10,5\n");
+        Path units = Files.writeString(folder.resolve("units.csv"), UNITS + units("c", 0, 1) + units("a", 1, 2));
+        Object[] words = {backup(), "--pools", pools, "--units", units};
+
+        assertThat(run(new RestoreCommand(), words).text()).contains("pools.csv line 2", "5 replicas");
+        Files.writeString(pools, "pool,sold_kw\nc,10\n");
+        assertThat(run(new RestoreCommand(), words).text()).contains("units.csv line 3", "is retired");
+
+        assertThat(fleet().getPoolsCount()).isZero();
+        Files.writeString(units, UNITS + units("c", 0, 1));
+        succeed(new RestoreCommand(), words);
     }
 
     @Test

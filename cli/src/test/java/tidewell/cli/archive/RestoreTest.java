@@ -324,10 +324,12 @@ class RestoreTest {
 
     /** A try that ends at its table. So the pools are founded, and must confirm the next table. */
     void failToRestore() throws IOException {
-        Path wrong = Files.writeString(folder.resolve("wrong.csv"), "pool,replicas\n" + SHARDED + ",5\n");
-        assertThat(run(new RestoreCommand(), backup(), address(), "--pools=" + wrong))
-                .contains("replicas")
+        Path today = Files.writeString(folder.resolve("first-try.csv"), "pool,band_pct\n" + SHARDED + ",4\n");
+        Path mislaid = Files.move(Path.of(backup(), UNUSED), folder.resolve("mislaid"));
+        assertThat(run(new RestoreCommand(), backup(), address(), "--pools=" + today))
+                .contains("--pools needs them all")
                 .doesNotContain("Restored");
+        Files.move(mislaid, Path.of(backup(), UNUSED));
         assertThat(node.get("/v1/pools/" + SHARDED + "/restoration", JsonNode.class)
                         .path("lost")
                         .asBoolean())

@@ -190,7 +190,12 @@ final class PoolEditor {
             settings = merged(EnergySchedule.withRamp(old, rampMillis, request.getAskedUs() / 1_000_000), edit);
         }
         long loadedWatts = ScheduleEditor.largestWatts(old.getSchedule(), request.getAskedUs() / 1_000_000);
-        if (settings.getSoldW() < Math.min(old.getSoldW(), loadedWatts)) {
+        boolean oversold = settings.getSoldW() < Math.min(old.getSoldW(), loadedWatts);
+        if (oversold && request.getOverBackup()) {
+            settings = ScheduleEditor.withinSoldPower(settings, request.getAskedUs() / 1_000_000);
+            tally.warn("the backup's awards and trades of pool %s are cut to today's sold_kw: load today's"
+                    .formatted(old.getName()));
+        } else if (oversold) {
             throw refusal(
                     edit,
                     "has an award or a trade of %s kW to come, which is more than this sold_kw. Lower those first: see `tidewell schedule list`."

@@ -107,7 +107,8 @@ final class RequestSender {
         if (overdue) {
             errand.done.accept(ChangeQueue.unavailable(
                     "the catalog has no leader that this node can reach. It needs most of nodes "
-                            + follower.directory().seats() + ". Dispatch goes on without it."));
+                            + follower.directory().seats()
+                            + ". A pool that has a majority of its own goes on without it."));
         } else if (follower.leader() != errand.leader) {
             errand.leader = follower.leader();
             errand.delivered = 0;

@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -228,6 +229,29 @@ final class ScheduleEditor {
                 .mapToLong(Math::abs)
                 .max()
                 .orElse(0);
+    }
+
+    /** With each award and trade from that second on cut to its sold power. */
+    static PoolSettings withinSoldPower(PoolSettings pool, long fromSecond) {
+        UnaryOperator<Steps> cut = steps -> {
+            var function = new StepFunction(steps);
+            for (int i = 0; i + 1 < steps.getFromSCount(); i++) {
+                if (steps.getFromS(i + 1) > fromSecond) {
+                    function.set(
+                            Math.max(fromSecond, steps.getFromS(i)),
+                            steps.getFromS(i + 1),
+                            Math.clamp(steps.getWatts(i), -pool.getSoldW(), pool.getSoldW()));
+                }
+            }
+            return function.toSteps();
+        };
+        Schedule was = pool.getSchedule();
+        return pool.toBuilder()
+                .setSchedule(was.toBuilder()
+                        .setUp(cut.apply(was.getUp()))
+                        .setDown(cut.apply(was.getDown()))
+                        .setEnergy(cut.apply(was.getEnergy())))
+                .build();
     }
 
     private Steps changed(PoolSettings pool, Steps old, Column column, List<ScheduleEdit> byStart) {

@@ -415,7 +415,11 @@ final class UnitEditor {
                     "goes to this owner at " + ownerFrom(unit)
                             + ". Give that as owner_from to keep it, or the present minute to change the owner now.");
         }
-        if (edit.hasOwnerFromUs() && edit.getOwnerFromUs() < nowMicros - JUST_PAST_MICROS) {
+        boolean passed = edit.hasOwnerFromUs() && edit.getOwnerFromUs() < nowMicros - JUST_PAST_MICROS;
+        if (passed && request.getOverBackup()) {
+            tally.warn(String.valueOf(refusal(edit, "was sold since the backup. In the record that counts from now.")
+                    .getMessage()));
+        } else if (passed) {
             throw refusal(
                     edit,
                     "has an owner_from that has passed, and the record is never rewritten. Leave it out to change the owner now, and settle the time between from the statements.");

@@ -61,4 +61,10 @@ class MomentsTest {
                 row -> found.add(Moments.read(row, "from", zone)));
         return found.getFirst();
     }
+
+    @Test
+    void anOptionsEndNeedsItsTimeOfDay() {
+        assertThatThrownBy(() -> Moments.endOf("--until", "2027-01-10", Optional.of(Moments.zone("UTC"))))
+                .hasMessageContaining("no time of day");
+    }
 }

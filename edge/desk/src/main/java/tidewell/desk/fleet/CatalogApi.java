@@ -95,7 +95,7 @@ public final class CatalogApi {
             Router router, Catalog catalog, Clock clock, LongUnaryOperator unseenMillis, DeskTime time, Duties duties) {
         var api = new CatalogApi(catalog, new Tickets(clock, unseenMillis), time);
         router.get("/v1/pools", Access.READ_FILTERED, List.of("stale"), api::listPools)
-                .post("/v1/pools", Access.ADMINISTER, tableKeys("leap"), api::editPools)
+                .post("/v1/pools", Access.ADMINISTER, tableKeys("leap", "over_backup"), api::editPools)
                 .get("/v1/schedule", Access.READ_FILTERED, List.of("stale"), api::listSchedule)
                 .post("/v1/schedule", Access.ADMINISTER, tableKeys("zone"), api::editSchedule)
                 .get(LimitsCommand.ROUTE, Access.READ_FILTERED, List.of("stale"), api::listLimits)
@@ -116,7 +116,7 @@ public final class CatalogApi {
                                 .toList(),
                         api::listUnits)
                 .get("/v1/labels", Access.READ_FILTERED, api::listLabels)
-                .post("/v1/units", Access.ADMINISTER, tableKeys("zone"), api::editUnits)
+                .post("/v1/units", Access.ADMINISTER, tableKeys("zone", "over_backup"), api::editUnits)
                 .get("/v1/units/{unit}", Access.READ, api::findUnit)
                 .get("/v1/nodes", Access.READ, _ -> api.listNodes())
                 .post("/v1/nodes", Access.ADMINISTER, DRY_RUN, api::addNode)
@@ -143,8 +143,9 @@ public final class CatalogApi {
     }
 
     /** {@code move} and {@code odd_ratings} only allow something, so a table that does not need them is read rightly. */
-    private static List<String> tableKeys(String own) {
-        return List.of("dry_run", "file", "ignore", "move", "odd_ratings", own);
+    private static List<String> tableKeys(String... own) {
+        return Stream.concat(Stream.of("dry_run", "file", "ignore", "move", "odd_ratings"), Stream.of(own))
+                .toList();
     }
 
     private Response listPools(Request request) throws InterruptedException {
@@ -192,7 +193,7 @@ public final class CatalogApi {
         var edits = Sheets.pools(sheet(request, MAX_POOLS_BYTES));
         long leap = request.queryLong("leap", 0);
         checkLeap(leap);
-        return change(request, question().setPools(edits.setLeap(leap)));
+        return change(request, question().setPools(edits.setLeap(leap).setOverBackup(request.flag("over_backup"))));
     }
 
     static void checkLeap(long leap) {
@@ -236,6 +237,7 @@ public final class CatalogApi {
             var edits = Sheets.units(
                             sheet(request, FleetRow.MAX_UPLOAD_BYTES),
                             bytes -> request.reserve(HEAP_BYTES_PER_ROW + (long) COPIES_OF_ROW * bytes))
+                    .setOverBackup(request.flag("over_backup"))
                     .setAllowMoves(request.flag("move"))
                     .setAllowOddRatings(request.flag("odd_ratings"))
                     .setAskedUs(time.micros());

@@ -11,6 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tidewell.input.Labels;
+import tidewell.input.Moments;
 import tidewell.input.Subcommand;
 import tidewell.web.NodeOptions;
 
@@ -59,12 +60,15 @@ public final class LimitsCommand implements Subcommand {
                             paramLabel = "TIME",
                             description = "Such as 2027-03-28T14:15+02:00. Default: now.")
                     Optional<String> from,
-            @Option(names = "--until", paramLabel = "TIME", description = "Default: for good.")
-                    Optional<String> until) {
+            @Option(names = "--until", paramLabel = "TIME", description = "Default: for good.") Optional<String> until,
+            @Option(names = "--zone", description = "For a time without an offset, such as Europe/Berlin.")
+                    Optional<String> zone) {
         var values = new LinkedHashMap<String, String>();
         reference.ifPresent(text -> values.put(LimitSheet.REFERENCE, text));
-        from.ifPresent(time -> values.put("from", time));
-        until.ifPresent(time -> values.put("until", time));
+        from.ifPresent(time -> values.put(
+                "from", Moments.of("--from", time, zone.map(Moments::zone)).toString()));
+        until.ifPresent(time -> values.put(
+                "until", Moments.endOf("--until", time, zone.map(Moments::zone)).toString()));
         upload.rows(WITHDRAW_ROUTE, Labels.AREA, areas, values, false);
     }
 }

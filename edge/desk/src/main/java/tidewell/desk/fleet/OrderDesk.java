@@ -30,7 +30,7 @@ final class OrderDesk {
     static Instant until(String text, @Nullable String zone) {
         return text.matches("(?=.)([0-9]{1,6}h)?([0-9]{1,6}m)?([0-9]{1,6}s)?")
                 ? Instant.now().plus(Duration.parse("PT" + text)).truncatedTo(ChronoUnit.SECONDS)
-                : Moments.of("--until", text, Optional.ofNullable(zone).map(Moments::zone));
+                : Moments.endOf("--until", text, Optional.ofNullable(zone).map(Moments::zone));
     }
 
     /** @param order is given the number of the last */

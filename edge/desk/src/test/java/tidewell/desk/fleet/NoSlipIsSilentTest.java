@@ -82,4 +82,13 @@ class NoSlipIsSilentTest extends DeskFixture {
         assertThat(run("limits", "apply", file(run("limits", "list", "--csv")))).isEqualTo("1 unchanged\n");
         assertThat(run("limits", "withdraw", "F7")).contains("1 changed");
     }
+
+    @Test
+    void aWithdrawalTakesTheZoneThatItAsksFor() throws IOException {
+        run("limits", "apply", file(LIMITS + "F7,0.0,order-17\n"));
+
+        assertThat(run("limits", "withdraw", "F7", "--from=2027-01-06T08:00", "--zone=Europe/Berlin"))
+                .contains("1 changed");
+        assertThat(run("limits", "list", "--csv")).contains("2027-01-06T07:00");
+    }
 }

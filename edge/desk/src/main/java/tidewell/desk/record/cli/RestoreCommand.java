@@ -11,14 +11,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tidewell.input.FleetRow;
+import tidewell.desk.fleet.TodaysTables;
 import tidewell.input.InputException;
-import tidewell.input.TextFiles;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.settlement.proof.AuditFailure;
@@ -26,7 +25,6 @@ import tidewell.settlement.query.Parallel;
 import tidewell.settlement.query.Times;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.web.NodeClient;
-import tidewell.web.Response;
 import tools.jackson.databind.JsonNode;
 
 /** {@code tidewell restore}. The fleet goes in first, in one step, and each pool then refuses targets until it has its record. */
@@ -37,29 +35,11 @@ public final class RestoreCommand extends ClusterCommand {
     /** A unit that the backup lacks must have reported, and lost its old slot, before that goes to another. */
     private static final Duration SLOT_RECALL = Duration.ofSeconds(3);
 
-    /** Where the cluster takes a table, and the table. */
-    private record Upload(String route, byte[] table) {
-        boolean changesAnything(NodeClient client) {
-            return !client.change(route + "&dry_run=true", Response.CSV, table, JsonNode.class)
-                    .path("changes")
-                    .isEmpty();
-        }
-
-        void send(NodeClient client, Consumer<String> say) {
-            client.change(route, Response.CSV, table, JsonNode.class)
-                    .path("warnings")
-                    .forEach(warning -> say.accept("warning: " + warning.asString()));
-        }
-    }
-
     @Parameters(paramLabel = "DIR", arity = "0..1", description = "The backup's folder.")
     private @Nullable Path folder;
 
-    @Option(names = "--pools", paramLabel = "FILE", description = "Today's pools, if any changed since the backup.")
-    private @Nullable Path poolsNow;
-
-    @Option(names = "--units", paramLabel = "FILE", description = "Today's units, if any changed since the backup.")
-    private @Nullable Path unitsNow;
+    @Mixin
+    private TodaysTables today;
 
     // Lets a lost pool take targets again. The gain was not measured. Off by default, since its past activations can
     // then never be proved. Use it only when no disk and no backup has the record. See journal/bugs/R6-lost-pool.md.
@@ -73,19 +53,22 @@ public final class RestoreCommand extends ClusterCommand {
 
     @Override
     void run(NodeClient client) throws IOException, InterruptedException {
-        if (folder != null && givenUp == null) {
-            restore(client, folder);
-        } else if (folder == null && givenUp != null && poolsNow == null && unitsNow == null) {
-            giveUp(new RemotePool(client, RemotePool.checked(givenUp)));
-        } else {
-            throw new InputException("give either a backup's folder, or --give-up alone");
+        try {
+            if (folder != null && givenUp == null) {
+                restore(client, folder);
+            } else if (folder == null && givenUp != null && !today.areGiven()) {
+                giveUp(new RemotePool(client, RemotePool.checked(givenUp)));
+            } else {
+                throw new InputException("give either a backup's folder, or --give-up alone");
+            }
+        } finally {
+            attempts.problems().forEach((pool, problem) -> fail("pool " + pool + ": " + problem));
         }
-        attempts.problems().forEach((pool, problem) -> fail("pool " + pool + ": " + problem));
     }
 
     private void restore(NodeClient client, Path root) throws IOException, InterruptedException {
-        Optional<Upload> pools = upload("/v1/pools?", poolsNow);
-        Optional<Upload> units = upload("/v1/units?move=true&", unitsNow);
+        Optional<TodaysTables.Loaded> pools = today.loadPools();
+        Optional<TodaysTables.Loaded> units = today.loadUnits();
         List<Backup> backups = read(root);
         var restores = new ArrayList<PoolRestore>();
         for (Backup backup : backups) {
@@ -95,14 +78,19 @@ public final class RestoreCommand extends ClusterCommand {
             restore.ifPresent(restores::add);
             restore.ifPresent(each -> attempts.of(backup.pool(), each::checkRecord));
         }
-        pools.ifPresent(_ -> restores.forEach(PoolRestore::holdBack));
+        if (today.areGiven()) {
+            restores.forEach(PoolRestore::holdBack);
+        }
         refound(client);
         Set<Integer> trusting = Revocations.spread(
                 client, BackupList.read(root).map(BackupList::revoked).orElseGet(TreeSet::new));
         if (!trusting.isEmpty()) {
             fail("nodes " + trusting + " may still trust certificates that were revoked: give them the newest crl.pem");
         }
-        load(client, restores);
+        SavedFleet running = fleet(client);
+        SavedFleet wanted = prepare(running, restores);
+        today.check(client, running, wanted, pools, units);
+        load(client, wanted);
         sendShards(restores);
         // Before any pool takes a target, which it would read by the backup's sign and address. If an earlier run has
         // stored the table, nothing waits for it here: a pool that is half restored may confirm no change.
@@ -113,7 +101,10 @@ public final class RestoreCommand extends ClusterCommand {
                 fail("no pool takes targets, since --pools needs them all: mend the backup, or restore without it");
                 return;
             }
-            pools.get().send(client, this::say);
+            sendBeforeRecords(client, pools.get());
+        }
+        if (units.isPresent()) {
+            today.suspensions(units.get(), fleet(client)).ifPresent(table -> sendBeforeRecords(client, table));
         }
         sendRecords(restores);
         for (Backup backup : backups) {
@@ -134,6 +125,17 @@ public final class RestoreCommand extends ClusterCommand {
         say("Restored. The operator may send targets. Keep the backup until every node is ready.");
     }
 
+    /** A damaged pool's shards stay lost, so it confirms nothing. That must not keep the sound pools back. */
+    private void sendBeforeRecords(NodeClient client, TodaysTables.Loaded table) {
+        try {
+            table.send(client, this::say);
+        } catch (InputException unconfirmed) {
+            if (attempts.problems().isEmpty() || table.changesAnything(client)) {
+                throw unconfirmed;
+            }
+        }
+    }
+
     private static List<Backup> read(Path root) throws IOException {
         try {
             List<Backup> backups = Backup.isIn(root) ? Backup.allIn(root) : List.of();
@@ -148,8 +150,7 @@ public final class RestoreCommand extends ClusterCommand {
         }
     }
 
-    private void load(NodeClient client, List<PoolRestore> restores) throws IOException {
-        SavedFleet running = fleet(client);
+    private SavedFleet prepare(SavedFleet running, List<PoolRestore> restores) throws IOException {
         Instant now = Times.instant(running.getSavedUs());
         var wanted = SavedFleet.newBuilder();
         Parallel.map(restores, restore -> {
@@ -160,8 +161,12 @@ public final class RestoreCommand extends ClusterCommand {
                             : attempts.of(restore.pool(), () -> restore.prepare(present, now));
                 })
                 .forEach(pool -> pool.ifPresent(wanted::addPools));
-        JsonNode outcome = client.call(
-                "POST", "/v1/fleet", "application/octet-stream", wanted.build().toByteArray(), JsonNode.class);
+        return wanted.build();
+    }
+
+    private void load(NodeClient client, SavedFleet wanted) {
+        JsonNode outcome =
+                client.call("POST", "/v1/fleet", "application/octet-stream", wanted.toByteArray(), JsonNode.class);
         outcome.path("warnings").forEach(warning -> say("warning: " + warning.asString()));
         outcome.path("refused").forEachEntry((pool, why) -> attempts.fail(pool, why.asString()));
     }
@@ -209,7 +214,7 @@ public final class RestoreCommand extends ClusterCommand {
         if (!restore.isLost(present)) {
             throw new InputException("pool " + pool.name() + " has lost no record, so there is nothing to give up");
         }
-        load(pool.client(), List.of(restore));
+        load(pool.client(), prepare(running, List.of(restore)));
         sendShards(List.of(restore));
         sendRecords(List.of(restore));
         if (attempts.problems().isEmpty()) {
@@ -222,12 +227,5 @@ public final class RestoreCommand extends ClusterCommand {
         JsonNode outcome = client.post("/v1/nodes/refound", Map.of(), JsonNode.class);
         outcome.path("changes").forEach(change -> say(change.asString()));
         outcome.path("warnings").forEach(warning -> say("warning: " + warning.asString()));
-    }
-
-    private static Optional<Upload> upload(String route, @Nullable Path table) {
-        return Optional.ofNullable(table)
-                .map(file -> new Upload(
-                        route + "file=" + NodeClient.encode(file.toString()),
-                        TextFiles.readAll(file, FleetRow.MAX_UPLOAD_BYTES)));
     }
 }
