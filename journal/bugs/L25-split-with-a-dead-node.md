@@ -12,4 +12,4 @@ Readiness also leaves out a new log that lacks a founder, and `status` names the
 
 **Test.** `SplitWithADeadNodeTest`, `WaitingShardsTest`.
 
-**Cost.** A shard's split waits while its pool has no coordinator. A backup still names a new pool that has not started as failed, and saves its settings and all other pools.
+**Cost.** A shard's split waits while its pool has no coordinator. A new pool's backup is [R73](R73-a-pool-that-has-not-started.md).

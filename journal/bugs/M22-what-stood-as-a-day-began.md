@@ -12,6 +12,6 @@ Found by: a tester of the record, and a tester of pay.
 
 **Cost.** The statement of a day in a rest reads the settings of each segment of that rest. A day that was issued without these gets a correction.
 
-**Left.** A segment without revisions has only the settings at its cut. So a statement still lacks a trade that was loaded in a rest, if all nodes were down from before its cut until a day after its end, and another was loaded before that cut came.
+**Later.** [M36](M36-the-schedule-of-a-rest.md) has more ways in which a rest lost its trades.
 
-**Its first form** changed the series of unsettled quarter-hours too, so an export of 0.6.0 was called altered. A tester of the fix found that. Those are read as before (`PoolDay.readTargetsAsExported`).
+**Its first form** changed the series of unsettled quarter-hours too, so an export of 0.6.0 was called altered. A tester of the fix found that. An export is now read by its own edition.

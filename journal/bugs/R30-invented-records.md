@@ -16,4 +16,4 @@ A tester of this fix showed that a maker could pass that limit with records of r
 
 **Cost.** Up to 24 KB and a few bytes a unit in a snapshot. A unit that has over 1,024 records in hand at the upgrade hands in the rest slowly.
 
-**Left.** Within its budget, a unit can still have a record stored for a revision that is too old to check, or that had no command for it. `query unmatched` lists it, and it is not paid.
+**By design.** A refusal could shut out a true record. So within its budget, a unit can still have a record stored for a revision that is too old to check, or that had no command for it. `query unmatched` lists it, and it is not paid.

@@ -10,7 +10,7 @@ Beside it, by reading: a table was `ok` though it rested on segments after the k
 
 **Fix.** One class says which segments an export needs. The node sends those, and `verify` fails if one is gone, or is cut down where retention cannot have done that. The reader of pages refuses a segment without its rows. A table is `ok` only if it comes out the same as of the kept checkpoint, and otherwise `UNVOUCHED`.
 
-Nothing in an export shows whether its oldest needed segment was cut down by retention or by hand. `verify` names such a segment as `UNVOUCHED`. It exits with 0 for both kinds, since honest exports of every release have them: that of a running day is always newer than a checkpoint from before it.
+Nothing in an export shows whether its oldest needed segment was cut down by retention or by hand. `verify` names such a segment as `UNVOUCHED`. Both kinds [fail](R72-unvouched-and-exit-0.md).
 
 **Cost.** With a checkpoint that is older than the export, each table is made twice.
 

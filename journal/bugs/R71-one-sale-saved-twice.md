@@ -12,4 +12,5 @@ Found by: `BackupTest.aBackupWithoutTheCatalogKeepsWhatOnlyThatKnew`, once.
 
 **Test.** `RosterOverlayTest.aSaleThatTheLogTookInALaterSecondIsNoSecondSale`.
 
-**Left**, by reading. The former owner is still doubled if the earlier backup caught the sale pending, or a later sale was called off. After a restore the roster may have the second that was asked for, which this takes for a new sale.
+**Three more ways**, found by reading. The former owner was still doubled if the earlier backup caught the sale pending, or a later sale was called off. And after a restore the roster may have the second that was asked for.
+Either second now counts as the same sale, and no owner follows themselves. `RosterOverlayTest` has each.

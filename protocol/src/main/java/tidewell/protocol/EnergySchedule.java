@@ -19,6 +19,29 @@ public final class EnergySchedule {
         return steps(pool).getFromSCount() > 0;
     }
 
+    /** The earlier settings, with all that both know to have been traded. */
+    public static PoolSettings withTradesOf(PoolSettings earlier, PoolSettings later) {
+        if (!exists(later) || later.getSchedule().equals(earlier.getSchedule())) {
+            return earlier;
+        }
+        var schedule = earlier.getSchedule().toBuilder()
+                .setEnergy(StepFunction.joined(steps(earlier), steps(later)))
+                .clearKeptRamps();
+        earlier.getSchedule().getKeptRampsList().stream()
+                .filter(kept -> kept.getStepS() < steps(later).getFromS(0))
+                .forEach(schedule::addKeptRamps);
+        return earlier.toBuilder()
+                .setSchedule(schedule.addAllKeptRamps(later.getSchedule().getKeptRampsList()))
+                .build();
+    }
+
+    /** Whether the later settings have forgotten a trade of the earlier. */
+    public static boolean beginsSooner(PoolSettings earlier, PoolSettings later) {
+        return exists(earlier)
+                && exists(later)
+                && steps(earlier).getFromS(0) < steps(later).getFromS(0);
+    }
+
     public static int rampMillis(PoolSettings pool) {
         return pool.hasScheduleRampMs() ? pool.getScheduleRampMs() : DEFAULT_RAMP_MILLIS;
     }

@@ -28,6 +28,16 @@ public final class StepFunction {
         return step < 0 ? 0 : steps.getWatts(step);
     }
 
+    /** A load never changes the past, but may forget it. This has the later steps, and the earlier ones from before those begin. */
+    public static Steps joined(Steps earlier, Steps later) {
+        int kept = later.getFromSCount() == 0 ? earlier.getFromSCount() : stepAt(earlier, later.getFromS(0) - 1) + 1;
+        return Steps.newBuilder()
+                .addAllFromS(earlier.getFromSList().subList(0, kept))
+                .addAllWatts(earlier.getWattsList().subList(0, kept))
+                .mergeFrom(later)
+                .build();
+    }
+
     /** The number of the step that is in force, or -1 before the first. */
     public static int stepAt(Steps steps, long second) {
         int found = Collections.binarySearch(steps.getFromSList(), second);

@@ -98,9 +98,17 @@ class CountedEnergyTest {
     /** For half of the time commits take ever longer, up to 2 s, so commands are late or refused and leases run out. */
     @Test
     void throughOverload() throws IOException {
-        expectPaid(
-                "hardware: real",
-                pool -> pool.committingIn(millis -> 5 + (millis % 20_000 < 10_000 ? millis % 20_000 / 5 : 0)));
+        expectPaid("hardware: real", CountedEnergyTest::overloaded);
+    }
+
+    /** One unit gives most of this pool's power, so the error of its model does not cancel. */
+    @Test
+    void theBoundsHoldWhereOneUnitDecidesEachTurn() throws IOException {
+        expectBounded("hardware: real, seed: 8", CountedEnergyTest::overloaded, 2 * WIDEST_SHARE);
+    }
+
+    private static VirtualPool overloaded(VirtualPool pool) {
+        return pool.committingIn(millis -> 5 + (millis % 20_000 < 10_000 ? millis % 20_000 / 5 : 0));
     }
 
     /** The pool hears nothing of these records until the units are back. Only what followed their last notes is lost. */
@@ -147,9 +155,14 @@ class CountedEnergyTest {
     }
 
     @Test
-    @ExpectedToFail("M32")
     void andOfAVerySlowOneWhoseLinkIsDownHalfOfTheTime() throws IOException {
         expectEachPaid(expectPaid("hardware: real, seed: 5, " + LINKS_DOWN_HALF_THE_TIME, pool -> pool));
+    }
+
+    @Test
+    @ExpectedToFail("M34")
+    void theBoundsHoldBehindAnEnergyCounterThatIsLate() throws IOException {
+        expectBounded("duration_s: 120, columns: {sim_counter_lag_ms: 8000}", pool -> pool, 1);
     }
 
     private record Run(VirtualPool pool, Stated stated, List<Unit> units) {}

@@ -78,7 +78,7 @@ public enum Document {
             case UNMATCHED -> CsvExport.unmatched(scanner.scan(question.selection()), out);
             case AVAILABILITY -> CsvExport.availability(scanner.scan(question.selection()), out);
             case SERIES ->
-                new Series(scanner, question.flag("tested"), readsRows(question))
+                new Series(scanner, question.flag("tested"), readsRows(question), edition)
                         .write(question.selection(), question.stepSeconds(), out);
             case STATEMENT -> PoolStatement.write(scanner, question.day(), out);
             case OWNERS -> OwnerStatement.write(scanner, question.day(), question.text("owner"), out);

@@ -33,6 +33,10 @@ class HoweverItWasSealedTest {
             for (Document document : List.of(Document.STATEMENT, Document.OWNERS, Document.AVAILABILITY)) {
                 assertThat(cut.rows(document)).as(document.path()).isEqualTo(unsealed.rows(document));
             }
+            Question resettled = Question.EVERYTHING.with("resettle", true);
+            assertThat(cut.rows(Document.SERIES, resettled))
+                    .isNotEmpty()
+                    .isEqualTo(unsealed.rows(Document.SERIES, resettled));
         }
     }
 }

@@ -21,6 +21,7 @@ import tidewell.protocol.log.Phase;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
+import tidewell.settlement.export.Edition;
 import tidewell.settlement.ledger.CutRule;
 import tidewell.settlement.query.Selection;
 
@@ -144,7 +145,7 @@ class LongRestTest {
 
     /** Exports of 0.6.0 have an empty cell there, and are checked by making them again. */
     @Test
-    void anUnsettledSeriesDoesNotLookFurtherThanExportsDid() {
+    void anUnsettledSeriesLooksAsFarAsAStatementButInAnOlderExport() {
         var books = new Books(root, soldForAnHour(60_000), "Ada");
         stop(books, 0);
         books.replicas.pass(3_000);
@@ -153,10 +154,47 @@ class LongRestTest {
         books.replicas.sealAll();
 
         assertThat(books.sum(Document.STATEMENT, "scheduled_up_kwh")).isPositive();
-        assertThat(books.rows(Document.SERIES).stream()
+        assertThat(books.rows(Document.SERIES)).anyMatch(row -> "50".equals(row.get("schedule_kw")));
+        assertThat(books.rows(Document.SERIES, Question.EVERYTHING, Edition.SEVENTH).stream()
                         .map(row -> row.get("schedule_kw"))
                         .distinct())
                 .containsExactly("");
+    }
+
+    @Test
+    void aTradeThatIsForgottenBeforeAnyCutIsStated() {
+        var books = new Books(root, Books.POOL, "Ada");
+        stop(books, -40 * HOUR);
+        books.replicas.sealAll();
+        books.enrol(soldForAnHour(0));
+        books.enrol(soldForAnHour(60 * HOUR));
+        books.revise(Books.epoch(2, 51 * HOUR));
+
+        assertThat(books.sum(Document.STATEMENT, "scheduled_up_kwh")).isCloseTo(50, within(1e-3));
+        books.replicas.sealAll();
+        assertThat(books.sum(Document.STATEMENT, "scheduled_up_kwh")).isCloseTo(50, within(1e-3));
+    }
+
+    @Test
+    void theFirstSecondsOfAStopAreOffScheduleToo() {
+        var books = new Books(root, soldForAnHour(0), "Ada");
+        stop(books, HOUR / 2);
+        books.revise(Books.epoch(2, 3 * HOUR));
+
+        assertThat(books.sum(Document.STATEMENT, "off_schedule_kwh")).isCloseTo(-50, within(1e-3));
+    }
+
+    @Test
+    void aFirstTradeThatWasCalledOffHasNoRamp() {
+        var settings = soldForAnHour(0).toBuilder().setScheduleRampMs(600_000);
+        var books = new Books(root, settings.build(), "Ada");
+        books.revise(Books.epoch(1, -2 * HOUR));
+        books.replicas.sealAll();
+        settings.getScheduleBuilder().getEnergyBuilder().setWatts(0, 0);
+        books.enrol(settings.build());
+        books.revise(Books.epoch(2, 3 * HOUR));
+
+        assertThat(books.sum(Document.STATEMENT, "scheduled_up_kwh")).isZero();
     }
 
     private Books tradedDuringAStop(boolean sealedBeforeTheRest) {
@@ -165,6 +203,8 @@ class LongRestTest {
         books.replicas.pass(3_000);
         if (sealedBeforeTheRest) {
             books.replicas.sealAll();
+            // As in 0.6.0, the next segment keeps no forgotten trade.
+            books.replicas.cutsWithoutTerms = true;
         }
         books.enrol(soldForAnHour(60 * HOUR));
         books.replicas.warn(1, Books.micros(50 * HOUR));

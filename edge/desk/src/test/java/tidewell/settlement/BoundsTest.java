@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.Counted;
-import tidewell.testkit.ExpectedToFail;
 
 /** What each kind of doubt adds to a statement's bounds. One unit gives 9 kW, in records of 2 s. */
 class BoundsTest {
@@ -148,9 +148,33 @@ class BoundsTest {
     }
 
     @Test
-    @ExpectedToFail("M29")
     void soIsOneThatComesHalfAnHourLate() {
         expectWithinBounds(doubtedAfter(1_000), 220 * RECORD_JOULES);
+    }
+
+    /** The unit has rested since, and the day is over. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andOneThatComesOnTheNextDay(boolean sealed) {
+        Books books = books(COUNTED, -1);
+        books.replicas.sealAll();
+        int millis = 20 * 3_600_000;
+        books.command(12, millis, 1_000, 0);
+        books.report(0, 12, 0, 1_000, false, new Counted(COUNTED, millis, 0, 0, 0, 0).stating(20 * RECORD_JOULES));
+        if (sealed) {
+            books.replicas.sealAll();
+        }
+
+        expectMargins(books, 10 * RECORD_JOULES - CALIBRATED_JOULES, 0);
+        assertThat(books.sum(Document.ENERGY, "up_kwh_low")).isZero();
+    }
+
+    @Test
+    void aLateDoubtIsTakenOffOnlyOnce() {
+        Books books = doubtedAfter(100);
+
+        assertThat(books.sum(OWNERS, "delivered_up_kwh_low") * 3.6e6)
+                .isCloseTo(20 * RECORD_JOULES, within(CALIBRATED_JOULES));
     }
 
     /** Each may have come at the end of the widest fence, and they replace each other. */

@@ -10,10 +10,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.protocol.Pools;
 import tidewell.protocol.ReportRow;
+import tidewell.protocol.log.Order;
 import tidewell.protocol.unit.Report;
 
 /** A restore or a vouch has put another chain in the place of the one that a statement was issued from. */
 class CorrectionAfterARestoreTest {
+    private static final long HOUR = 3_600_000;
+
     @TempDir
     Path root;
 
@@ -134,6 +137,55 @@ class CorrectionAfterARestoreTest {
         issue(dark);
 
         assertThat(issue(record(2, 2, false)).text()).contains("stands");
+    }
+
+    @Test
+    void norOneThatLacksATradeOfARest() throws IOException {
+        issue(restingOverTheDay(2, 50_000));
+
+        assertThat(issue(restingOverTheDay(1_001, 0)).text()).contains("stands");
+    }
+
+    @Test
+    void norOneWhoseTradesRetentionHasTaken() throws IOException {
+        Books books = restingOverTheDay(2, 50_000);
+        issue(books);
+        books.replicas.folder(2).cutToStub(books.replicas.view(2).link(1));
+        books.replicas.folder(2).cutToStub(books.replicas.view(2).link(2));
+        Path archive = books.replicas.folder(2).path().getParent();
+
+        assertThat(Desk.offline("statement", "--day=2027-01-15", "--archive=" + archive, "--out", root.resolve("out"))
+                        .text())
+                .contains("stands");
+    }
+
+    @Test
+    void anOrderThatWasLiftedBeforeTheDayBarsNoCorrection() throws IOException {
+        var books = new Books(root.resolve("record"), Books.POOL, "Ash");
+        books.revise(Books.epoch(1, -10 * HOUR)
+                .setOrder(Order.newBuilder().setKind(Order.Kind.STOP).setNumber(1)));
+        issue(books);
+        books.revise(Books.epoch(2, -9 * HOUR));
+        books.command(3, 0, 4_000, 1_000);
+
+        assertThat(issue(books).text()).contains("correction-1");
+    }
+
+    /** So much was traded for an hour of it, which the settings have forgotten when the pool goes on. */
+    private Books restingOverTheDay(long nextEpoch, long watts) {
+        var settings = Books.POOL.toBuilder();
+        long second = Books.micros(0) / 1_000_000;
+        var steps = settings.getScheduleBuilder().getEnergyBuilder();
+        steps.addFromS(second).addWatts(watts).addFromS(second + 3_600).addWatts(0);
+        var books = new Books(root.resolve("record" + ++records), settings.build(), "Ash");
+        books.revise(Books.epoch(1, -40 * HOUR));
+        books.replicas.sealAll();
+        steps.clear().addFromS(second + 3_600).addWatts(0);
+        books.enrol(settings.build());
+        books.replicas.warn(1, Books.micros(39 * HOUR));
+        books.replicas.sealAll();
+        books.revise(Books.epoch(nextEpoch, 40 * HOUR));
+        return books;
     }
 
     @Test

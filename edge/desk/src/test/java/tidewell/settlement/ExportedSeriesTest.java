@@ -83,7 +83,7 @@ class ExportedSeriesTest {
                     Files.writeString(series, table);
                     assertThat(Desk.offline("verify", export).text())
                             .as("without segment %d", number)
-                            .containsPattern(leavingAStub ? "FAILED|UNVOUCHED" : "FAILED");
+                            .contains("FAILED");
                 }
                 Files.deleteIfExists(file);
                 Files.write(file, whole);
@@ -93,19 +93,43 @@ class ExportedSeriesTest {
 
     @Test
     void aTableIsOkOnlyIfTheKeptCheckpointVouchesForIt() throws IOException {
-        Path kept = export.resolveSibling("kept.txt");
-        try (var desk = new Desk(books.replicas)) {
-            desk.run("checkpoint", "--pool=p01", "--out", kept);
-        }
-        books.command(2L * HOURS + 1, HOURS * 3_600_000L, 5_000, 5_000);
+        Path kept = keepACheckpointAndGoOn();
         export("--from=2027-01-15T16:00Z");
 
-        assertThat(Desk.offline("verify", export, "--checkpoint", kept).text())
-                .contains("UNVOUCHED settlement.csv", "ok notices.csv");
+        Desk.Run older = Desk.offline("verify", export, "--checkpoint", kept);
+        assertThat(older.text()).contains("UNVOUCHED settlement.csv", "ok notices.csv");
+        assertThat(older.status()).isOne();
         assertThat(Desk.offline("verify", export, "--checkpoint", export.resolve("evidence/checkpoint.txt"))
                         .text())
                 .contains("ok settlement.csv")
                 .doesNotContain("UNVOUCHED");
+    }
+
+    @Test
+    void anExportAsOfTheKeptCheckpointIsVouchedForThoughItsPeriodRuns() throws IOException {
+        Path kept = keepACheckpointAndGoOn();
+        export("--from=2027-01-15T16:00Z", "--checkpoint=" + kept);
+
+        assertThat(Desk.offline("verify", export, "--checkpoint", kept).status())
+                .isZero();
+    }
+
+    @Test
+    void soIsASeriesWhosePagesWereFinalByThen() throws IOException {
+        Path kept = keepACheckpointAndGoOn();
+        export("--from=2027-01-15T12:00Z", "--to=2027-01-15T12:01Z");
+
+        Desk.Run run = Desk.offline("verify", export, "--checkpoint", kept);
+        assertThat(run.status()).as(run.text()).isZero();
+    }
+
+    private Path keepACheckpointAndGoOn() throws IOException {
+        Path kept = export.resolveSibling("kept.txt");
+        try (var desk = new Desk(books.replicas)) {
+            desk.run("checkpoint", "--pool=p01", "--out=" + kept);
+        }
+        books.command(2L * HOURS + 1, HOURS * 3_600_000L, 5_000, 5_000);
+        return kept;
     }
 
     @Test

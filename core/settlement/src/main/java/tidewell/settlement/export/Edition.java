@@ -17,9 +17,11 @@ public enum Edition {
     /** Adds the column {@code if_heard_kw}. */
     SIXTH,
     /** Adds the columns {@code doubt_j}, {@code unknown_kw} and {@code order}. */
-    SEVENTH;
+    SEVENTH,
+    /** Its series has the schedule as a statement does, also where the pool made no revision. */
+    EIGHTH;
 
-    public static final Edition CURRENT = SEVENTH;
+    public static final Edition CURRENT = EIGHTH;
 
     /** Whether it has what that one added. */
     public boolean includes(Edition other) {

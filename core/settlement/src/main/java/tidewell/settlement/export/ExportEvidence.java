@@ -35,8 +35,8 @@ public final class ExportEvidence {
         firstLink = Math.min(firstLink, notices.lowestConsulted());
     }
 
-    public void addSeries() throws IOException {
-        var series = SeriesEvidence.of(chain, selection);
+    public void addSeries(Edition edition) throws IOException {
+        var series = SeriesEvidence.of(chain, selection, edition);
         segments.addAll(series.segments());
         firstLink = Math.min(firstLink, series.lowestLink());
     }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.Orders;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Change;
@@ -58,7 +59,9 @@ final class LedgerBook {
     void apply(Entry entry, ByteString bytes, long nowMillis) {
         switch (entry.getKindCase()) {
             case ENROLMENT -> {
-                if (lastStamp > head.throughStamp()) {
+                if (lastStamp > head.throughStamp()
+                        || EnergySchedule.beginsSooner(
+                                roster.settings(), entry.getEnrolment().getSettings())) {
                     roster.termsEndedBy(entry.getEnrolment(), lastStamp)
                             .ifPresent(ended -> margins = margins.with(ended));
                 }

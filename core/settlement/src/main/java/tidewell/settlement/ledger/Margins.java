@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
+import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.Stamp;
 import tidewell.settlement.wire.LoggedRollCall;
 import tidewell.settlement.wire.Terms;
@@ -31,13 +32,13 @@ record Margins(List<LoggedRollCall> rollCalls, List<Terms> earlierTerms) {
                         earlierTerms);
     }
 
-    /** Of terms that no revision was made under, only the ratings that they ended are kept. */
+    /** Of terms that no revision was made under, only their trades and the ratings that they ended are kept. */
     Margins with(Terms ended) {
         if (earlierTerms.isEmpty() || earlierTerms.getLast().getThroughStamp() != ended.getThroughStamp()) {
             return new Margins(rollCalls, append(earlierTerms, ended));
         }
-        Terms joined = firstWithAllRatings(List.of(earlierTerms.getLast(), ended));
-        return new Margins(rollCalls, append(earlierTerms.subList(0, earlierTerms.size() - 1), joined));
+        Terms both = joined(List.of(earlierTerms.getLast(), ended));
+        return new Margins(rollCalls, append(earlierTerms.subList(0, earlierTerms.size() - 1), both));
     }
 
     boolean hasRoomAfter(long stamp) {
@@ -84,7 +85,7 @@ record Margins(List<LoggedRollCall> rollCalls, List<Terms> earlierTerms) {
 
     /**
      * Those of the revisions up to a cut, with those that hold now, since the settings may change again before it is in
-     * the log. Of later terms only the ratings are needed, since a segment has the newest.
+     * the log. Of later terms only the trades and ratings are needed, since a segment has the newest.
      *
      * @param now through the cut's stamp
      */
@@ -93,13 +94,14 @@ record Margins(List<LoggedRollCall> rollCalls, List<Terms> earlierTerms) {
                 .takeWhile(terms -> terms.getThroughStamp() < now.getThroughStamp())
                 .toList();
         List<Terms> later = earlierTerms.subList(ended.size(), earlierTerms.size());
-        return append(later.isEmpty() ? ended : append(ended, firstWithAllRatings(later)), now);
+        return append(later.isEmpty() ? ended : append(ended, joined(later)), now);
     }
 
-    private static Terms firstWithAllRatings(List<Terms> all) {
+    private static Terms joined(List<Terms> all) {
         var first = all.getFirst().toBuilder().clearReratedSlots().clearFormerSpanW();
         var rerated = new BitSet();
         for (Terms terms : all) {
+            first.setSettings(EnergySchedule.withTradesOf(first.getSettings(), terms.getSettings()));
             for (int i = 0; i < terms.getReratedSlotsCount(); i++) {
                 if (!rerated.get(terms.getReratedSlots(i))) {
                     rerated.set(terms.getReratedSlots(i));

@@ -133,10 +133,11 @@ final class SegmentBuilder {
         return new Draft(built, revisions, evidence(calls.encoded()), names, blocks);
     }
 
-    /** Those that ended after the first revision here, without the last ones if they still hold. */
+    /** Those that ended after the first revision here or have a trade that is now forgotten, without the last ones if they still hold. */
     private List<Terms> earlierTerms() {
         var earlier = new ArrayList<>(tail.notes.terms());
-        earlier.removeIf(terms -> stamps.length == 0 || terms.getThroughStamp() < stamps[0]);
+        earlier.removeIf(terms -> (stamps.length == 0 || terms.getThroughStamp() < stamps[0])
+                && !EnergySchedule.beginsSooner(terms.getSettings(), tail.roster.settings()));
         while (!earlier.isEmpty()
                 && earlier.getLast().equals(tail.roster.terms(earlier.getLast().getThroughStamp()))) {
             earlier.removeLast();
@@ -223,9 +224,10 @@ final class SegmentBuilder {
         }
         boolean commandIsHere = row < end && stamps[block.revision()[row]] == stamp;
         nextRow[slot] = commandIsHere ? row + 1 : row;
-        if (commandIsHere && openSince[slot] == Stamp.NONE) {
+        Counted counted = counters(records, i);
+        if (commandIsHere && openSince[slot] == Stamp.NONE && !isSought(records, i, counted)) {
             block.setRecord(row, records.getFirstSinceBoot(i), records.getDeliveredW(i), records.getInForceMs(i));
-            block.counters().set(row, counters(records, i));
+            block.counters().set(row, counted);
             if (row + 1 == end) {
                 undecided.clear(slot);
             }
@@ -237,6 +239,13 @@ final class SegmentBuilder {
             reachStamp = Math.min(reachStamp, openSince[slot]);
             openSince[slot] = stamp < tail.head.throughStamp() ? Math.max(openSince[slot], stamp + 1) : Stamp.NONE;
         }
+    }
+
+    /** Statements of earlier times look for such a record, and must not have to decode every row for that. */
+    private boolean isSought(Deliveries records, int i, Counted counted) {
+        return counted.statesDoubt()
+                && RecordLimits.doubtsEarlierRecords(
+                        tail.roster.spanWatts(records.getSlots(i)), records.getInForceMs(i), counted);
     }
 
     private void keepLate(Deliveries records, int i) {

@@ -76,6 +76,14 @@ public record Checkpoint(
         }
     }
 
+    public static Checkpoint read(Path file, String pool) throws IOException {
+        Checkpoint checkpoint = read(file);
+        if (!checkpoint.pool().equals(pool)) {
+            throw new InputException(file + " is a checkpoint of pool " + checkpoint.pool() + ": give one of " + pool);
+        }
+        return checkpoint;
+    }
+
     /** Line ends may have changed on the way, as they do in mail. */
     public static Checkpoint parse(String source, String text) {
         Matcher fields = TEXT.matcher(String.join("\n", text.strip().lines().toList()));

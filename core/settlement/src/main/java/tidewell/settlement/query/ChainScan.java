@@ -3,6 +3,7 @@ package tidewell.settlement.query;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
@@ -14,10 +15,14 @@ import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.DoubleConsumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidewell.input.InputException;
+import tidewell.protocol.Counted;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.settlement.ledger.Tail;
@@ -26,10 +31,13 @@ import tidewell.settlement.query.Scan.Visitor;
 import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.Draft;
+import tidewell.settlement.segment.LateBudget;
 import tidewell.settlement.segment.Link;
+import tidewell.settlement.segment.RecordLimits;
 import tidewell.settlement.segment.Revisions;
 import tidewell.settlement.segment.Segment;
 import tidewell.settlement.segment.SegmentFile;
+import tidewell.settlement.segment.Spans;
 import tidewell.settlement.wire.Revision;
 import tidewell.settlement.wire.Terms;
 
@@ -134,9 +142,12 @@ public final class ChainScan {
         }
         Draft unsealed = tail.map(entries -> entries.draft(range(entries))).orElse(null);
         var waiting = new ArrayDeque<>(reaches);
-        var late = new LateEvidence(selection, (from, through, each) -> commandsBetween(from, through, unsealed, each));
+        var late = new LateEvidence(
+                selection,
+                (from, through, each) -> commandsBetween(from, through, unsealed, each),
+                LateBudget.MOST_KEPT);
         if (unsealed != null) {
-            late.take(Long.MAX_VALUE, unsealed);
+            late.take(Long.MAX_VALUE, () -> unsealed);
         }
         for (long number = first; number <= last; number++) {
             SegmentFile file = open(number);
@@ -144,16 +155,17 @@ public final class ChainScan {
                     && waiting.getFirst().stamp() <= file.link().throughStamp()) {
                 long later = waiting.removeFirst().number();
                 if (later > number) {
-                    late.take(later, open(later));
+                    late.take(later, () -> open(later));
                 }
             }
-            late.take(number, file);
-            visitor.visit(new Part(file, late.all(), selection));
+            late.take(number, () -> file);
+            visitor.visit(new Part(
+                    file, late.about(file.link().afterStamp(), file.link().throughStamp()), selection));
             late.drop(number);
             done(number);
         }
         if (unsealed != null && selectsUnsealed) {
-            visitor.visit(new Part(unsealed, late.all(), selection));
+            visitor.visit(new Part(unsealed, late.about(Stamp.NONE, Long.MAX_VALUE), selection));
         }
     }
 
@@ -176,18 +188,65 @@ public final class ChainScan {
 
     /** So many blocks of each segment from one on, in order. Says whether any segment has further ones. */
     boolean slices(PartReader reader, int fromBlock, int blocks) throws IOException {
+        return slices(reader, block -> block >= fromBlock && block - fromBlock < blocks) - fromBlock > blocks;
+    }
+
+    /** Gives the most blocks that any segment has. */
+    private int slices(PartReader reader, IntPredicate wanted) throws IOException {
         var ahead = new ReadAhead<Slice>();
         var sizes = new IntSummaryStatistics();
         parts(part -> {
             Visitor<Slice> visitor = reader.begin(part);
-            sizes.accept(part.segment().blocks() - fromBlock);
-            for (int block = fromBlock; block < part.segment().blocks() && block - fromBlock < blocks; block++) {
-                int index = block;
-                ahead.add(() -> part.slice(index), visitor);
+            sizes.accept(part.segment().blocks());
+            for (int block :
+                    IntStream.range(0, part.segment().blocks()).filter(wanted).toArray()) {
+                ahead.add(() -> part.slice(block), visitor);
             }
         });
         ahead.finish();
-        return sizes.getMax() > blocks;
+        return Math.max(0, sizes.getMax());
+    }
+
+    void rowsOfUnitsThatDoubtEarlierRecords(Slice.RowVisitor visitor) throws IOException {
+        var slots = new BitSet();
+        for (long number : segments()) {
+            findDoubters(open(number), slots);
+        }
+        if (tail.isPresent()) {
+            findDoubters(tail.get().draft(range(tail.get())), slots);
+        }
+        if (slots.isEmpty()) {
+            return;
+        }
+        slices(
+                part -> {
+                    boolean[] selected = part.selected();
+                    return slice -> {
+                        for (int unit = 0; unit < slice.block().units(); unit++) {
+                            if (slots.get(slice.slot(unit))) {
+                                slice.visit(unit, selected, visitor);
+                            }
+                        }
+                    };
+                },
+                block -> !slots.get(block * Block.MAX_UNITS, (block + 1) * Block.MAX_UNITS)
+                        .isEmpty());
+    }
+
+    /** Such a record is sealed among the late ones. */
+    private static void findDoubters(Segment segment, BitSet slots) throws IOException {
+        Deliveries late = segment.lateRecords();
+        if (late.getDoubtJCount() > 0) {
+            Spans spans = Spans.of(segment.contents());
+            for (int i = 0; i < late.getDoubtJCount(); i++) {
+                if (RecordLimits.doubtsEarlierRecords(
+                        spans.wattsAt(late.getSlots(i), late.getStamps(i)),
+                        late.getInForceMs(i),
+                        Counted.of(late, i))) {
+                    slots.set(late.getSlots(i));
+                }
+            }
+        }
     }
 
     /** By segment, within it by slot, and then by stamp. */

@@ -6,7 +6,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
 import tidewell.input.TableWriter;
-import tidewell.protocol.Orders;
 import tidewell.protocol.log.Allocation;
 import tidewell.settlement.segment.Block;
 import tidewell.settlement.wire.Revision;
@@ -40,12 +39,9 @@ public final class GroundsTable {
         var grounds = new GroundsTable(TableWriter.to(out, "epoch,revision,proposed_us,digest,unit_without_record"));
         scan.slices(grounds::begin);
         grounds.writeDigests();
-        // A stopped pool logs nothing, so its order may be days old.
-        new RevisionFinder(scan.own())
-                .lastBefore(scan.selection().fromMicros())
-                .filter(before -> Orders.overrides(before.getOrder()))
-                .ifPresent(grounds::writeRequest);
         scan.poolRevisions(revision -> grounds.writeRequest(revision.getAllocation()));
+        // A record that has this one has every order and trade that stood while the pool made none.
+        new RevisionFinder(scan.own()).firstFrom(scan.selection().toMicros()).ifPresent(grounds::writeRequest);
         grounds.table.flush();
     }
 

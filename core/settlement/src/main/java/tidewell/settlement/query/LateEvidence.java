@@ -2,6 +2,7 @@ package tidewell.settlement.query;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -25,36 +26,82 @@ final class LateEvidence {
         void between(long fromStamp, long throughStamp, Scan.Visitor<Segment> visitor) throws IOException;
     }
 
+    interface Source {
+        Segment open() throws IOException;
+    }
+
     private final Selection selection;
     private final Commands commands;
     private final NavigableMap<Long, Part.Late> bySegment = new TreeMap<>();
     private long held;
 
-    LateEvidence(Selection selection, Commands commands) {
+    /** Those that there was no room for. They are read again for each part. */
+    private final NavigableMap<Long, Source> unheld = new TreeMap<>();
+
+    private final long mostHeld;
+
+    LateEvidence(Selection selection, Commands commands, long mostHeld) {
         this.selection = selection;
         this.commands = commands;
+        this.mostHeld = mostHeld;
     }
 
-    void take(long number, Segment segment) throws IOException {
-        if (!bySegment.containsKey(number)) {
+    void take(long number, Source source) throws IOException {
+        if (!bySegment.containsKey(number) && !unheld.containsKey(number)) {
+            Segment segment = source.open();
             Deliveries records = thinned(segment.lateRecords());
-            held += records.getSlotsCount();
-            LateBudget.check(held);
-            boolean matters = selection.heedsLeaps() && records.getSlotsCount() > 0;
-            bySegment.put(
-                    number,
-                    new Part.Late(
-                            records, matters ? segment.contents().getSettings().getLeap() : 0));
+            if (held + records.getSlotsCount() > mostHeld) {
+                unheld.put(number, source);
+            } else {
+                held += records.getSlotsCount();
+                bySegment.put(number, late(records, segment));
+            }
         }
     }
 
     void drop(long number) {
-        held -= Objects.requireNonNull(bySegment.remove(number)).records().getSlotsCount();
+        if (unheld.remove(number) == null) {
+            held -= Objects.requireNonNull(bySegment.remove(number)).records().getSlotsCount();
+        }
     }
 
-    /** Oldest segment first. */
-    List<Part.Late> all() {
-        return List.copyOf(bySegment.values());
+    /** At least those that bear on the commands after the one stamp and through the other, oldest segment first. */
+    List<Part.Late> about(long afterStamp, long throughStamp) throws IOException {
+        var all = new TreeMap<>(bySegment);
+        var followed = new BitSet();
+        long count = held;
+        for (var each : unheld.entrySet()) {
+            Segment segment = each.getValue().open();
+            Deliveries records = segment.lateRecords();
+            var bearing = Deliveries.newBuilder();
+            for (int i = 0; i < records.getSlotsCount(); i++) {
+                boolean later = records.getStamps(i) > throughStamp;
+                if (records.getStamps(i) > afterStamp && !(later && followed.get(records.getSlots(i)))) {
+                    copy(records, i, bearing);
+                    followed.set(records.getSlots(i), later || followed.get(records.getSlots(i)));
+                }
+            }
+            Deliveries kept =
+                    count - held + bearing.getSlotsCount() < LEAST_THINNED ? bearing.build() : thinned(bearing.build());
+            count += kept.getSlotsCount();
+            LateBudget.check(count);
+            all.put(each.getKey(), late(kept, segment));
+        }
+        return List.copyOf(all.values());
+    }
+
+    private Part.Late late(Deliveries records, Segment segment) throws IOException {
+        boolean matters = selection.heedsLeaps() && records.getSlotsCount() > 0;
+        return new Part.Late(records, matters ? segment.contents().getSettings().getLeap() : 0);
+    }
+
+    private static void copy(Deliveries records, int i, Deliveries.Builder to) {
+        to.addSlots(records.getSlots(i))
+                .addStamps(records.getStamps(i))
+                .addDeliveredW(records.getDeliveredW(i))
+                .addInForceMs(records.getInForceMs(i))
+                .addFirstSinceBoot(records.getFirstSinceBoot(i));
+        Counted.of(records, i).addTo(to);
     }
 
     /** Of a unit's records between two of its commands, only the first says anything: the fate of the commands before it. */
@@ -72,12 +119,7 @@ final class LateEvidence {
                     || places[i] % 2 == 1
                     || places[i] != places[i - 1]
                     || records.getSlots(i) != records.getSlots(i - 1)) {
-                kept.addSlots(records.getSlots(i))
-                        .addStamps(records.getStamps(i))
-                        .addDeliveredW(records.getDeliveredW(i))
-                        .addInForceMs(records.getInForceMs(i))
-                        .addFirstSinceBoot(records.getFirstSinceBoot(i));
-                Counted.of(records, i).addTo(kept);
+                copy(records, i, kept);
             }
         }
         return kept.build();

@@ -36,6 +36,21 @@ public final class RevisionFinder {
                         .map(first -> first.getAllocation().getProposedUs());
     }
 
+    /** The first from this time on, unless it is past retention. */
+    public Optional<Allocation> firstFrom(long micros) throws IOException {
+        long number = firstEndingAfter(micros - 1);
+        if (number <= chain.head().number() && open(number).isStub()) {
+            return Optional.empty();
+        }
+        List<Revision> revisions = number > chain.head().number()
+                ? unsealed
+                : open(number).contents().getRevisionsList();
+        return revisions.stream()
+                .map(Revision::getAllocation)
+                .filter(revision -> revision.getProposedUs() >= micros)
+                .findFirst();
+    }
+
     /** Of one that is past retention there is only the time. */
     public Optional<Allocation> lastBefore(long micros) throws IOException {
         Optional<Allocation> last = lastBefore(micros, unsealed);

@@ -75,8 +75,7 @@ public final class Scan {
 
     /** The same in passes over so many blocks of one log, for a reader that keeps something for each unit until its pass ends. */
     public void slices(PartReader reader, int blocks, Runnable afterPass) throws IOException {
-        for (String log :
-                record.logs().subList(slicesOwnLog ? 0 : 1, record.logs().size())) {
+        for (String log : slicedLogs()) {
             ChainScan scan = scanOf(log);
             boolean more = true;
             for (int fromBlock = 0; more; fromBlock += blocks) {
@@ -106,6 +105,18 @@ public final class Scan {
                 scanOf(log).rows(visitor);
             }
         }
+    }
+
+    /** The rows of the few units that have stated a doubt of earlier records, from the period's start until so long after its end. */
+    public void rowsOfUnitsThatDoubtEarlierRecords(long laterMicros, Slice.RowVisitor visitor) throws IOException {
+        var longer = new Scan(record, Selection.period(selection.fromMicros(), selection.toMicros() + laterMicros));
+        for (String log : slicedLogs()) {
+            longer.scanOf(log).rowsOfUnitsThatDoubtEarlierRecords(visitor);
+        }
+    }
+
+    private List<String> slicedLogs() {
+        return record.logs().subList(slicesOwnLog ? 0 : 1, record.logs().size());
     }
 
     public void revisions(Visitor<LoggedRevision> visitor) throws IOException {

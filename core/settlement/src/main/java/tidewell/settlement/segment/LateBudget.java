@@ -7,6 +7,9 @@ public final class LateBudget {
     /** An eighth of the heap, at 64 bytes each. */
     private static final long MAX_RECORDS = Runtime.getRuntime().maxMemory() / 8 / 64;
 
+    /** What a scan may keep from one segment to the next. */
+    public static final long MOST_KEPT = MAX_RECORDS / 2;
+
     private LateBudget() {}
 
     public static void check(long records) {

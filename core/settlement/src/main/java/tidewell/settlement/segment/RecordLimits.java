@@ -2,6 +2,8 @@ package tidewell.settlement.segment;
 
 import java.util.Optional;
 import tidewell.input.Words;
+import tidewell.protocol.Commanding;
+import tidewell.protocol.Counted;
 import tidewell.protocol.log.Unit;
 
 /** What no unit can have delivered. A record beyond this is kept as it came, and is paid to nobody. */
@@ -56,6 +58,12 @@ public final class RecordLimits {
     /** The most that a record of this length may hold. The first two are as in {@link #check}. */
     public static double mostWattMillis(int spanWatts, long largestSetpointWatts, double millis) {
         return mostWatts(spanWatts, largestSetpointWatts) * millis + COUNTER_STEP_WATT_MILLIS;
+    }
+
+    /** Whether a record states more doubt than it and its fall can hold, which must then be of earlier ones. */
+    public static boolean doubtsEarlierRecords(int spanWatts, int inForceMillis, Counted counted) {
+        return (double) Integer.toUnsignedLong(counted.doubtJoules()) * 1_000
+                > mostWattMillis(spanWatts, 0, (double) inForceMillis + Commanding.LONGEST_HOLD_MILLIS);
     }
 
     public static double mostWatts(int spanWatts, long largestSetpointWatts) {

@@ -41,6 +41,13 @@ final class Calendar {
                 .isPresent();
     }
 
+    boolean hasRevisionBefore(long second) throws IOException {
+        return revisions
+                .lastBefore(second * SECOND_MICROS)
+                .filter(last -> !RevisionFinder.isPastRetention(last))
+                .isPresent();
+    }
+
     /** Where the pages of up to a day are, by their first second. It refuses if a segment that lacks its rows may have told. */
     Map<Long, PagePlace> places(long fromSecond, long toSecond) throws IOException {
         Optional<SegmentFile> file = revisions.segmentAfter((toSecond + Settling.FILED_WITHIN_SECONDS) * SECOND_MICROS);

@@ -12,6 +12,7 @@ import tidewell.protocol.Trials;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Second;
 import tidewell.protocol.log.Trial;
+import tidewell.settlement.export.Edition;
 import tidewell.settlement.query.RevisionFinder;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Scanner;
@@ -55,7 +56,7 @@ final class Reckoning {
     }
 
     /** @param settled whether to read the units' rows, which takes time by the size of the fleet */
-    Stretch ofPool(boolean settled) throws IOException {
+    Stretch ofPool(boolean settled, Edition edition) throws IOException {
         long standingMicros = new RevisionFinder(scanner.scan(period).own()).standingSince(fromMicros);
         Scan revisions =
                 scanner.scan(Selection.period(Math.min(period.fromMicros(), standingMicros), period.toMicros()));
@@ -65,7 +66,7 @@ final class Reckoning {
         });
         PoolSeconds stated = settled
                 ? PoolSeconds.settled(fromMicros, quarters, revisions, scanner.scan(period), threads)
-                : PoolSeconds.asked(fromMicros, quarters, revisions);
+                : PoolSeconds.asked(fromMicros, quarters, revisions, edition);
         for (int t = 0; t < stretch.seconds; t++) {
             stretch.watts(Column.TARGET)[t] = stated.targetWatts(t);
             if (atWork.get(t) || stated.scheduledWatts(t) != 0) {

@@ -7,6 +7,8 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Map;
 import tidewell.input.InputException;
+import tidewell.protocol.Seconds;
+import tidewell.settlement.export.Edition;
 import tidewell.settlement.query.Scanner;
 import tidewell.settlement.query.Selection;
 import tidewell.settlement.statement.Quarters;
@@ -41,10 +43,12 @@ public final class Series {
     private final Calendar calendar;
     private final boolean tested;
     private final ReadsRows readsRows;
+    private final Edition edition;
     private final long lastSecond;
 
     /** @param tested that of the units under test, in place of the pool's. It has no pages */
-    public Series(Scanner scanner, boolean tested, ReadsRows readsRows) throws IOException {
+    public Series(Scanner scanner, boolean tested, ReadsRows readsRows, Edition edition) throws IOException {
+        this.edition = edition;
         this.tested = tested;
         this.scanner = scanner;
         this.readsRows = readsRows;
@@ -74,6 +78,23 @@ public final class Series {
         table.flush();
     }
 
+    /** Whether no later segment can change what is sealed of this period. */
+    public boolean isFinal(Selection period) throws IOException {
+        long toSecond = Math.ceilDiv(period.toMicros(), SECOND_MICROS);
+        long first =
+                (period.fromMicros() == Long.MIN_VALUE ? calendar.firstMicros().orElse(0L) : period.fromMicros())
+                        / SECOND_MICROS
+                        / Quarters.SECONDS;
+        for (long from = first * Quarters.SECONDS; from < toSecond; from += Quarters.SECONDS) {
+            PagePlace place = calendar.places(from, from).get(from);
+            if (from + Quarters.SECONDS + Seconds.LONGEST_WAIT > lastSecond
+                    || (place == null ? calendar.touches(from) : place.hasAgainS())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** All is read before any is written, so a day that lacks a segment is refused with its cause, and not broken off. */
     private void write(long fromSecond, long toSecond, SeriesTable table) throws IOException {
         Map<Long, PagePlace> places =
@@ -81,11 +102,22 @@ public final class Series {
         var stretches = new ArrayList<Stretch>();
         for (long from = fromSecond; from < toSecond; ) {
             PagePlace place = places.get(from);
-            Stretch stretch = place == null ? reckon(from, toSecond, places) : Stretch.of(calendar.page(place));
+            Stretch stretch = place == null ? reckon(from, toSecond, places) : read(place);
             stretches.add(stretch);
             from += stretch.seconds;
         }
         stretches.forEach(table::write);
+    }
+
+    /** A page knows nothing of the time after the pool's last revision, but by now the record may. */
+    private Stretch read(PagePlace place) throws IOException {
+        Stretch page = Stretch.of(calendar.page(place));
+        if (edition.includes(Edition.EIGHTH) && Double.isNaN(page.watts(Column.SCHEDULE)[page.seconds - 1])) {
+            Stretch asked = new Reckoning(scanner, page.fromSecond, 1).ofPool(false, edition);
+            page.fillGaps(Column.TARGET, asked);
+            page.fillGaps(Column.SCHEDULE, asked);
+        }
+        return page;
     }
 
     /** As many quarter-hours as have the same source. */
@@ -99,7 +131,9 @@ public final class Series {
             return new Stretch(fromSecond, seconds);
         }
         var reckoning = new Reckoning(scanner, fromSecond, seconds / Quarters.SECONDS);
-        return tested ? reckoning.ofTrials(readsRows == ReadsRows.ALWAYS) : reckoning.ofPool(source == Source.ROWS);
+        return tested
+                ? reckoning.ofTrials(readsRows == ReadsRows.ALWAYS)
+                : reckoning.ofPool(source == Source.ROWS, edition);
     }
 
     private Source source(long fromSecond, Map<Long, PagePlace> places) throws IOException {
@@ -110,7 +144,13 @@ public final class Series {
             return Source.PAGE;
         }
         if (!calendar.touches(fromSecond)) {
-            return Source.NOTHING;
+            // A pool that is stopped or down has sold its schedule all the same.
+            return !tested
+                            && edition.includes(Edition.EIGHTH)
+                            && fromSecond < lastSecond
+                            && calendar.hasRevisionBefore(fromSecond)
+                    ? Source.REVISIONS
+                    : Source.NOTHING;
         }
         return readsRows != ReadsRows.NEVER && lastSecond - fromSecond > PAGE_OVERDUE_SECONDS
                 ? Source.ROWS

@@ -8,6 +8,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import tidewell.input.InputException;
+import tidewell.settlement.export.Edition;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Selection;
 import tidewell.settlement.segment.Chain;
@@ -26,7 +27,7 @@ public final class SeriesEvidence implements Chain {
         this.chain = chain;
     }
 
-    public static SeriesEvidence of(Chain chain, Selection period) throws IOException {
+    public static SeriesEvidence of(Chain chain, Selection period, Edition edition) throws IOException {
         var evidence = new SeriesEvidence(chain);
         // Steps that are longer than the table's must not begin in a later quarter-hour.
         long fromMicros = period.fromMicros() == Long.MIN_VALUE
@@ -35,7 +36,11 @@ public final class SeriesEvidence implements Chain {
                         * LONGEST_STEP_SECONDS
                         * SECOND_MICROS;
         try {
-            new Series(selection -> new Scan(evidence, Optional.empty(), selection), false, Series.ReadsRows.NEVER)
+            new Series(
+                            selection -> new Scan(evidence, Optional.empty(), selection),
+                            false,
+                            Series.ReadsRows.NEVER,
+                            edition)
                     .write(
                             Selection.period(fromMicros, period.toMicros()),
                             LONGEST_STEP_SECONDS,

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import tidewell.settlement.export.Edition;
 import tidewell.settlement.query.PoolRecord;
 import tidewell.settlement.statement.Quarters;
 import tidewell.settlement.wire.Page;
@@ -62,7 +63,7 @@ public final class Settling {
             PagePlace place = places.get(from);
             if (place == null ? calendar.touches(from) : place.hasAgainS() && place.getAgainS() <= nowSecond) {
                 var reckoning = new Reckoning(record, from, 1).on(threads);
-                Page.Builder page = reckoning.ofPool(true).page();
+                Page.Builder page = reckoning.ofPool(true, Edition.CURRENT).page();
                 if (reckoning.unheardShare() > UNHEARD_SHARE) {
                     page.setAgainS(from + Quarters.SECONDS + AGE_RATIO * (newest - from + RIPE_SECONDS));
                 }

@@ -33,6 +33,11 @@ final class Stretch {
         return Objects.requireNonNull(watts.get(column));
     }
 
+    void fillGaps(Column column, Stretch other) {
+        double[] own = watts(column);
+        Arrays.setAll(own, t -> Double.isNaN(own[t]) ? other.watts(column)[t] : own[t]);
+    }
+
     static Stretch of(Page page) {
         var stretch = new Stretch(page.getFromS(), page.getQualitiesCount());
         Arrays.setAll(stretch.qualities, page::getQualities);

@@ -1,6 +1,5 @@
 package tidewell.settlement.statement;
 
-import java.io.IOException;
 import java.util.OptionalLong;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.Counted;
@@ -50,13 +49,12 @@ record Command(
     /** Few leases are shorter. Unless all are late, a shorter record mostly shows that late commands have caught up. */
     private static final int SHORT_LEASE_MILLIS = 1_000;
 
-    static Command of(Slice slice, int unit, int row, Outcome outcome, CommonDelays delays, Payee payee)
-            throws IOException {
+    static Command of(Slice slice, int unit, int row, Outcome outcome, int commonDelayMillis, Payee payee) {
         Block block = slice.block();
         boolean metered = outcome == Outcome.APPLIED && slice.impossible(row).isEmpty();
         return new Command(
                 slice.revisions().proposedMicros()[block.revision()[row]] / 1_000,
-                delays.millis(slice, row),
+                commonDelayMillis,
                 block.setpointWatts()[row],
                 block.holdMillis()[row],
                 metered ? block.report()[row] : Block.NO_RECORD,
@@ -91,11 +89,11 @@ record Command(
 
     /** Bridged ones are paid all the same, since the mean is made of the same readings and cancels at a reversal. */
     boolean hasDoubtfulCounters() {
-        return counted.hasCounters()
-                && (counted.isBridged()
-                        || !hasSoundCounters()
-                        || counted.knownDoubtJoules().orElse(0) * 1_000
-                                > mostWattMillis((double) inForceMillis + Commanding.LONGEST_HOLD_MILLIS));
+        return counted.hasCounters() && (counted.isBridged() || !hasSoundCounters() || doubtsEarlierRecords());
+    }
+
+    boolean doubtsEarlierRecords() {
+        return RecordLimits.doubtsEarlierRecords(spanWatts, inForceMillis, counted);
     }
 
     long mostWattMillis(double millis) {

@@ -33,6 +33,10 @@ final class Energy {
         return upWattMillis - downWattMillis;
     }
 
+    long grossWattMillis() {
+        return upWattMillis + downWattMillis;
+    }
+
     /** Upward for a positive sign, and otherwise downward. */
     long wattMillis(int sign) {
         return sign > 0 ? upWattMillis : downWattMillis;

@@ -61,6 +61,7 @@ public final class EnergyTable {
         Scan whole = scanner.scan(PoolDay.selection(day));
         // A segment that is past its retention must fail the query before its first row.
         whole.revisions(_ -> {});
+        fleet.learnLaterDoubts(whole, true);
         String pool = whole.pool();
         int margin = Quarters.SECONDS / 60 / stepMinutes;
         var open = new ArrayDeque<Map<String, Account>>();
@@ -99,7 +100,7 @@ public final class EnergyTable {
                     Account account = keys.apply(slice.name(unit))
                             .map(key -> accounts.computeIfAbsent(key, _ -> new Account()))
                             .orElse(leftOut);
-                    Command command = Command.of(slice, unit, row, outcome, delays, account);
+                    Command command = Command.of(slice, unit, row, outcome, delays.millis(slice, row), account);
                     account.commands++;
                     account.withoutRecord += command.hasRecord() ? 0 : 1;
                     if (outcome != Outcome.REFUSED) {

@@ -3,6 +3,7 @@ package tidewell.settlement.statement;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import tidewell.settlement.export.Edition;
 import tidewell.settlement.query.Parallel;
 import tidewell.settlement.query.Scan;
 
@@ -36,9 +37,9 @@ public final class PoolSeconds {
     }
 
     /** Reads no rows, and so knows no delivery. */
-    public static PoolSeconds asked(long fromMicros, int quarters, Scan revisions) throws IOException {
-        var day = new PoolDay(fromMicros, quarters, false);
-        day.readTargetsAsExported(revisions);
+    public static PoolSeconds asked(long fromMicros, int quarters, Scan revisions, Edition edition) throws IOException {
+        var day = new PoolDay(fromMicros, quarters, false, edition);
+        day.readTargets(revisions);
         return new PoolSeconds(day);
     }
 
@@ -61,7 +62,7 @@ public final class PoolSeconds {
     }
 
     private static PoolDay read(long fromMicros, int quarters, Scan rows, boolean tested) throws IOException {
-        var day = new PoolDay(fromMicros, quarters, tested);
+        var day = new PoolDay(fromMicros, quarters, tested, Edition.CURRENT);
         day.readRows(rows, BLOCKS_AT_ONCE);
         return day;
     }

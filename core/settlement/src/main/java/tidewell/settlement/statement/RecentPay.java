@@ -29,7 +29,8 @@ final class RecentPay {
 
     private final Deque<Minute> newestFirst = new ArrayDeque<>(2);
 
-    void add(Command command, long fromMillis, long toMillis, long doubtWattMillis) {
+    /** @param sureWattMillis in the direction of its sign */
+    void add(Command command, long fromMillis, long toMillis, long sureWattMillis) {
         long number = command.proposedMillis() / MINUTE_MILLIS;
         if (newestFirst.isEmpty() || newestFirst.getFirst().number != number) {
             newestFirst.removeIf(minute -> minute.number < number - MAX_MINUTES);
@@ -37,13 +38,10 @@ final class RecentPay {
         }
         Minute minute = newestFirst.getFirst();
         minute.toMillis = toMillis;
-        Energy shown = command.shown();
-        for (int way = 0; way < 2; way++) {
-            long sure = Math.max(0, shown.wattMillis(sign(way)) - doubtWattMillis);
-            minute.wattMillis[way] += sure;
-            minute.watts[way] =
-                    Math.max(minute.watts[way], (double) sure / (double) Math.max(1, toMillis - fromMillis));
-        }
+        int way = sureWattMillis < 0 ? 1 : 0;
+        long sure = Math.abs(sureWattMillis);
+        minute.wattMillis[way] += sure;
+        minute.watts[way] = Math.max(minute.watts[way], (double) sure / (double) Math.max(1, toMillis - fromMillis));
     }
 
     /** So much of each direction may not have been delivered. */

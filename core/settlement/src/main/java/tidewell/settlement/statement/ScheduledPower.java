@@ -9,8 +9,10 @@ import java.util.TreeMap;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Order;
 import tidewell.protocol.log.Phase;
 import tidewell.protocol.log.PoolSettings;
+import tidewell.settlement.export.Edition;
 import tidewell.settlement.segment.Revisions;
 
 /** The energy schedule as a pool's revisions show it to have been dispatched, and as it was traded where there are none. */
@@ -39,19 +41,24 @@ final class ScheduledPower {
 
     private Allocation last = Allocation.getDefaultInstance();
     private long fromMicros;
+    private final Edition edition;
     private long knownFromMicros = Long.MIN_VALUE;
+
+    ScheduledPower(Edition edition) {
+        this.edition = edition;
+    }
 
     /** Takes the revisions of the pool's own log, in order. */
     void add(Allocation revision, PoolSettings itsSettings) {
         keepRamp(revision, itsSettings);
-        add(revision, isCancelled(last) ? LONGEST_IDLE_MICROS : LONGEST_HOLD_MICROS);
-    }
-
-    private void add(Allocation revision, long longestGapMicros) {
+        long longestGapMicros =
+                isCancelled(last) && edition.includes(Edition.EIGHTH) ? LONGEST_IDLE_MICROS : LONGEST_HOLD_MICROS;
         long sinceLastMicros = revision.getProposedUs() - last.getProposedUs();
         boolean newEpoch = revision.getEpoch() > last.getEpoch();
         long beginsMicros = newEpoch && revision.getRevision() == 0 ? revision.getDueUs() : revision.getProposedUs();
-        if (sinceLastMicros < -Revisions.CLOCK_STEP_MICROS || sinceLastMicros > longestGapMicros) {
+        if (isStopped()) {
+            fromMicros = beginsMicros;
+        } else if (sinceLastMicros < -Revisions.CLOCK_STEP_MICROS || sinceLastMicros > longestGapMicros) {
             stop(sinceLastMicros < 0 ? Long.MAX_VALUE : beginsMicros);
             fromMicros = beginsMicros;
         } else if (newEpoch) {
@@ -61,9 +68,9 @@ final class ScheduledPower {
         last = revision;
     }
 
-    /** An export must read alike in every release. */
-    void addAsExported(Allocation revision) {
-        add(revision, LONGEST_HOLD_MICROS);
+    /** The revisions that wind a stopped pool down dispatch no schedule, so their time counts as an outage's. */
+    private boolean isStopped() {
+        return last.getOrder().getKind() == Order.Kind.STOP && edition.includes(Edition.EIGHTH);
     }
 
     /** Its target takes all of the schedule back, to within the band, so no unit needs a load. */
@@ -87,7 +94,9 @@ final class ScheduledPower {
      * @param settings oldest first
      */
     List<Stretch> finish(List<PoolSettings> settings, long firstMicros, long lastMicros) {
-        stop(Long.MAX_VALUE);
+        if (!isStopped()) {
+            stop(Long.MAX_VALUE);
+        }
         for (Stretch after : afterStops) {
             cover(after.fromMicros(), after.toMicros())
                     .forEach(span -> keep(span.fromMicros(), span.toMicros(), after.watts(), true));
@@ -96,10 +105,16 @@ final class ScheduledPower {
                 .filter(EnergySchedule::exists)
                 .distinct()
                 .toList();
+        PoolSettings traded =
+                newestFirst.reversed().stream().reduce(PoolSettings.getDefaultInstance(), EnergySchedule::withTradesOf);
         for (Span outage : newestFirst.isEmpty() ? List.<Span>of() : cover(firstMicros, lastMicros)) {
             for (long micros = outage.fromMicros(); micros < outage.toMicros(); micros += STEP_MICROS) {
                 long toMicros = Math.min(micros + STEP_MICROS, outage.toMicros());
-                keep(micros, toMicros, tradedWatts(newestFirst, (micros + toMicros) / 2 / 1_000), true);
+                long millis = (micros + toMicros) / 2 / 1_000;
+                long watts = edition.includes(Edition.EIGHTH)
+                        ? tradedWatts(traded, millis, rampMillisAt(millis, newestFirst.getLast()))
+                        : asOnceExported(newestFirst, millis);
+                keep(micros, toMicros, watts, true);
             }
         }
         return stretches;
@@ -110,15 +125,21 @@ final class ScheduledPower {
         return knownFromMicros;
     }
 
-    /** A load never changes the past, but later settings may have forgotten it. */
-    private long tradedWatts(List<PoolSettings> newestFirst, long millis) {
+    private long tradedWatts(PoolSettings traded, long millis, int ramp) {
+        if (traded.getSchedule().getEnergy().getFromS(0) * 1_000 > millis - ramp / 2) {
+            knownFromMicros = millis * 1_000;
+        }
+        return EnergySchedule.wattsAt(traded, millis, ramp);
+    }
+
+    private static long asOnceExported(List<PoolSettings> newestFirst, long millis) {
         for (PoolSettings settings : newestFirst) {
-            if (settings.getSchedule().getEnergy().getFromS(0) * 1_000 <= millis - rampMillisAt(millis, settings) / 2) {
-                return EnergySchedule.wattsAt(settings, millis, rampMillisAt(millis, settings));
+            if (settings.getSchedule().getEnergy().getFromS(0) * 1_000
+                    <= millis - EnergySchedule.rampMillis(settings) / 2) {
+                return EnergySchedule.wattsAt(settings, millis);
             }
         }
-        knownFromMicros = millis * 1_000;
-        return EnergySchedule.wattsAt(newestFirst.getLast(), millis, rampMillisAt(millis, newestFirst.getLast()));
+        return EnergySchedule.wattsAt(newestFirst.getLast(), millis);
     }
 
     private int rampMillisAt(long millis, PoolSettings otherwise) {

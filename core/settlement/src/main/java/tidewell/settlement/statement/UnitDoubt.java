@@ -2,7 +2,7 @@ package tidewell.settlement.statement;
 
 import java.util.ArrayList;
 import java.util.List;
-import tidewell.protocol.Commanding;
+import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Counted;
 
 /**
@@ -32,19 +32,13 @@ final class UnitDoubt {
     /** A link that has been slow may still be so for this long. */
     private static final int SLOW_FOR_MILLIS = 120_000;
 
-    /** A fall that gives less than this share of its first power in the counted time is over by then. */
-    private static final double QUICK_FALL_SHARE = 0.2;
-
-    private static final int ROOT_STEPS = 64;
-
-    /** The power that a fall began with is only estimated. */
-    private static final double FALL_MARGIN = 1.5;
-
     /** The unit may have given anything from nothing to this power, until then. */
     private record Possible(long watts, long untilMillis) {}
 
     private final UnitPower.Sink sink;
     private final RecentPay recent = new RecentPay();
+    private final SlowFall slow = new SlowFall();
+    private final @Nullable LaterDoubts later;
     private final List<Possible> possible = new ArrayList<>();
     /** All before this has been passed on. */
     private long settledMillis;
@@ -63,7 +57,8 @@ final class UnitDoubt {
     private long laterMillis;
     private long slowUntilMillis;
 
-    UnitDoubt(UnitPower.Sink sink) {
+    UnitDoubt(UnitPower.Sink sink, @Nullable LaterDoubts later) {
+        this.later = later;
         this.sink = sink;
     }
 
@@ -73,6 +68,8 @@ final class UnitDoubt {
      */
     void recorded(Command command, long fromMillis, long startMillis, long endMillis, boolean paidInFull) {
         settle(startMillis);
+        slow.endAt(startMillis, sink);
+        slow.recorded(command);
         possible.clear();
         settledMillis = endMillis;
         payee = command.payee();
@@ -82,7 +79,7 @@ final class UnitDoubt {
         undoubtedWattMillis +=
                 command.mostWattMillis((double) Math.max(endMillis - fromMillis, command.inForceMillis()));
         long askedWattMillis = Math.abs((long) command.setpointWatts()) * command.inForceMillis();
-        long allWattMillis = Math.max(askedWattMillis, shown.wattMillis(1) + shown.wattMillis(-1));
+        long allWattMillis = Math.max(askedWattMillis, shown.grossWattMillis());
         long wattMillis = !paidInFull || (counted.isBridged() && !counted.statesDoubt())
                 ? Math.min(allWattMillis, command.mostWattMillis(command.inForceMillis() + (double) FALL_MILLIS))
                 : Math.min(counted.knownDoubtJoules().orElse(0) * 1_000, undoubtedWattMillis);
@@ -94,10 +91,18 @@ final class UnitDoubt {
                 payee.mayBeMore(sign * wattMillis);
             }
         }
-        if (paidInFull && counted.statesDoubt()) {
-            recent.doubt(wattMillis - shown.wattMillis(1) - shown.wattMillis(-1), sink);
+        if (paidInFull && counted.statesDoubt() && (later == null || !command.doubtsEarlierRecords())) {
+            recent.doubt(wattMillis - shown.grossWattMillis(), sink);
         }
-        recent.add(command, fromMillis, endMillis, wattMillis);
+        for (int sign = -1; sign <= 1; sign += 2) {
+            long sure = Math.max(0, shown.wattMillis(sign) - wattMillis);
+            long doubtedLater = later == null ? 0 : Math.min(sure, later.take(command, sign));
+            if (doubtedLater > 0) {
+                payee.mayBeLess(sign * doubtedLater);
+                towardsZero(sign * Math.ceilDiv(doubtedLater * 1_000, endMillis - fromMillis), fromMillis, endMillis);
+            }
+            recent.add(command, fromMillis, endMillis, sign * (sure - doubtedLater));
+        }
     }
 
     /**
@@ -162,6 +167,9 @@ final class UnitDoubt {
                 : counted.isCutShort() ? UNNOTED_MILLIS : FALL_MILLIS;
         possible.add(new Possible(watts, endMillis + Math.min(millis, FALL_MILLIS)));
         possible.add(new Possible(command.setpointWatts(), endMillis + millis));
+        if (!counted.isCutShort()) {
+            slow.unseen(watts * FALL_MILLIS, endMillis + FALL_MILLIS);
+        }
     }
 
     /** A fall from this power was paid by the model. At each instant the bounds reach to none of it, however long it is drawn. */
@@ -169,46 +177,17 @@ final class UnitDoubt {
         long millis = Math.min(toMillis - fromMillis, FALL_MILLIS);
         long leastWattMillis = watts * Math.min(millis, LEAST_FALL_MILLIS);
         long doubtWattMillis = Math.abs(wattMillis) > Math.abs(leastWattMillis) ? wattMillis : leastWattMillis;
-        long evenMilliwatts = eitherWay(Math.abs(doubtWattMillis), fromMillis, fromMillis + millis);
-        for (Outline.Level level : drawn) {
-            long evenUntilMillis = Math.clamp(fromMillis + millis, level.fromMillis(), level.toMillis());
-            towardsZero(level.milliwatts(), evenMilliwatts, level.fromMillis(), evenUntilMillis);
-            towardsZero(level.milliwatts(), 0, evenUntilMillis, level.toMillis());
-        }
+        long moreMilliwatts = doubtWattMillis * 1_000 / Math.max(1, millis);
+        sink.doubt(fromMillis, fromMillis + millis, Math.max(0, -moreMilliwatts), Math.max(0, moreMilliwatts));
+        drawn.forEach(level -> towardsZero(level.milliwatts(), level.fromMillis(), level.toMillis()));
         payee.mayBeLess(wattMillis);
         payee.mayBeMore(doubtWattMillis);
+        slow.unseen(wattMillis + doubtWattMillis, fromMillis);
     }
 
-    /**
-     * Counters have only the start of a fall. Of the falls from this power that give so much in that time, one that fades
-     * by a constant share has the longest remainder.
-     *
-     * @param watts the last record's mean, which is too low if the unit was still rising
-     * @param modelWatts where the model has it at that record's end
-     * @param fromMillis when it began
-     */
-    void countedFall(long watts, long modelWatts, long wattMillis, long fromMillis, long toMillis) {
-        int countedMillis = Commanding.LONGEST_HOLD_MILLIS;
-        long firstWatts = Math.abs(modelWatts) > Math.abs(watts) ? modelWatts : watts;
-        double share = firstWatts == 0 ? 0 : Math.min(1, (double) wattMillis / (double) firstWatts / countedMillis);
-        if (share < QUICK_FALL_SHARE) {
-            return;
-        }
-        // What is left of the power after the counted time: the root of (1 - left) / -ln(left) = share.
-        double left = 0;
-        for (int step = 0; step < ROOT_STEPS; step++) {
-            left = StrictMath.exp((left - 1) / share);
-        }
-        double milliwatts = FALL_MARGIN * 1e3 * (double) wattMillis / countedMillis * left;
-        for (long millis = fromMillis + countedMillis;
-                millis < toMillis && Math.abs(milliwatts) >= 1_000;
-                millis += countedMillis) {
-            long endMillis = Math.min(toMillis, millis + countedMillis);
-            long rounded = Math.round(milliwatts);
-            sink.doubt(millis, endMillis, Math.max(0, -rounded), Math.max(0, rounded));
-            payee.mayBeMore(rounded * (endMillis - millis) / 1_000);
-            milliwatts *= left;
-        }
+    /** @param modelWatts where the model has the unit as the fall begins */
+    void countedFall(long modelWatts, long wattMillis, long fromMillis, long toMillis) {
+        slow.counted(modelWatts, wattMillis, fromMillis, toMillis);
     }
 
     /** A fall from this power was paid as far as it had been noted before a trip. */
@@ -219,26 +198,21 @@ final class UnitDoubt {
     /** No record follows soon. */
     void rest() {
         settle(Long.MAX_VALUE);
+        slow.endAt(Long.MAX_VALUE, sink);
         recent.clear();
         settledMillis = 0;
         trippedWithNotes = false;
     }
 
-    /** Doubts as much of this power as is not in doubt already. */
-    private void towardsZero(long milliwatts, long doubtedMilliwatts, long fromMillis, long toMillis) {
-        sink.doubt(
-                fromMillis,
-                toMillis,
-                Math.max(0, milliwatts - doubtedMilliwatts),
-                Math.max(0, -milliwatts - doubtedMilliwatts));
+    private void towardsZero(long milliwatts, long fromMillis, long toMillis) {
+        sink.doubt(fromMillis, toMillis, Math.max(0, milliwatts), Math.max(0, -milliwatts));
     }
 
-    /** Spreads the doubt evenly, and gives its power in milliwatts. */
-    private long eitherWay(long wattMillis, long fromMillis, long toMillis) {
+    /** Spreads the doubt evenly. */
+    private void eitherWay(long wattMillis, long fromMillis, long toMillis) {
         long millis = Math.max(1, toMillis - fromMillis);
         long milliwatts = Math.ceilDiv(wattMillis * 1_000, millis);
         sink.doubt(fromMillis, fromMillis + millis, milliwatts, milliwatts);
-        return milliwatts;
     }
 
     /** Passes on the most that was possible in each direction, until this time. */

@@ -23,9 +23,9 @@ final class UnitStream {
     private final UnitPower power;
     private Command newest;
 
-    UnitStream(Command first, ResponseFit fit, UnitPower.Sink sink) {
+    UnitStream(Command first, ResponseFit fit, UnitPower power) {
         this.fit = fit;
-        this.power = new UnitPower(sink);
+        this.power = power;
         this.newest = first;
     }
 

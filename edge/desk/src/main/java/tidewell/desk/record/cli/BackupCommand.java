@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
 import tidewell.input.Durable;
 import tidewell.input.FolderLock;
 import tidewell.input.InputException;
+import tidewell.protocol.LogIds;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
@@ -44,6 +45,7 @@ public final class BackupCommand extends ClusterCommand {
 
     private final Attempts attempts = new Attempts();
     private final Set<String> createdMeanwhile = new HashSet<>();
+    private final Set<String> notStarted = new HashSet<>();
 
     /** The pools whose rows in the catalog may not fit the backup's record. */
     private final Set<String> unchecked = new HashSet<>();
@@ -96,11 +98,23 @@ public final class BackupCommand extends ClusterCommand {
         backup.pools().stream()
                 .filter(pool -> !backup.pool(pool).entry().logs().isEmpty())
                 .forEach(hadARecord::add);
+        var seals = new Attempts();
         // A seal is mostly waiting.
         List<Optional<Checkpoint>> checkpoints =
-                Parallel.map(pools, pool -> attempts.of(name(pool), () -> new RemotePool(client, name(pool)).seal()));
+                Parallel.map(pools, pool -> seals.of(name(pool), () -> new RemotePool(client, name(pool)).seal()));
         var catalog = new Attempts();
         Optional<SavedFleet> first = catalog.of("", () -> fleet(client));
+        seals.problems().forEach((pool, problem) -> {
+            if (!hadARecord.contains(pool)
+                    && first.flatMap(all -> poolIn(all, pool))
+                            .filter(BackupCommand::hasNotStarted)
+                            .isPresent()) {
+                notStarted.add(pool);
+                say("pool " + pool + ": it has not started, and so has no record");
+            } else {
+                attempts.fail(pool, problem);
+            }
+        });
         for (int i = 0; i < pools.size(); i++) {
             JsonNode listed = pools.get(i);
             var remote = new RemotePool(client, name(listed));
@@ -129,6 +143,11 @@ public final class BackupCommand extends ClusterCommand {
         }
         attempts.problems().forEach(backup::noteFailure);
         backup.commit(attempts);
+    }
+
+    /** A new log takes no target until the catalog has its id. One that is being restored has a record all the same. */
+    private static boolean hasNotStarted(SavedPool pool) {
+        return LogIds.isAwaited(pool.getSettings()) && pool.getSettings().getRecordedLogsCount() == 0;
     }
 
     /** Returns what to tell the user. */
@@ -209,6 +228,9 @@ public final class BackupCommand extends ClusterCommand {
             if (isNew || (!unchecked.contains(name) && (isFoldersCluster || !hadARecord.contains(name)))) {
                 attempts.of(name, () -> {
                     backup.putFromCatalog(pool, fleet);
+                    if (notStarted.contains(name)) {
+                        backup.noteRecord(name, new TreeMap<>());
+                    }
                     return pool;
                 });
             }

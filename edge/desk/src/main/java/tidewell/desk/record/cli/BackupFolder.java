@@ -17,6 +17,9 @@ import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import tidewell.input.Durable;
 import tidewell.protocol.BackupMarks;
+import tidewell.protocol.LogIds;
+import tidewell.protocol.Shards;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.settlement.proof.AuditFailure;
@@ -199,15 +202,25 @@ final class BackupFolder {
         }
     }
 
-    /** @throws AuditFailure if the cluster has that pool from a backup that is older than this one */
+    /** @throws AuditFailure if the cluster has that pool from a backup that is older than this one, or from none */
     void putFromCatalog(SavedPool pool, SavedFleet whole) throws IOException {
         String name = pool.getSettings().getName();
-        Optional<SavedPool> earlier = whole.containsFilledFrom(name) ? savedFleet(name) : Optional.empty();
+        Optional<SavedPool> earlier = savedFleet(name);
+        if (earlier.isPresent() && wasFoundedAnew(earlier.get().getSettings(), pool.getSettings())) {
+            throw new AuditFailure("the cluster has made this pool anew, and not restored it: name a new folder");
+        }
         if (earlier.isPresent()
+                && whole.containsFilledFrom(name)
                 && BackupMarks.mayKnowMore(pool(name).mark(earlier.get()), whole.getFilledFromOrThrow(name))) {
             throw new AuditFailure("the cluster was restored from an older backup than this one: name a new folder");
         }
         putFleet(pool, whole.getSavedUs(), null);
+    }
+
+    /** A restore would have made it leap. */
+    private static boolean wasFoundedAnew(PoolSettings saved, PoolSettings now) {
+        long id = LogIds.stored(saved, Shards.NONE);
+        return id != 0 && id != LogIds.stored(now, Shards.NONE) && now.getLeap() <= saved.getLeap();
     }
 
     /** Once the list names the new parts, the readable copies follow, and the parts that it names no more are deleted. */

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,6 +35,12 @@ public final class ExportCommand extends ClusterCommand {
     @Option(names = "--out", required = true, paramLabel = "DIR", description = "A new folder.")
     private Path out;
 
+    @Option(
+            names = "--checkpoint",
+            paramLabel = "FILE",
+            description = "Export the record as of this checkpoint (default: a new one).")
+    private @Nullable Path kept;
+
     @Mixin
     private PeriodOptions period;
 
@@ -44,7 +52,10 @@ public final class ExportCommand extends ClusterCommand {
     }
 
     private boolean export(RemotePool remote, Question question, Path folder) throws IOException {
-        Checkpoint checkpoint = remote.seal();
+        Checkpoint checkpoint = kept == null
+                ? remote.seal()
+                : remote.checkpoint(Question.EVERYTHING.with(
+                        "as_of", Checkpoint.read(kept, pool).segments()));
         if (checkpoint.segments() == 0) {
             throw new InputException("pool " + pool + " has had no target, so there is nothing to export");
         }
@@ -65,6 +76,12 @@ public final class ExportCommand extends ClusterCommand {
             } catch (InputException refused) {
                 say("It has no " + Document.SERIES.path() + ": " + refused.getMessage());
             }
+        }
+        Set<Long> cutDown = manifest.cutDownIn(folder);
+        if (!cutDown.isEmpty()) {
+            say(
+                    "warning: retention has cut down segments " + cutDown
+                            + ", which may bear on this period, so `verify` will fail. Export a later period, or give a backup");
         }
         Outputs.file(folder.resolve(Manifest.FILE), stream -> stream.write(Json.MAPPER.writeValueAsBytes(manifest)));
         return true;

@@ -35,6 +35,12 @@ record IssuedRow(List<String> header, List<String> cells) {
         return String.join(",", cells.subList(LEADING_COLUMNS, LEADING_COLUMNS + 1 + commasInOwner()));
     }
 
+    /** Its cell is there, and empty. */
+    boolean isUnknown(String name) {
+        int column = header.indexOf(name);
+        return column >= 0 && cells.get(column + commasInOwner()).isEmpty();
+    }
+
     /** A day that an earlier release issued lacks the newer columns, which are then zero. */
     BigDecimal figure(String name) {
         int column = header.indexOf(name);

@@ -7,8 +7,10 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import tidewell.input.InputException;
 import tidewell.settlement.Document;
@@ -79,6 +81,9 @@ record Issues(Path folder) {
 
     /** An issue of 0.5.0 or before has only counts, which can hide a loss. So only its own chain corrects it. */
     private static boolean hasAllOf(Path issued, Path fresh, long asOf, Tables tables) throws IOException {
+        if (!unknownSchedule(issued).containsAll(unknownSchedule(fresh))) {
+            return false;
+        }
         var grounds = new IssuedGrounds(issued);
         if (grounds.exist() && !grounds.areAllIn(new IssuedGrounds(fresh))) {
             return false;
@@ -87,6 +92,17 @@ record Issues(Path folder) {
         long basis = basis(issued);
         return (grounds.exist() && Grounds.availabilityIsKept(issued.resolve(owners), fresh.resolve(owners)))
                 || (basis <= asOf && canBeMadeAgain(issued.resolve(owners), basis, fresh.resolve("again.csv"), tables));
+    }
+
+    /** The quarter-hours whose trades retention may have taken. */
+    private static Set<String> unknownSchedule(Path issue) throws IOException {
+        var quarters = new HashSet<String>();
+        IssuedRow.forEachIn(issue.resolve(Document.STATEMENT.path()), row -> {
+            if (row.isUnknown("scheduled_up_kwh")) {
+                quarters.add(row.quarter());
+            }
+        });
+        return quarters;
     }
 
     /** If so, the chain that it was issued from has only grown. */

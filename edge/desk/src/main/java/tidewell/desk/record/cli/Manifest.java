@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.DoubleConsumer;
 import java.util.stream.Stream;
 import tidewell.settlement.Document;
@@ -17,6 +18,7 @@ import tidewell.settlement.query.PoolRecord;
 import tidewell.settlement.query.Scanner;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
+import tidewell.settlement.segment.StoredSegments;
 import tidewell.web.Json;
 import tools.jackson.core.JacksonException;
 
@@ -52,13 +54,13 @@ record Manifest(int format, Map<String, String> question, List<Document> documen
     }
 
     /** Of the pool's own log. No table passes over a shard's segment that it lacks. */
-    ExportEvidence needs(Chain chain) throws IOException {
+    private ExportEvidence needs(Chain chain) throws IOException {
         var needed = new ExportEvidence(chain, new Question(question).selection());
         if (Edition.numbered(format).includes(Edition.FIFTH)) {
             needed.addNotices();
         }
         if (documents.contains(Document.SERIES)) {
-            needed.addSeries();
+            needed.addSeries(Edition.numbered(format));
         }
         return needed;
     }
@@ -76,5 +78,13 @@ record Manifest(int format, Map<String, String> question, List<Document> documen
     void write(PoolRecord record, Document document, DoubleConsumer progress, OutputStream out) throws IOException {
         Scanner scanner = selection -> record.scan(selection).reportingTo(progress);
         document.write(scanner, new Question(question).with("sealed_only", true), Edition.numbered(format), out);
+    }
+
+    /** The segments that this export's tables rest on, and that retention may have taken. */
+    Set<Long> cutDownIn(Path folder) throws IOException {
+        return needs(StoredRecord.open(evidence(folder), Question.EVERYTHING)
+                        .own()
+                        .chain())
+                .checkIn(new StoredSegments(evidence(folder)));
     }
 }

@@ -10,8 +10,9 @@ import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -57,15 +58,11 @@ final class MonthTotals {
     void write(Document table, OutputStream out) throws IOException {
         boolean byOwner = table == Document.OWNERS;
         var totals = new TreeMap<String, BigDecimal[]>();
-        // A day that 0.5.0 or an earlier release issued has none.
-        var withoutBounds = new HashSet<String>();
+        var unknown = new HashMap<String, BitSet>();
         for (var day : days.entrySet()) {
             IssuedRow.forEachIn(day.getValue().resolve(table.path()), row -> {
                 String key = byOwner ? row.owner() : day.getKey().toString();
-                add(row, totals.computeIfAbsent(key, _ -> zeros()));
-                if (!row.header().contains(SUMMED.get(FIRST_BOUND))) {
-                    withoutBounds.add(key);
-                }
+                add(row, totals.computeIfAbsent(key, _ -> zeros()), unknown.computeIfAbsent(key, _ -> new BitSet()));
             });
         }
         BigDecimal allKwh = totals.values().stream().map(MonthTotals::energy).reduce(BigDecimal.ZERO, BigDecimal::add);
@@ -77,24 +74,38 @@ final class MonthTotals {
                 + (byOwner ? ",capacity_share" : "") + ",energy_share,"
                 + String.join(",", SUMMED.subList(AVAILABLE + 1, SUMMED.size())) + "\n");
         for (var row : totals.entrySet()) {
-            int known = withoutBounds.contains(row.getKey()) ? FIRST_BOUND : SUMMED.size();
+            BitSet empty = unknown.getOrDefault(row.getKey(), new BitSet());
             String figures = Stream.of(
                             Arrays.stream(row.getValue(), 0, columns),
                             Stream.of(share(row.getValue()[AVAILABLE], allAvailable))
                                     .filter(_ -> byOwner),
-                            Stream.of(share(energy(row.getValue()), allKwh)),
-                            Arrays.stream(row.getValue(), AVAILABLE + 1, known))
+                            Stream.of(share(energy(row.getValue()), allKwh)))
                     .flatMap(part -> part)
-                    .map(value -> value.stripTrailingZeros().toPlainString())
+                    .map(MonthTotals::text)
                     .collect(Collectors.joining(","));
-            text.write(pool + "," + row.getKey() + "," + figures + ",".repeat(SUMMED.size() - known) + "\n");
+            text.write(pool + "," + row.getKey() + "," + figures);
+            for (int i = AVAILABLE + 1; i < SUMMED.size(); i++) {
+                text.write("," + (empty.get(i) ? "" : text(row.getValue()[i])));
+            }
+            text.write("\n");
         }
         text.flush();
     }
 
-    private static void add(IssuedRow row, BigDecimal[] sums) {
+    private static String text(BigDecimal value) {
+        return value.stripTrailingZeros().toPlainString();
+    }
+
+    /** A day that 0.5.0 or an earlier release issued has no bounds, and retention can take a day's trades. */
+    private static void add(IssuedRow row, BigDecimal[] sums, BitSet unknown) {
         for (int i = 0; i < sums.length; i++) {
-            sums[i] = sums[i].add(row.figure(SUMMED.get(i)));
+            String column = SUMMED.get(i);
+            if ((i > AVAILABLE && row.isUnknown(column))
+                    || (i >= FIRST_BOUND && !row.header().contains(column))) {
+                unknown.set(i);
+            } else {
+                sums[i] = sums[i].add(row.figure(column));
+            }
         }
     }
 

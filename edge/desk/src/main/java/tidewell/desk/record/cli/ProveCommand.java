@@ -47,10 +47,6 @@ public final class ProveCommand extends ClusterCommand {
         if (asOf != null) {
             throw new InputException("give either --checkpoint or --as-of");
         }
-        Checkpoint checkpoint = Checkpoint.read(file);
-        if (!checkpoint.pool().equals(pool)) {
-            throw new InputException(file + " is a checkpoint of pool " + checkpoint.pool() + ": give one of " + pool);
-        }
-        return checkpoint.segments();
+        return Checkpoint.read(file, pool).segments();
     }
 }

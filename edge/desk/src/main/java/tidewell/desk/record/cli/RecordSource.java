@@ -99,7 +99,11 @@ sealed interface RecordSource extends AutoCloseable {
         }
 
         private Chain chain(String pool) throws IOException {
-            return Chain.in(folder(pool)).asOf(Math.max(1, segments(folder(pool))));
+            long segments = segments(folder(pool));
+            if (segments == 0) {
+                throw new InputException(root + " has no segment of pool " + pool + ": it had had no target");
+            }
+            return Chain.in(folder(pool)).asOf(segments);
         }
 
         /** A backup may hold more, from an update that was cut short. */

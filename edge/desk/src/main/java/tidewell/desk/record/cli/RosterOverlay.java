@@ -73,26 +73,31 @@ final class RosterOverlay {
         return slot.build();
     }
 
-    /** The catalog lists a former owner until the time that it asked for, and a roster until its log took the sale. */
+    /** The catalog lists a former owner until the time that it asked for. A roster has that, or the later one at which its log took the sale. */
     private static boolean wasSold(SavedSlot slot, Unit listed) throws IOException {
         Unit saved = slot.getUnit();
-        long takenMicros = DatedChange.parseFrom(slot.getSale()).getFromUs();
-        List<FormerOwner> last = saved.getFormerOwnersList().reversed().stream()
-                .limit(1)
-                .map(former -> former.toBuilder()
-                        .setUntilUs(Math.max(former.getUntilUs(), takenMicros))
-                        .build())
-                .map(RosterOverlay::asListed)
-                .toList();
-        return !saved.getOwner().equals(listed.getOwner()) || !last.containsAll(listed.getFormerOwnersList());
+        if (!saved.getOwner().equals(listed.getOwner())) {
+            return true;
+        }
+        if (listed.getFormerOwnersCount() == 0 || saved.getFormerOwnersCount() == 0) {
+            return listed.getFormerOwnersCount() > 0;
+        }
+        FormerOwner asked = saved.getFormerOwnersList().getLast();
+        FormerOwner taken = asked.toBuilder()
+                .setUntilUs(DatedChange.parseFrom(slot.getSale()).getFromUs())
+                .build();
+        return !List.of(asListed(asked), asListed(taken)).containsAll(listed.getFormerOwnersList());
     }
 
     /** A roster has only the last former owner. A sale that was planned for later than that has been called off. */
     private static List<FormerOwner> endingWith(FormerOwner last, List<FormerOwner> saved) {
         var owners = new ArrayList<>(saved.stream()
-                .takeWhile(former -> asListed(former).getUntilUs() <= last.getUntilUs()
-                        && !asListed(former).equals(last))
+                .takeWhile(former -> asListed(former).getUntilUs() <= last.getUntilUs())
                 .toList());
+        // Nobody follows themselves, so that is this sale by the time that was asked for.
+        if (!owners.isEmpty() && owners.getLast().getOwner().equals(last.getOwner())) {
+            owners.removeLast();
+        }
         long afterMicros = owners.isEmpty() ? 0 : owners.getLast().getUntilUs() + 1;
         owners.add(last.toBuilder()
                 .setUntilUs(Math.max(afterMicros, last.getUntilUs()))

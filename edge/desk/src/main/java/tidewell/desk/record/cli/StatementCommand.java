@@ -164,7 +164,8 @@ public final class StatementCommand implements Subcommand, Callable<Integer> {
         }
         Issues.Result result = issues.issue(basis.segments(), unfinished, ofADay, tables);
         if (result == Issues.Result.LACKING) {
-            problems.add(issues.latest() + " stands, since it rests on more than this record has, as after a restore."
+            problems.add(issues.latest()
+                    + " stands, since it rests on more than this record has, as after a restore or retention."
                     + " To issue that day from what is left, move " + issues.folder() + " away");
             return;
         }

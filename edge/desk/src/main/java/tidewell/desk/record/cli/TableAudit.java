@@ -2,6 +2,7 @@ package tidewell.desk.record.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -10,13 +11,13 @@ import java.util.Set;
 import tidewell.input.InputException;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
-import tidewell.settlement.export.ExportEvidence;
+import tidewell.settlement.export.Edition;
 import tidewell.settlement.proof.Checkpoint;
 import tidewell.settlement.proof.FileAudit;
 import tidewell.settlement.query.PoolRecord;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
-import tidewell.settlement.segment.StoredSegments;
+import tidewell.settlement.series.Series;
 
 /** Makes an export's tables again from its evidence, whose chains have been checked, and says what ties each down. */
 final class TableAudit {
@@ -32,24 +33,26 @@ final class TableAudit {
         this.err = err;
     }
 
-    void check(List<Checkpoint> kept, PrintWriter out) throws IOException {
+    /** Says whether all could be vouched for. */
+    boolean check(List<Checkpoint> kept, PrintWriter out) throws IOException {
         PoolRecord record = StoredRecord.open(evidence, Question.EVERYTHING);
         Chain chain = record.own().chain();
-        ExportEvidence needed = manifest.needs(chain);
-        Set<Long> cutDown = needed.checkIn(new StoredSegments(evidence));
+        Set<Long> cutDown = manifest.cutDownIn(folder);
         Optional<Checkpoint> older = kept.stream()
                 .filter(checkpoint -> checkpoint.pool().equals(chain.head().pool()))
                 .max(Comparator.comparingLong(Checkpoint::segments))
                 .filter(newest -> newest.segments() < chain.head().number());
+        boolean vouched = cutDown.isEmpty();
         for (Document table : manifest.documents()) {
             compare(table, record);
-            if (older.isEmpty() || isSameAsOf(older.get(), chain, table)) {
+            if (older.isEmpty() || isVouchedFor(older.get(), chain, table)) {
                 out.println("ok " + table.path() + ": exactly the rows of "
                         + (manifest.question().isEmpty() ? "the whole record" : manifest.question()));
             } else {
+                vouched = false;
                 out.println(
                         "UNVOUCHED " + table.path()
-                                + ": it agrees with the evidence, but rests on segments that are newer than your checkpoint. Add one that was taken once the period was over, and before the export");
+                                + ": it agrees with the evidence, but rests on segments that are newer than your checkpoint. Ask for an export that is made with your file as --checkpoint");
             }
         }
         if (!cutDown.isEmpty()) {
@@ -57,18 +60,26 @@ final class TableAudit {
                     "UNVOUCHED: of segments " + cutDown
                             + " there is only the link, as after retention. The tables lack any notice or standing target that those had for this period");
         }
+        return vouched;
     }
 
     /** Anyone can add segments after those that it vouches for. */
-    private boolean isSameAsOf(Checkpoint kept, Chain chain, Document table) {
+    private boolean isVouchedFor(Checkpoint kept, Chain chain, Document table) {
         try {
-            compare(
-                    table,
-                    PoolRecord.sealed(
-                            chain.asOf(kept.segments()),
-                            kept.shards(),
-                            shard -> Chain.in(evidence.ofShard(shard.getName())).asOf(shard.getSegments())));
-            return true;
+            // The newest segment says where the pages are, and the export knew of no checkpoint. An earlier one does
+            // for pages that are final.
+            long segments = kept.segments();
+            while (table == Document.SERIES && segments > 0 && !Files.exists(evidence.file(segments))) {
+                segments--;
+            }
+            PoolRecord record = PoolRecord.sealed(
+                    chain.asOf(segments),
+                    kept.shards(),
+                    shard -> Chain.in(evidence.ofShard(shard.getName())).asOf(shard.getSegments()));
+            compare(table, record);
+            return segments == kept.segments()
+                    || new Series(record, false, Series.ReadsRows.NEVER, Edition.numbered(manifest.format()))
+                            .isFinal(new Question(manifest.question()).selection());
         } catch (IOException | InputException _) {
             return false;
         }

@@ -48,6 +48,7 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
     /** A shard is checked with its pool, whose folder comes first. */
     private final Set<String> checked = new HashSet<>();
 
+    private final Set<String> withoutSegments = new HashSet<>();
     private final List<String> notes = new ArrayList<>();
 
     @Override
@@ -78,6 +79,8 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
                         });
             }
         });
+        // A checkpoint of no segments vouches for nothing.
+        unused.removeIf(checkpoint -> checkpoint.segments() == 0 && withoutSegments.contains(checkpoint.pool()));
         if (attempts.problems().isEmpty()) {
             unused.forEach(checkpoint -> attempts.fail(folder.toString(), "pool " + checkpoint.pool() + " is missing"));
         }
@@ -94,7 +97,9 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
             audits.put(folder, () -> {
                 Manifest manifest = Manifest.read(folder);
                 var results = PoolAudit.check(Manifest.evidence(folder), trusted, new ChainAudit.Scope.Excerpt());
-                new TableAudit(folder, manifest, spec.commandLine().getErr()).check(trusted, out);
+                if (!new TableAudit(folder, manifest, spec.commandLine().getErr()).check(trusted, out)) {
+                    throw new AuditFailure("nothing is shown to be wrong, but what is UNVOUCHED is not proved");
+                }
                 return results;
             });
         } else if (Backup.isIn(folder)) {
@@ -139,6 +144,7 @@ public final class VerifyCommand implements Subcommand, Callable<Integer> {
         pool.fleet();
         pool.checkCopies();
         if (results.isEmpty()) {
+            withoutSegments.add(pool.pool());
             out.println("ok pool " + pool.pool() + ": no segments");
         }
         Optional.ofNullable(pool.entry().caveat())

@@ -17,6 +17,7 @@ import tidewell.protocol.Shards;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
 import tidewell.settlement.export.CsvExport;
+import tidewell.settlement.export.Edition;
 import tidewell.settlement.export.ExportEvidence;
 import tidewell.settlement.export.SegmentBundle;
 import tidewell.settlement.ledger.PoolLedger;
@@ -250,7 +251,7 @@ public final class SettlementRoutes {
         if (name.equals(asked.record().pool())) {
             needed.addNotices();
             if (question.selectsAllOfAPeriod()) {
-                needed.addSeries();
+                needed.addSeries(Edition.CURRENT);
             }
             if (asked.record().hasShardHeads() && chain.head().number() > 0) {
                 needed.addHead();

@@ -20,6 +20,39 @@ class RosterOverlayTest {
         assertThat(RosterOverlay.of(pool(soldAt(2_000_000)), earlier)).isEqualTo(earlier);
     }
 
+    @Test
+    void norIsOneThatARestoredLogHasByTheSecondThatWasAskedFor() throws IOException {
+        var sale = DatedChange.newBuilder().setFromUs(2_020_000).build();
+        SavedPool earlier = pool(soldAt(1_940_000).setSale(sale.toByteString()));
+
+        assertThat(RosterOverlay.of(pool(soldAt(1_000_000)), earlier)).isEqualTo(earlier);
+    }
+
+    @Test
+    void aSaleThatWasPendingGetsTheRostersTime() throws IOException {
+        var sale = DatedChange.newBuilder()
+                .setPendingVersion(7)
+                .setFromUs(1_940_000)
+                .build();
+        SavedPool roster = pool(soldAt(5_000_000));
+
+        assertThat(RosterOverlay.of(roster, pool(soldAt(1_940_000).setSale(sale.toByteString()))))
+                .isEqualTo(roster);
+    }
+
+    @Test
+    void oneThatWasCalledOffLeavesTheSaleBeforeItOnce() throws IOException {
+        SavedSlot.Builder planned = soldAt(1_940_000);
+        planned.getUnitBuilder()
+                .setOwner("Cy")
+                .addFormerOwnersBuilder()
+                .setOwner("Bo")
+                .setUntilUs(9_000_000);
+        SavedPool roster = pool(soldAt(2_000_000));
+
+        assertThat(RosterOverlay.of(roster, pool(planned))).isEqualTo(roster);
+    }
+
     private static SavedSlot.Builder soldAt(long micros) {
         var former = FormerOwner.newBuilder().setOwner("Ada").setUntilUs(micros);
         return SavedSlot.newBuilder()

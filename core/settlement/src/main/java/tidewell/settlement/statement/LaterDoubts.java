@@ -1,0 +1,71 @@
+package tidewell.settlement.statement;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * The energy of one unit that records of hours later put in doubt. That is too long for {@link RecentPay}, so its records
+ * are gone through twice, in the same order: first to {@link #learn}, and then to {@link #take}.
+ */
+final class LaterDoubts {
+    /** Of the running sum of what was paid beyond each record's own doubt. */
+    private record Stretch(long fromWattMillis, long toWattMillis) {}
+
+    private static final class Direction {
+        private final Deque<Stretch> doubted = new ArrayDeque<>(1);
+        private long learntWattMillis;
+        private long takenWattMillis;
+
+        /** The newest energy that is not in doubt already. */
+        void doubt(long wattMillis) {
+            long from = learntWattMillis - wattMillis;
+            while (!doubted.isEmpty() && doubted.getLast().toWattMillis() >= from) {
+                Stretch known = doubted.removeLast();
+                from -= known.toWattMillis() - known.fromWattMillis();
+            }
+            doubted.addLast(new Stretch(Math.max(0, from), learntWattMillis));
+        }
+
+        long take(long wattMillis) {
+            long from = takenWattMillis;
+            takenWattMillis += wattMillis;
+            long sum = 0;
+            while (!doubted.isEmpty() && doubted.getFirst().fromWattMillis() < takenWattMillis) {
+                Stretch next = doubted.getFirst();
+                sum += Math.min(next.toWattMillis(), takenWattMillis) - Math.max(next.fromWattMillis(), from);
+                if (next.toWattMillis() > takenWattMillis) {
+                    break;
+                }
+                doubted.removeFirst();
+            }
+            return sum;
+        }
+    }
+
+    private final Direction up = new Direction();
+    private final Direction down = new Direction();
+
+    void learn(Command command) {
+        up.learntWattMillis += sureWattMillis(command, 1);
+        down.learntWattMillis += sureWattMillis(command, -1);
+        if (command.doubtsEarlierRecords()) {
+            long wattMillis =
+                    Math.max(0, statedWattMillis(command) - command.shown().grossWattMillis());
+            up.doubt(wattMillis);
+            down.doubt(wattMillis);
+        }
+    }
+
+    /** How much of the next record's energy in this direction they put in doubt. */
+    long take(Command command, int sign) {
+        return (sign > 0 ? up : down).take(sureWattMillis(command, sign));
+    }
+
+    private static long sureWattMillis(Command command, int sign) {
+        return Math.max(0, command.shown().wattMillis(sign) - statedWattMillis(command));
+    }
+
+    private static long statedWattMillis(Command command) {
+        return command.counted().knownDoubtJoules().orElse(0) * 1_000;
+    }
+}
