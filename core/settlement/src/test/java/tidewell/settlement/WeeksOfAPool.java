@@ -5,9 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -66,6 +68,7 @@ final class WeeksOfAPool {
     final Course askedWatts = new Course();
     final Course deliveredWatts = new Course();
     final Course stopped = new Course();
+    final Set<Integer> quartersWithLateRecords = new HashSet<>();
 
     Books books;
     int now;
@@ -135,6 +138,7 @@ final class WeeksOfAPool {
             Runnable record = record(slot, epoch, setpoint, i == 0);
             if (i >= withheld) {
                 lateRecords.add(record);
+                quartersWithLateRecords.add(now - now % QUARTER);
                 awaitedSince = Math.min(awaitedSince, now);
             } else {
                 record.run();

@@ -82,16 +82,21 @@ class WeeksTest {
                 row,
                 "delivered_up_kwh",
                 figure(row, "delivered_down_kwh") + ownersKwh.getOrDefault(second(row, "start"), 0.0)));
+        var settledKwh = new TreeMap<Integer, Double>();
         for (var row : pool.books.rows(Document.SERIES, question(day))) {
             int second = second(row, "time");
             expectInSeries(row, "target_kw", pool.askedWatts.at(second));
             expectInSeries(row, "schedule_kw", pool.tradedWatts.at(second));
-            if (!row.getOrDefault("settled_kw", "").isEmpty() && pool.deliveredWatts.at(second) != 0) {
-                assertThat(pool.deliveredWatts.at(second) / 1e3)
-                        .as("%s", row)
-                        .isBetween(figure(row, "settled_kw_low"), figure(row, "settled_kw_high"));
+            if (!row.getOrDefault("settled_kw", "").isEmpty()) {
+                settledKwh.merge(
+                        second - Math.floorMod(second, QUARTER), figure(row, "settled_kw") / 3_600, Double::sum);
             }
         }
+        // A page that was settled before its records came may be too old to be settled again.
+        settledKwh.keySet().removeAll(pool.quartersWithLateRecords);
+        settledKwh.forEach((from, kwh) -> assertThat(kwh)
+                .as("the series from second %d", from)
+                .isCloseTo(ownersKwh.getOrDefault(from, 0.0), within(1e-4)));
         return statement;
     }
 
