@@ -11,6 +11,8 @@ The status and the series each had a mend of their own, and IEC 104 had none.
 **Fix.** Each replica gives the figures one `Quality` as it takes them. The status, the series, the metrics, IEC 104 and the dashboard all show that.
 A follower remembers as the leader does, so a failover no longer forgets units that have just left.
 
+A tester of the fix found that a coordinator which had restarted while a shard was down left that shard out: 12 of 12 units, and `good`. Such a shard's power now counts as unread (`UnheardShardTest`).
+
 **Cost.** Point 101 is also *not topical* in a split, for 13 s after a unit has left, and while silent units hold over a band.
 
 **Tests.** `QualityTest`, `SessionTest`, and `PageTest.aDeliveryThatMayLackPowerIsMarked`.

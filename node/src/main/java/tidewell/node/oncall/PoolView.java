@@ -194,13 +194,11 @@ public record PoolView(
     }
 
     /**
-     * No log counts a unit that is on its way to a shard, and that shard's figures come a little after the split has
-     * ended. So where units were ever handed over, the catalog's count is taken.
+     * No log counts a unit that is on its way to a shard, and a shard's figures may never have come. So a pool with shards has
+     * the catalog's count.
      */
     static int unitsIfSplit(PoolRow pool) {
-        return pool.getSettings().getShardsList().stream().anyMatch(shard -> shard.getInheritedSlots() > 0)
-                ? pool.getUnits()
-                : 0;
+        return pool.getSettings().getShardsCount() > 0 ? pool.getUnits() : 0;
     }
 
     boolean is(Condition condition) {

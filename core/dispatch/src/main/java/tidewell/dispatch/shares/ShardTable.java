@@ -185,9 +185,15 @@ public final class ShardTable {
         for (ShardView view : steering) {
             view.status()
                     .map(last -> isLost(view, nowMillis) ? Statuses.lost(last, view.runDownWatts(nowMillis)) : last)
+                    .or(() -> Optional.of(unheard()).filter(_ -> view.number != Shards.NONE))
                     .ifPresent(statuses::add);
         }
         return statuses;
+    }
+
+    /** Of a shard whose figures this process has never had. Its units may give anything, unread. */
+    private ShardStatus unheard() {
+        return ShardStatus.newBuilder().setUnreadW(settings.getSoldW()).build();
     }
 
     /** The version of the pool's definition that every one of its logs has, given that of its own. */
