@@ -10,3 +10,6 @@ Found by: a tester of the dashboard, in a browser.
 | An unknown pool "has no such epoch" | Both are a 404 | The page looks for the pool first | `anUnknownPoolIsNotSaidToLackAnEpoch` |
 | A silent unit's page said only "active" | It showed only the catalog's row | It has the unit's trouble | `aSilentUnitsPageSaysSo` |
 | A pool that was asked for far too much was "Dark", with nearly all units answering | `dark` went by the target alone | Beyond `sold_kw` the alarm is `short` | `OneAlarmForEachEpisodeTest.aPoolThatIsAskedForFarMoreThanItSoldIsShortAndNotDark` |
+| On a quiet fleet, conditions came and went | A small pool at the edge of its cover crosses it with each unit | They show at once, and linger until they are clearly over | `ConditionTest.aPoolAtTheEdgeOfItsCoverDoesNotFlap`, `PageTest.aQuietFleetNeedsNoAttentionAndACardAtTheEdgeOfItsCoverKeepsItsPlace` |
+
+In four minutes of `tidewell local` with steady targets, three alarms named silent units. Each time those held about two bands, so the pool would have been out of its band without them.

@@ -53,7 +53,37 @@ public record PoolStatus(
         boolean targetStands,
         boolean atRest,
         long wallSeconds,
-        Order order) {
+        Order order,
+        Lingering.Troubles lingering) {
+
+    public PoolStatus with(Lingering.Troubles troubles) {
+        return new PoolStatus(
+                settings,
+                enrolmentVersion,
+                replicas,
+                coordinator,
+                token,
+                ready,
+                epoch,
+                revision,
+                hadTarget,
+                seq,
+                targetWatts,
+                meanTargetWatts,
+                scheduledWatts,
+                targetAgeMillis,
+                unstoredUnits,
+                figures,
+                quality,
+                alarm,
+                awaiting,
+                operatorSilent,
+                targetStands,
+                atRest,
+                wallSeconds,
+                order,
+                troubles);
+    }
 
     public Award award() {
         return Award.at(settings, wallSeconds);
@@ -86,10 +116,16 @@ public record PoolStatus(
 
     /** Why it is not {@link #covered}. */
     public Optional<Lack> lack(int sign) {
+        return (sign > 0 ? lingering.up() : lingering.down()).or(() -> lackOf(sign, 1));
+    }
+
+    /** By the figures of now, if it owed so many times as much. */
+    Optional<Lack> lackOf(int sign, double times) {
         Award ahead = Award.most(settings, wallSeconds, wallSeconds + Figures.COVER_MINUTES * 60L);
-        long awardWatts = sign > 0 ? ahead.upWatts() : ahead.downWatts();
+        long awardWatts = Math.round(times * (double) (sign > 0 ? ahead.upWatts() : ahead.downWatts()));
         Figures.Direction way = sign > 0 ? figures.up() : figures.down();
-        if (way.firmWatts() < Math.max(awardWatts, operatorSilent ? 0 : sign * targetWatts)) {
+        if (way.firmWatts()
+                < Math.max(awardWatts, operatorSilent ? 0 : Math.round(times * (double) (sign * targetWatts)))) {
             return Optional.of(Lack.POWER);
         }
         if (way.inTimeWatts() + way.untestedWatts() < awardWatts) {
@@ -103,6 +139,7 @@ public record PoolStatus(
 
     /** Whether the loss of the worst failure domain, now, would take power out of the band before it was made up. */
     public boolean isSpendingReserve() {
-        return targetStands() && figures.uncoveredWatts() > Pools.bandWatts(settings, targetWatts);
+        return targetStands()
+                && (lingering.spendingReserve() || figures.uncoveredWatts() > Pools.bandWatts(settings, targetWatts));
     }
 }

@@ -18,6 +18,7 @@ final class StatusReader {
     private final PoolFigures figures;
     private final TrialPlanner units;
     private final Episode episode;
+    private final Lingering lingering = new Lingering();
 
     StatusReader(Parts parts, ReportFeed feed, PoolFigures figures, TrialPlanner units, Episode episode) {
         this.units = units;
@@ -47,7 +48,7 @@ final class StatusReader {
         Order order = ControlRoom.order(parts);
         boolean overridden = Orders.overrides(order);
         boolean hadTarget = state.hasHadTarget() || order.getNumber() > 0;
-        return Optional.of(new PoolStatus(
+        var bare = new PoolStatus(
                 state.settings(),
                 parts.planner().shards().enrolmentVersion(version),
                 log.members(),
@@ -75,7 +76,9 @@ final class StatusReader {
                 hadTarget && target.isFollowed(nowMillis),
                 last.getEpoch() == 0 || Rest.hasBegun(parts, last, epochAgeMillis, nowMillis),
                 world.clock().wallSeconds(),
-                order));
+                order,
+                Lingering.Troubles.NONE);
+        return Optional.of(bare.with(lingering.after(bare, nowMillis)));
     }
 
     boolean isReady() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.planner.Figures;
@@ -100,6 +101,29 @@ class ConditionTest {
         assertThat(conditions(ALWAYS, 0)).containsExactly(Condition.OPERATOR_SILENT);
     }
 
+    @Test
+    void aPoolAtTheEdgeOfItsCoverDoesNotFlap() {
+        var lingering = new Lingering();
+        long soldWatts = ALWAYS.getSoldW();
+        LongFunction<Set<Condition>> shown = second -> {
+            PoolStatus bare = status(ALWAYS, second);
+            return bare.with(lingering.after(bare, second * 1_000)).conditions();
+        };
+        for (int second = 0; second < 100; second++) {
+            up = way(2 * soldWatts, 2 * soldWatts, soldWatts + (second % 9 == 0 ? -1 : 1));
+            uncoveredWatts = second % 9 == 0 ? soldWatts : 0;
+            assertThat(shown.apply(second)).containsExactly(Condition.UNCOVERED, Condition.SPENDING_RESERVE);
+        }
+        uncoveredWatts = 0;
+        up = way(2 * soldWatts, 2 * soldWatts, soldWatts + 1);
+        assertThat(shown.apply(160)).as("a minute later").containsExactly(Condition.NORMAL);
+
+        up = way(2 * soldWatts, 2 * soldWatts, soldWatts - 1);
+        assertThat(shown.apply(161)).containsExactly(Condition.UNCOVERED);
+        up = way(2 * soldWatts, 2 * soldWatts, 2 * soldWatts);
+        assertThat(shown.apply(162)).as("with room to spare").containsExactly(Condition.NORMAL);
+    }
+
     private static Figures.Direction way(long firmWatts, long lastingWatts, long inTimeWatts) {
         return new Figures.Direction(firmWatts, firmWatts, 0, lastingWatts, inTimeWatts, 0, 0, 0);
     }
@@ -134,6 +158,7 @@ class ConditionTest {
                 epoch > 0 && !silent,
                 false,
                 second,
-                Order.getDefaultInstance());
+                Order.getDefaultInstance(),
+                Lingering.Troubles.NONE);
     }
 }

@@ -7,6 +7,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
+import tidewell.dispatch.Lack;
+import tidewell.dispatch.Lingering;
 import tidewell.dispatch.PoolStatus;
 import tidewell.dispatch.Quality;
 import tidewell.dispatch.wire.Alarm;
@@ -64,6 +66,12 @@ final class FakeCluster implements Site {
         return Optional.of(alarm(notice(pool, Notice.Kind.SHORT, 7, 0).notice()).toBuilder()
                 .setWatts(watts)
                 .build());
+    }
+
+    /** Its figures have just come to cover what it sold. */
+    static Seen lately(String pool, Lack lack) {
+        var troubles = new Lingering.Troubles(Optional.of(lack), Optional.empty(), false);
+        return new Seen(seen(pool, 0, 1, true, 0).status().with(troubles), 0);
     }
 
     static Seen spendingReserve(String pool) {
@@ -165,7 +173,8 @@ final class FakeCluster implements Site {
                 !silent,
                 false,
                 0,
-                order);
+                order,
+                Lingering.Troubles.NONE);
         return new Seen(status, ageMillis);
     }
 

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidewell.dispatch.Lack;
 import tidewell.protocol.Clock;
 import tidewell.protocol.log.Notice.Kind;
 import tidewell.web.Access;
@@ -393,6 +394,15 @@ class PageTest {
         cluster.replicas.set(0, FakeCluster.onManualAndShort("a"));
         assertThat(page("/", 3)).containsSubsequence("Delivery up", "1.20 MW?", "<dt>Delivery</dt>", "1.20 MW?");
         assertThat(page("/#/pool/a", 3)).contains("1.20 MW?");
+    }
+
+    @Test
+    void aQuietFleetNeedsNoAttentionAndACardAtTheEdgeOfItsCoverKeepsItsPlace() throws Exception {
+        cluster.replicas.set(0, seen("a", 0, 1, true, 0));
+        cluster.replicas.add(seen("b", 0, 1, true, 0));
+        assertThat(page("/", 3)).contains("No pool needs attention");
+        cluster.replicas.set(1, FakeCluster.lately("b", Lack.SPEED));
+        assertThat(page("/", 3)).containsSubsequence("<h3>b</h3>", "Reserve low", "<h3>a</h3>");
     }
 
     @Test
