@@ -12,3 +12,5 @@ A failover takes less, so a ramp goes on through one.
 **Cost.** Units whose holds outlast such an outage go to zero at once, and not by the ramp.
 
 **Test.** `WhatHasEndedStaysEndedTest`.
+
+**Later.** A tester of the fixes brought a ramp back from 0 to 76 kW, with a restarted node as the next coordinator. It dated the last revision by when it had read its disk. It now takes the earliest that this can have been proposed (`norByANodeThatHasJustReadItFromItsDisk`).

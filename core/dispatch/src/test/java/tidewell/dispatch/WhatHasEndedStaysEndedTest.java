@@ -130,6 +130,21 @@ class WhatHasEndedStaysEndedTest {
                 .isZero();
     }
 
+    @Test
+    void norByANodeThatHasJustReadItFromItsDisk() {
+        bench = new Bench(awarded(900, 5_000).toBuilder().setLimitToAward(false).build());
+        bench.answer(0, 1, 100_000);
+        bench.run(12_000);
+        standStill(8_000);
+        int before = bench.allocations().size();
+
+        bench.restart(0);
+        bench.elect(0);
+        bench.run(4_000);
+
+        assertThat(followedWatts().stream().skip(before)).isNotEmpty().containsOnly(0L);
+    }
+
     private void standStill(int millis) {
         bench.nodes.forEach(node -> node.paused = true);
         bench.run(millis);
