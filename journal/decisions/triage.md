@@ -19,5 +19,6 @@ A pool that is set aside is treated as one whose reports were missed. Its units 
 - The first version halved the subset in each round, and counted late commits as taken. The old backlog then cut it to three pools of 60.
 - Each retry of a refused target woke its pool's thread. Only the first does now.
 - Losses come in one burst for each period, so a short round could see none, and forgot the bad round before it.
+- A tester of the fix found that a stopped pool's refusals counted as losses, and set a sound pool aside. They no longer do, and no loss counts while the node is prompt.
 - It was thought that setting pools aside frees nearly all of their cost. It frees about a third: the compiler, the drill's 13 retries of each refused target, and the pools' own ticks go on.
   So 150 pools at half their processor serve about one in ten, and not one in two. Cheaper refusals would raise that.

@@ -3,7 +3,7 @@ package tidewell.dispatch;
 import java.util.Collections;
 import java.util.function.Supplier;
 import tidewell.dispatch.Strain.Work;
-import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.Orders;
 import tidewell.protocol.log.Setpoints;
 
 /** How one replica does with fewer reports and revisions, while its node's {@link Strain} sheds them. */
@@ -66,9 +66,11 @@ final class Relief {
         peerStarvedMillis = nowMillis;
     }
 
-    void offered(Attempt attempt, PoolSettings pool, long nowMillis) {
+    /** Passes over what a node with any processor would refuse. */
+    void offered(Attempt attempt, PoolState pool, long nowMillis) {
         if (attempt.order().isEmpty()
-                && Offer.absurdity(attempt.targetWatts(), pool).isEmpty()) {
+                && !Orders.overrides(pool.order())
+                && Offer.absurdity(attempt.targetWatts(), pool.settings()).isEmpty()) {
             offered(attempt.seq(), nowMillis);
         }
     }

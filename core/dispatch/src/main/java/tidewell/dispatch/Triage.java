@@ -82,10 +82,9 @@ public final class Triage {
 
     /** A target of a pool that is served was committed, so long after it was due. */
     synchronized void taken(long ageMillis, long nowMillis) {
-        if (ageMillis > USELESS_MILLIS) {
-            lost(nowMillis - ageMillis);
-        } else if (nowMillis - ageMillis >= countsFromMillis) {
-            taken++;
+        if (nowMillis - ageMillis >= countsFromMillis) {
+            lost += ageMillis > USELESS_MILLIS ? 1 : 0;
+            taken += ageMillis > USELESS_MILLIS ? 0 : 1;
             slowestMillis = Math.max(slowestMillis, ageMillis);
         }
     }
@@ -100,7 +99,8 @@ public final class Triage {
         int served = last == null ? pools.size() : pools.headSet(last, true).size();
         boolean starved = strain.sheds(Strain.Work.REVISIONS, nowMillis);
         if (!starved || lost + taken > 0) {
-            badRounds = starved && 2 * lost > taken ? badRounds + 1 : 0;
+            // A node that is prompt has lost them for another cause.
+            badRounds = starved && 2 * lost > taken && slowestMillis > PROMPT_MILLIS / 2 ? badRounds + 1 : 0;
         }
         roundEndsMillis = nowMillis + (badRounds > 0 ? ROUND_MILLIS / 2 : ROUND_MILLIS);
         if (badRounds >= BAD_ROUNDS) {

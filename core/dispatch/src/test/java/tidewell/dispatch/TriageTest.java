@@ -64,6 +64,15 @@ class TriageTest {
         assertThat(periods(10, 110)).containsOnly(POOLS);
     }
 
+    /** As a stopped pool's are, or those of one whose record is full. */
+    @Test
+    void targetsThatAreRefusedPromptlySetNoPoolAside() {
+        for (int i = 0; i < 20; i++) {
+            IntStream.range(0, 200).forEach(_ -> triage.lost(nowMillis));
+            assertThat(period(500)).isEqualTo(POOLS);
+        }
+    }
+
     @Test
     void aPoolThatIsSetAsideRefusesOnEveryNodeAndNeverGoesBackToItsOldTarget() {
         var bench = new Bench(Bench.POOL.toBuilder().setKeepTargetMs(300_000).build());
