@@ -3,6 +3,7 @@ package tidewell.planner.control;
 import static tidewell.planner.control.Tuning.STEERED_BAND_SHARE;
 
 import java.util.BitSet;
+import tidewell.planner.estimate.Response;
 import tidewell.planner.estimate.TrackedUnit;
 
 /**
@@ -13,6 +14,8 @@ import tidewell.planner.estimate.TrackedUnit;
 final class Restraint {
     /** Under the least time between the revisions of a starved pool, and over what a unit's budget needs for a command. */
     private static final double REPEAT_SECONDS = 0.8;
+    /** The dead time and lag of a quick inverter. */
+    private static final double QUICKEST_SECONDS = 0.4;
 
     private final Survey survey;
     private final UnitTable table;
@@ -46,7 +49,7 @@ final class Restraint {
         findSteered();
         changeWatts = 0;
         // Such commands may carry the rises that made up for a cut which was lost.
-        boolean trustsNoCut = survey.commitTime.leastGapSeconds > 0 && commands.next(0) >= 0;
+        boolean trustsNoCut = isStarved() && commands.next(0) >= 0;
         for (int sign = -1; sign <= 1; sign += 2) {
             repeatUnconfirmedCuts(sign, trustsNoCut ? 0 : REPEAT_SECONDS);
             double mostWatts = Math.max(0, sign * target.watts) + STEERED_BAND_SHARE * target.bandWatts;
@@ -58,6 +61,10 @@ final class Restraint {
             stop(sign, lower(sign, withdrawUnforeseen(sign, excessWatts)), target.bandWatts);
         }
         return changeWatts;
+    }
+
+    private boolean isStarved() {
+        return survey.commitTime.leastGapSeconds > 0;
     }
 
     private void findSteered() {
@@ -82,7 +89,7 @@ final class Restraint {
         double excessWatts = -mostWatts;
         double risesWatts = 0;
         for (int slot = 0; slot < table.rows(); slot++) {
-            excessWatts += mostLoadWatts(slot, sign);
+            excessWatts += mostLoadWatts(slot, sign) + (isStarved() ? fallingWatts(slot, sign) : 0);
             risesWatts += commands.has(slot) ? Math.max(0, loadWatts(slot, sign) - formerLoadWatts(slot, sign)) : 0;
         }
         for (int slot = commands.next(0); slot >= 0 && excessWatts > 0; slot = commands.next(slot + 1)) {
@@ -172,7 +179,14 @@ final class Restraint {
                 : Math.max(loadOf(slot, sign, commands.wattsOr(slot, 0)), formerLoadWatts(slot, sign));
     }
 
-    /** The same if earlier commands were lost too. */
+    /** What a unit that this revision lowers still gives of its former load, once the quickest have risen. */
+    private double fallingWatts(int slot, int sign) {
+        Response response = table.unit(slot).response;
+        double share = Math.max(0, 1 - QUICKEST_SECONDS / (response.deadSeconds() + response.tauSeconds()));
+        return commands.has(slot) ? share * Math.max(0, formerLoadWatts(slot, sign) - loadWatts(slot, sign)) : 0;
+    }
+
+    /** The most that a unit may give, if earlier commands were lost too. */
     private double mostLoadWatts(int slot, int sign) {
         return Math.max(loadWatts(slot, sign), commands.has(slot) ? 0 : formerLoadWatts(slot, sign));
     }
