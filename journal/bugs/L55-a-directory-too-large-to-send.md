@@ -4,10 +4,10 @@ Found by: a tester of the log, by reading.
 
 **Showed.** In a test, tables of awards were taken until the directory had over 64 MiB. No empty node could have got it.
 
-**Cause.** Each pool's schedules and waiting changes had a bound, and their sum over pools and shards had none.
+**Cause.** Each pool's schedules and waiting changes had a bound, and their sum over all pools had none.
 
-**Fix.** A schedule or test is refused if it takes the directory past 48 MiB, and a change of pools, units or limits past 56 MiB (`DirectorySize`). Shards that are still to come are counted. A change that does not enlarge it is always taken.
+**Fix.** A schedule or test is refused if it takes the directory past 48 MiB, and a change of pools, units or limits past 56 MiB (`DirectorySize`). A change that does not enlarge it is always taken.
 
 **Test.** `DirectorySizeTest`.
 
-**Cost.** That is about 6,000 pools and shards with 900 steps of awards each. Each request sums the sizes of all rows.
+**Cost.** That is about 1,600 pools with full schedules of awards and trades. Each request sums the sizes of all rows.

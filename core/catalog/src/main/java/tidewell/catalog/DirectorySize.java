@@ -31,16 +31,9 @@ final class DirectorySize {
         }
     }
 
-    /** Each shard that is still to come gets a copy of its pool's settings. */
     private static long bytes(Directory directory) {
-        long bytes = 0;
-        for (PoolRow row : directory.poolRows()) {
-            bytes += row.getSerializedSize();
-            if (row.getWantedShards() > 1 && row.getWantedShards() > new ShardTree(row).buckets()) {
-                bytes += (long) row.getWantedShards()
-                        * row.getSettings().toBuilder().clearLimits().build().getSerializedSize();
-            }
-        }
-        return bytes;
+        return directory.poolRows().stream()
+                .mapToLong(PoolRow::getSerializedSize)
+                .sum();
     }
 }
