@@ -21,6 +21,7 @@ public final class ReleaseSurvey {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private static final int NO_ANSWER = 0;
+    private static final int NOT_LISTENING = -1;
 
     private final Sockets sockets;
     private final String cluster;
@@ -44,12 +45,12 @@ public final class ReleaseSurvey {
         return joinable.join()
                 ? List.of()
                 : answers.entrySet().stream()
-                        .filter(answer -> answer.getValue().join() != NO_ANSWER)
+                        .filter(answer -> answer.getValue().join() > NO_ANSWER)
                         .map(Map.Entry::getKey)
                         .toList();
     }
 
-    /** Releases up to 0.5.0 hang up on any greeting but their own. */
+    /** Releases up to 0.5.0 hang up on any greeting but their own. A node that did not listen may be starting, and would take that one for true. */
     private CompletableFuture<Integer> versionOf(int node, InetSocketAddress address) {
         return greet(node, address, Versions.OWN)
                 .thenCompose(version -> version == NO_ANSWER
@@ -66,7 +67,7 @@ public final class ReleaseSurvey {
                         channel -> channel.pipeline().addLast(question))
                 .addListener(dialled -> {
                     if (!dialled.isSuccess()) {
-                        question.answer.complete(NO_ANSWER);
+                        question.answer.complete(NOT_LISTENING);
                     }
                 });
         return question.answer;
