@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -76,7 +77,7 @@ final class Lineage {
 
     /** For a founder that is the only one, when no member has any history. */
     void found(Runnable then) {
-        begin(List.of(), then);
+        begin(random.nextLong(), List.of(), then);
     }
 
     /**
@@ -85,19 +86,29 @@ final class Lineage {
      * @param heirs the nodes whose logs it has heard of
      */
     void branch(Collection<Integer> heirs, Collection<Integer> gone, LogEnd end, Runnable then) {
-        branch(Ancestor.newBuilder().addAllHeirs(heirs).addAllGone(gone).setLogEnd(end), then);
+        branch(
+                random.nextLong(),
+                Ancestor.newBuilder().addAllHeirs(heirs).addAllGone(gone).setLogEnd(end),
+                then);
     }
 
-    /** The same without entries that damage has taken, from the best log among the heirs. */
+    /**
+     * The same without entries that damage has taken, from the best log among the heirs. Several of those may be told to at
+     * once, and Raft keeps them together. So this mark follows from the last.
+     */
     void branchAfterDamage(Collection<Integer> heirs, Position best, Runnable then) {
         var end = LogEnd.newBuilder().setTerm(best.term()).setIndex(best.index());
-        branch(Ancestor.newBuilder().addAllHeirs(heirs).setAcceptedDamage(true).setLogEnd(end), then);
+        branch(
+                new SplittableRandom(line.mark).nextLong(),
+                Ancestor.newBuilder().addAllHeirs(heirs).setAcceptedDamage(true).setLogEnd(end),
+                then);
     }
 
-    private void branch(Ancestor.Builder last, Runnable then) {
+    private void branch(long mark, Ancestor.Builder last, Runnable then) {
         last.setLineage(line.mark);
         long dropped = Math.max(0, line.ancestors.size() + 1 - MAX_ANCESTORS);
         begin(
+                mark,
                 Stream.concat(line.ancestors.stream().skip(dropped), Stream.of(last.build()))
                         .toList(),
                 then);
@@ -157,8 +168,8 @@ final class Lineage {
     }
 
     /** Nobody hears of a mark before it is durable. After a crash it would look like that of a fork. */
-    private void begin(List<Ancestor> ancestors, Runnable then) {
-        var next = new Line(random.nextLong() | 1, ancestors);
+    private void begin(long mark, List<Ancestor> ancestors, Runnable then) {
+        var next = new Line(mark | 1, ancestors);
         store.lineage(next.mark, next.ancestors);
         store.whenDurable(() -> {
             adopt(next);

@@ -93,6 +93,25 @@ class KnownDamageTest {
         stage.await(() -> stage.log(0).caughtUp(), 10_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 5, 20, 100, 1_000})
+    void twoSuchWordsMakeNoForkHoweverNearTheyCome(int gapMillis) {
+        var stage = Stage.withOwnSyncs(3);
+        stage.commit(5);
+        damage(stage);
+        stage.time.run(500);
+        stage.restart(2, () -> flipLastByte(stage, 2));
+        stage.time.run(3_000);
+
+        for (int node : List.of(1, 2)) {
+            assertThat(stage.log(node).vouch(new Word(List.of(), true))).isTrue();
+            stage.time.run(gapMillis);
+        }
+
+        stage.await(() -> stage.log(1).caughtUp() && stage.log(2).caughtUp(), 10_000);
+        assertThat(stage.log(1).status().conflict()).isEmpty();
+    }
+
     @Test
     void aDamagedMajorityWaitsAlsoIfItHasTheLongestLog() {
         var stage = Stage.withOwnSyncs(3);
