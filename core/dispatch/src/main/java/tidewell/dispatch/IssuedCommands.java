@@ -37,7 +37,8 @@ final class IssuedCommands {
         add(Stamp.of(allocation.getEpoch(), allocation.getRevision()));
         Setpoints commands = allocation.getSetpoints();
         for (int i = 0; i < commands.getSlotsCount(); i++) {
-            unanswered[commands.getSlots(i)]++;
+            // Each command also wins a spare one back, or years of records that were logged twice would use them up.
+            unanswered[commands.getSlots(i)] += unanswered[commands.getSlots(i)] < 0 ? 2 : 1;
         }
     }
 

@@ -185,6 +185,16 @@ class LongRestTest {
     }
 
     @Test
+    void theMinutesBeforeAFirstTargetAreRefusedPastRetention() throws IOException {
+        var books = new Books(root, Books.POOL, "Ada");
+        books.revise(Books.epoch(1, 16 * HOUR + 60_000));
+        books.replicas.sealAll();
+        books.replicas.folder(2).cutToStub(books.replicas.view(2).link(1));
+
+        assertThatThrownBy(() -> books.rows(Document.AVAILABILITY)).hasMessageContaining("past retention");
+    }
+
+    @Test
     void aFirstTradeThatWasCalledOffHasNoRamp() {
         var settings = soldForAnHour(0).toBuilder().setScheduleRampMs(600_000);
         var books = new Books(root, settings.build(), "Ada");

@@ -92,6 +92,17 @@ class ExportedSeriesTest {
     }
 
     @Test
+    void norOneThatOnlyHasTheSettingsAfterThePeriod() throws IOException {
+        export("--from=2027-01-15T12:30Z", "--to=2027-01-15T12:31Z");
+        var evidence = new SegmentFolder(export.resolve("evidence"));
+        evidence.cutToStub(evidence.open(6).link());
+
+        Desk.Run run = Desk.offline("verify", export);
+        assertThat(run.text()).contains("segment 6 is missing its rows");
+        assertThat(run.status()).isOne();
+    }
+
+    @Test
     void aTableIsOkOnlyIfTheKeptCheckpointVouchesForIt() throws IOException {
         Path kept = keepACheckpointAndGoOn();
         export("--from=2027-01-15T16:00Z");

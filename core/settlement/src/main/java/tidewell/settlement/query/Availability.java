@@ -115,11 +115,13 @@ public final class Availability {
         var period = new ChainScan(log, Selection.period(selection.fromMicros(), selection.toMicros()));
         NavigableSet<Long> needed = period.selected();
         for (long number : near(log.chain(), selection)) {
-            // The margin may reach past retention where the period does not.
+            // The margin before it may reach past retention where the period does not.
             SegmentFile file =
                     needed.contains(number) ? period.open(number) : log.chain().open(number);
-            if (!file.isStub()) {
-                var calls = file.notes().getRollCallsList();
+            Link link = file.link();
+            if (!file.isStub()
+                    || (link.throughStamp() > link.afterStamp() && link.firstMicros() >= selection.fromMicros())) {
+                var calls = ChainScan.withRows(file).notes().getRollCallsList();
                 read(
                         new Source(calls, file::names, Spans.of(file.contents()), !file.withholdsOwners()),
                         selection,
