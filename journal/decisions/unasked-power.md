@@ -10,7 +10,7 @@ Proof, estimate and simulator all took it that a unit gives at most its setpoint
 | A unit that falls silent | Its agent ends the hold, as the protocol demands. What it already gave unasked lasts. | Keeping every silent load: no target would be met through a maker's outage. |
 | A frozen meter | As a missing one, since a cloud that has lost an inverter repeats its last values. | Trusting the hold. It is cheaper, and is N40 again. |
 | Two strays of opposite sign | Summed apart. | One signed sum, beside that of silent units: either may have ended, so they do not cancel. |
-| A unit that a successor never reads | The checkpoint's bounds, if it was set aside within 30 s. Otherwise its nameplate, if it ever had a command. | Always the nameplate: each failover would cost a pool with a few dead inverters all its proofs. |
+| A unit that a successor never reads | The log's bounds, or the checkpoint's if it was set aside within 30 s. Otherwise its nameplate, if it ever had a command. | Always the nameplate: each failover would cost a pool with a few dead inverters all its proofs. |
 | Readings at rest | Summed for the pool, and tested against the sum's noise. | See below. |
 
 **What failed.**
@@ -20,8 +20,8 @@ Proof, estimate and simulator all took it that a unit gives at most its setpoint
 - Leading a unit along its response between two readings that no order explains. Seed 24 of a first seeded world had a false `met` by it.
 - Taking a reading of just 0 at its word while others show a draw. Meters with steps of 50 to 200 W hid a draw of 0.5%, with 21 false `met` in 24 runs.
 
-**Cost.** In the gate's `bad-instruments`, where 5% of the meters freeze for a minute, false alarms rose from 0 to 17% of the targets, and `met` fell from 99 to 70%.
+**Cost.** Frozen meters cost [false alarms and proofs](../bugs/N74-frozen-meters-cost-proofs.md).
 An agent avoids that with `ends_holds`. Steering does not foresee that a load ends a draw, so with 3% on every unit most targets near zero are missed, with an alarm.
-A site whose last report before a blackout has no reading keeps its load in doubt until it is back or retired. After a restart of all nodes, an inverter that is switched off is in doubt by its nameplate.
+A site whose last report before a blackout has no reading keeps its load in doubt until it is back or retired. An inverter that was switched off while no node ran is in doubt by its nameplate.
 Either can hold a small pool in alarm. A suspension does not end that, since it stops no inverter.
 Each unit takes about 100 more bytes. Checkpoints have version 2.

@@ -1,5 +1,7 @@
 package tidewell.dispatch;
 
+import java.util.Map;
+import tidewell.protocol.log.UnreadUnit;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -51,6 +53,7 @@ final class PoolState {
     private final Reenrolments reenrolments = new Reenrolments();
     private final Retirements retirements = new Retirements();
     private final EpochTokens tokens = new EpochTokens();
+    private final UnreadUnits unread = new UnreadUnits();
     private final NavigableMap<Long, AcceptedTarget> recentBySeq = new TreeMap<>();
     private final RunningSums recentWatts = new RunningSums(MAX_RECENT_TARGETS);
     private Allocation last = Allocation.getDefaultInstance();
@@ -70,6 +73,7 @@ final class PoolState {
             case ALLOCATION -> apply(entry.getAllocation());
             case DELIVERIES -> apply(entry.getDeliveries());
             case NOTICE -> apply(entry.getNotice());
+            case UNREAD -> unread.apply(entry.getUnread());
             case LEDGER -> {}
             case KIND_NOT_SET -> throw new IllegalStateException("the log has an entry of a newer release: upgrade");
         }
@@ -114,6 +118,7 @@ final class PoolState {
         }
         reenrolments.apply(allocation);
         retirements.apply(allocation);
+        unread.apply(allocation.getSetpoints());
         issued.add(allocation);
         if (allocation.hasOrder() && !settings().hasShard()) {
             orderIsUntold |= allocation.getOrder().getNumber() != order.getNumber();
@@ -215,6 +220,10 @@ final class PoolState {
     boolean isLeavingFormerSlot(ReportRow report) {
         return reenrolments.isUncommanded(report.getSlot())
                 && (report.getRecordsCount() > 0 || storedThrough(report.getSlot()) > lastStamp());
+    }
+
+    Map<Integer, UnreadUnit> unread() {
+        return unread.bySlot();
     }
 
     Retirements retirements() {
@@ -437,7 +446,7 @@ final class PoolState {
                 .addAllReenrolments(reenrolments.all())
                 .addAllRetiredStamps(retirements.lastStamps())
                 .setStoredRuns(records.snapshot())
-                .setIssued(issued.snapshot())
+                .setIssued(issued.snapshot()).addAllUnread(unread().values())
                 .setLargestFenceMs(largestFenceMillis);
         if (order.getNumber() > 0) {
             head.setOrder(order).setOrderIsUntold(orderIsUntold);
@@ -479,6 +488,7 @@ final class PoolState {
         records.restore(head.getStoredRuns());
         issued.restore(head.getIssued());
         tokens.restore(head);
+        unread.restore(head.getUnreadList());
         return chunks.subList(end, chunks.size());
     }
 }

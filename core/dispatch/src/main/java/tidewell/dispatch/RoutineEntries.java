@@ -1,5 +1,6 @@
 package tidewell.dispatch;
 
+import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Ledger;
 import tidewell.protocol.Stamp;
@@ -7,13 +8,16 @@ import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Notice;
 
-/** Gets all but revisions into the log, for one term: enrolments, records, notices and seals. */
+/** Gets all but revisions into the log, for one term: enrolments, records, unread units, notices and seals. */
 final class RoutineEntries {
     private static final int RECORDS_EVERY_MILLIS = 500;
+    private static final int UNREAD_EVERY_MILLIS = 500;
     private static final int LEDGER_EVERY_MILLIS = 1_000;
 
     private final PoolState state;
     private final Ledger ledger;
+    private final PoolPlanner planner;
+    private final Estimating estimating;
     private final Peers peers;
     private final int node;
     private final Clock clock;
@@ -21,18 +25,22 @@ final class RoutineEntries {
     private final RecordQueue records;
     private final RecordRouter router;
     private long recordsDueMillis;
+    private long unreadDueMillis;
     private long ledgerDueMillis;
 
     RoutineEntries(Parts parts, Proposer proposer, long nowMillis) {
         this.state = parts.state();
         this.ledger = parts.ledger();
         this.proposer = proposer;
+        planner = parts.planner();
+        estimating = parts.estimating();
         peers = parts.peers();
         node = parts.world().node();
         clock = parts.world().clock();
         this.records = new RecordQueue(state, ledger, parts.boots());
         router = new RecordRouter(parts, records);
         recordsDueMillis = nowMillis;
+        unreadDueMillis = nowMillis;
         ledgerDueMillis = nowMillis;
     }
 
@@ -63,6 +71,10 @@ final class RoutineEntries {
                 && (nowMillis >= recordsDueMillis + waitMillis || records.hasFullEntry())) {
             recordsDueMillis = nowMillis + RECORDS_EVERY_MILLIS;
             records.drainOne(deliveries -> proposer.propose(Entry.newBuilder().setDeliveries(deliveries)));
+        }
+        if (proposer.idle(Entry.KindCase.UNREAD) && nowMillis >= unreadDueMillis && estimating.isReady()) {
+            unreadDueMillis = nowMillis + UNREAD_EVERY_MILLIS;
+            planner.unreadChanges(nowMillis).ifPresent(changes -> proposer.propose(Entry.newBuilder().setUnread(changes)));
         }
         if (proposer.idle(Entry.KindCase.LEDGER) && nowMillis >= ledgerDueMillis) {
             ledgerDueMillis = nowMillis + LEDGER_EVERY_MILLIS;

@@ -1,5 +1,8 @@
 package tidewell.dispatch;
 
+import tidewell.protocol.log.UnreadChanges;
+import java.util.Map;
+import tidewell.protocol.log.UnreadUnit;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.List;
@@ -264,6 +267,16 @@ final class TrialPlanner implements Planner {
     @Override
     public void learn(int fromSlot, int toSlot, ByteString lessons, long takenMillis) {
         pool.learn(fromSlot, toSlot, lessons, takenMillis);
+    }
+
+    @Override
+    public void loggedUnread(Map<Integer, UnreadUnit> bySlot) {
+        pool.loggedUnread(bySlot);
+    }
+
+    @Override
+    public Optional<UnreadChanges> unreadChanges(long nowMillis) {
+        return pool.unreadChanges(nowMillis);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package tidewell.lab;
 
+import tidewell.planner.Planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.DoubleUnaryOperator;
@@ -109,12 +110,26 @@ class UnaskedPowerTest {
     }
 
     @Test
-    @ExpectedToFail("N50")
     void anUnreadLoadIsKnownAfterARestartOfAllNodes() {
         Hearing run = run("events: [{at_s: 25, do: inverter_lost, units: {maker: m1}}, "
                 + "{at_s: 30, do: silence, units: {maker: m1}}, "
                 + "{at_s: 45, do: kill, node: [0, 1, 2], for_s: 3}]");
         assertThat(run.falseMet()).as("false met").isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", {at_s: 30, do: silence, units: {maker: m1}}"})
+    void soItIsThroughASplit(String silence) {
+        String keys = "units: 200, duration_s: 150, events: [{at_s: 25, do: inverter_lost, units: {maker: m1}}" + silence + "]";
+        PoolCase pool = Hearing.withTargets(Hearing.pool(keys), seconds -> seconds < 30 ? 0.9 : 0.2)
+                .with(Sharding.of(2, 3, 40));
+
+        assertEachMissHasAnAlarm(new Hearing(pool, pool.settings(), Planner::create).run(), 32);
+    }
+
+    @Test
+    void aLiveCounterShowsTheEndOfALoadBehindAFrozenMeter() {
+        assertNearlyAllAreMet(run("events: [{at_s: 25, do: repeat, units: {share: 0.1}}]"), 40);
     }
 
     @Test
@@ -123,7 +138,6 @@ class UnaskedPowerTest {
     }
 
     @Test
-    @ExpectedToFail("N54")
     void norDoesItAfterARestartOfAllNodes() {
         assertNearlyAllAreMet(lostAtRest(", {at_s: 45, do: kill, node: [0, 1, 2], for_s: 3}"), 60);
     }

@@ -1,5 +1,7 @@
 package tidewell.dispatch.understudy;
 
+import java.util.Map;
+import tidewell.protocol.log.UnreadUnit;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -40,6 +42,9 @@ sealed interface Cue {
 
     record GaveUpEarlierAims() implements Cue {}
 
+    /** It replaces the one before. */
+    record Unread(Map<Integer, UnreadUnit> bySlot) implements Cue {}
+
     /** Later reports make it needless. */
     record Passing(Consumer<Planner> call) implements Cue {}
 
@@ -50,6 +55,7 @@ sealed interface Cue {
             case Missed(var call) -> call.accept(planner);
             case Aimed(long epoch, var aim, long dueMillis) -> planner.aim(epoch, aim, dueMillis);
             case GaveUpEarlierAims() -> planner.giveUpEarlierAims();
+            case Unread(var bySlot) -> planner.loggedUnread(bySlot);
             case Passing(var call) -> call.accept(planner);
         }
     }

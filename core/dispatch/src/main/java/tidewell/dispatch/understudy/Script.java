@@ -1,5 +1,6 @@
 package tidewell.dispatch.understudy;
 
+import java.util.Map;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,6 +40,7 @@ final class Script {
     private final Deque<EarlierAim> earlierAims = new ArrayDeque<>();
     private final List<Unit> units = new ArrayList<>();
     private PoolSettings settings = PoolSettings.getDefaultInstance();
+    private Cue.Unread unread = new Cue.Unread(Map.of());
     private long forgottenStamp = Stamp.NONE;
     private long forgottenMillis = NEVER;
     private long firstHeardMillis = NEVER;
@@ -84,6 +86,7 @@ final class Script {
             }
             case Cue.Missed _ -> forgottenMillis = line.atMillis();
             case Cue.Aimed _, Cue.GaveUpEarlierAims _ -> keepAim(line);
+            case Cue.Unread newer -> unread = newer;
             case Cue.Passing _ -> {}
         }
     }
@@ -143,6 +146,9 @@ final class Script {
             gist.add(new Cue.Enrolled(
                     settings, List.copyOf(units.subList(from, Math.min(units.size(), from + ENROLLED_AT_ONCE)))));
         }
+        if (!unread.bySlot().isEmpty()) {
+ gist.add(unread);
+}
         long unknownUntilMillis = forgottenMillis != NEVER ? forgottenMillis : firstHeardMillis;
         if (unknownUntilMillis != NEVER) {
             gist.add(new Cue.Missed(planner -> planner.commandsMissed(unknownUntilMillis)));

@@ -1,5 +1,7 @@
 package tidewell.dispatch.understudy;
 
+import tidewell.protocol.log.UnreadChanges;
+import tidewell.protocol.log.UnreadUnit;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +44,7 @@ public final class Understudy implements Planner {
     /** A new box for each message would be a mark for the collector each time. */
     private final Map<String, long[]> heardMillisByCloud = new HashMap<>();
 
+    private Map<Integer, UnreadUnit> unread = Map.of();
     private boolean leading;
     private long ledMillis;
     private @Nullable Replay replay;
@@ -189,6 +192,15 @@ public final class Understudy implements Planner {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality")
+    public void loggedUnread(Map<Integer, UnreadUnit> bySlot) {
+        if (bySlot != unread) {
+            unread = bySlot;
+            take(new Cue.Unread(bySlot));
+        }
+    }
+
+    @Override
     public void metered(long watts, long nowMillis) {
         take(new Cue.Passing(its -> its.metered(watts, nowMillis)));
     }
@@ -232,6 +244,11 @@ public final class Understudy implements Planner {
     @Override
     public ByteString lessons(int fromSlot, int toSlot, int step, long nowMillis) {
         return planner().lessons(fromSlot, toSlot, step, nowMillis);
+    }
+
+    @Override
+    public Optional<UnreadChanges> unreadChanges(long nowMillis) {
+        return planner().unreadChanges(nowMillis);
     }
 
     @Override

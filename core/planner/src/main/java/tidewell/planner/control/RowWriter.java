@@ -243,6 +243,9 @@ final class RowWriter {
     }
 
     private double renewBySeconds(TrackedUnit unit, double setpointWatts, double holdEndSeconds) {
+        if (setpointWatts == 0 && unit.isActive() && unit.unasked.awaitsCounter()) {
+            return unit.link.sentSeconds() + unit.link.fenceSeconds();
+        }
         if (setpointWatts == 0) {
             return unit.isActive()
                     ? unit.link.sentSeconds() + IDLE_CHECK_SECONDS * (1 + Stagger.phase(unit.slot))

@@ -29,6 +29,11 @@ final class Counter {
     /** A counter that stands still under load and then shows this many times the load is refreshed only now and then. */
     private static final double CATCHING_UP_TIMES = 1.5;
 
+    /** A counter that stops for good moves a little only once: in the report in which it does. */
+    private static final int TELLING_CREEPS = 2;
+    /** A small load is itself within the noise, so the counter must show far less than that. */
+    private static final double ENDED_SHARE = 0.25;
+
     private final CounterGain gain = new CounterGain();
 
     /** How much longer it is passed over. */
@@ -45,6 +50,8 @@ final class Counter {
 
     private float offWatts;
     private boolean stoodStill;
+    /** In how many reports since its last load it has moved by no more than a meter's noise. */
+    private int creeps;
 
     /** The meter has shown this much more than was believed, which the counter may have shown first. */
     void metered(double surpriseWatts) {
@@ -76,6 +83,7 @@ final class Counter {
         // A record's mean is in whole watts.
         stoodStill = newSeconds > 0 && Math.abs(newJoules) <= 1 + seconds && Math.abs(toWatts) > tellingWatts;
         passedOverSeconds = leapt ? PASSED_OVER_SECONDS : Math.max(0, passedOverSeconds - Math.max(0, newSeconds));
+        watchForRest(report, nameplateWatts);
         if (!current || Float.isNaN(newJoules) || newSeconds > LONGEST_SECONDS || passedOverSeconds > 0) {
             offWatts = 0;
         } else if (newSeconds > 0) {
@@ -85,6 +93,26 @@ final class Counter {
             gain.add(newJoules / newSeconds, believedWatts, newSeconds);
             offWatts += (float) (share * (gain.unexplainedWatts(newJoules / newSeconds, believedWatts) - offWatts));
         }
+    }
+
+    private void watchForRest(ReportRow report, double nameplateWatts) {
+        double noiseJoules = Tuning.NOISE_DEVIATIONS * Response.METER_NOISE * nameplateWatts * newSeconds;
+        boolean itsOwn = !report.getRecordsFromReadings() && !Float.isNaN(newJoules) && passedOverSeconds == 0;
+        if (!itsOwn || report.getSetpointW() != 0 || Math.abs(newJoules) > noiseJoules) {
+            creeps = 0;
+        } else if (hasMoved()) {
+            creeps = Math.min(creeps + 1, TELLING_CREEPS);
+        }
+    }
+
+    /** A record's mean is in whole watts. */
+    private boolean hasMoved() {
+        return Math.abs(newJoules) > 1 + seconds;
+    }
+
+    /** Whether it shows that a load of this size has ended. One that stands quite still may be frozen, and does not. */
+    boolean showsEndOf(double loadWatts) {
+        return creeps == TELLING_CREEPS && hasMoved() && Math.abs(newJoules) < ENDED_SHARE * loadWatts * newSeconds;
     }
 
     private void add(RecordRow record) {

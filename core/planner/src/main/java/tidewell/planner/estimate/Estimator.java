@@ -258,6 +258,7 @@ public final class Estimator {
             unit.counter.meteredUntil(untilSeconds, atSeconds, nameplateWatts);
         }
         unit.counter.read(report, atSeconds - fromSeconds, fromWatts, unit.watts, nameplateWatts);
+        unit.unasked.counted();
         unit.countedOffWatts = (float) Math.clamp(unit.counter.offWatts(), -nameplateWatts, nameplateWatts);
     }
 

@@ -1,5 +1,7 @@
 package tidewell.planner.estimate;
 
+import org.jspecify.annotations.Nullable;
+import tidewell.protocol.log.UnreadUnit;
 import static tidewell.planner.estimate.Tuning.LONGEST_STILL_SECONDS;
 import static tidewell.planner.estimate.Tuning.NOISE_DEVIATIONS;
 import static tidewell.planner.estimate.Tuning.WILD_SHARE;
@@ -21,7 +23,16 @@ public final class Unasked {
     /** Noise hardly ever goes this far, even among the readings of a large pool. */
     private static final double DRAW_DEVIATIONS = 5;
 
+    /** The slowest units have run down by then. */
+    private static final double AWAITS_COUNTER_SECONDS = 15;
+    /** Logged bounds stand while they are too wide by no more than this share of nameplate, so that noise makes few entries. */
+    private static final double LOGGED_SLACK = 0.02;
+
     private final TrackedUnit unit;
+    private Custody custody = Custody.SETTLED;
+    private @Nullable UnreadUnit logged;
+    /** This planner has had a reading itself, so it knows at least as much as the log. */
+    private boolean readHere;
 
     // What it may go on giving once all its holds have ended. Zero lies between them.
     private float leastWatts;
@@ -59,7 +70,10 @@ public final class Unasked {
             allow(unit.delivery.watts());
             allow(unit.commands.furthestWatts(1, sinceSeconds));
             allow(-unit.commands.furthestWatts(-1, sinceSeconds));
-            if (ordersUnknown
+            if (ordersUnknown && logged != null && logged.getNoReading()) {
+                allow(logged.getLeastW());
+                allow(logged.getMostW());
+            } else if (ordersUnknown
                     && (everRead || report.getEpoch() != 0)
                     && atSeconds > setAsideSeconds + SET_ASIDE_SECONDS) {
                 allow(unit.nameplateWatts);
@@ -78,6 +92,20 @@ public final class Unasked {
         }
     }
 
+    /** Its energy counter has been read, which may show what its meter does not. */
+    void counted() {
+        if (unread && unit.counter.showsEndOf(mostWatts - leastWatts)) {
+            mayKeep(0);
+        }
+    }
+
+    /** Its meter has just frozen under a load. Its counter may show the end of that, but only while a command is in force. */
+    public boolean awaitsCounter() {
+        return mayGoOnUnread()
+                && unit.meter.health() == Meter.Health.STUCK
+                && unit.link.reportSeconds() < unit.register.frozenSeconds() + AWAITS_COUNTER_SECONDS;
+    }
+
     /** A reading is not believed, and may be true all the same. */
     void doubted(int reading) {
         explained();
@@ -86,7 +114,7 @@ public final class Unasked {
 
     /** A reading shows no more than the unit was told. */
     void explained() {
-        everRead = true;
+        everRead = readHere = true;
         unread = resting = lasting = false;
         beyondSeconds = Double.POSITIVE_INFINITY;
         mayKeep(0);
@@ -111,7 +139,7 @@ public final class Unasked {
             beyondWatts = sign * (float) reading;
         }
         lasting |= (resting && unloaded) || atSeconds > beyondSeconds + LONGEST_STILL_SECONDS;
-        everRead = true;
+        everRead = readHere = true;
         unread = resting = false;
         mayKeep(lasting ? reading : 0);
         return lasting && unloaded && stands;
@@ -166,12 +194,12 @@ public final class Unasked {
 
     /** How far its power may stay in the direction of the sign, for as long as no reading shows otherwise. */
     public double lastingWatts(int sign) {
-        return unit.isRetired() ? 0 : Math.max(sign > 0 ? mostWatts : -leastWatts, sign * drawWatts());
+        return !isCounted() ? 0 : Math.max(sign > 0 ? mostWatts : -leastWatts, sign * drawWatts());
     }
 
     /** The same, but for what it is known to give at rest. */
     public double doubtfulWatts(int sign) {
-        return resting || unit.isRetired() ? 0 : sign > 0 ? mostWatts : -leastWatts;
+        return resting || !isCounted() ? 0 : sign > 0 ? mostWatts : -leastWatts;
     }
 
     /** Its last report had no reading, and nothing has shown the end of its load. */
@@ -195,6 +223,52 @@ public final class Unasked {
     /** What its meter's noise leaves in that. */
     public double restVariance() {
         return resting ? restVariance : 0;
+    }
+
+    /** Says whether that is a change. */
+    public boolean passTo(Custody next) {
+        boolean changes = next != custody;
+        custody = next;
+        return changes;
+    }
+
+    /** Of those that leave, a suspended unit differs from a retired one only by what the log has kept of it. */
+    private boolean isCounted() {
+        return !unit.isRetired() || (custody == Custody.LEAVING && (unit.isHandedOver() || logged != null));
+    }
+
+    boolean isInDoubt() {
+        return unread || isAstray();
+    }
+
+    void logged(@Nullable UnreadUnit row) {
+        logged = row;
+        if (!readHere) {
+            unread = row != null && row.getNoReading();
+            leastWatts = row == null ? 0 : row.getLeastW();
+            mostWatts = row == null ? 0 : row.getMostW();
+        }
+    }
+
+    /** What the log should have of it. That is nothing while its next report would tell a successor as much. */
+    @Nullable UnreadUnit toLog(double listenedSeconds) {
+        boolean shows = !unread && unit.meter.health() == Meter.Health.SOUND && unit.isAnswering(listenedSeconds);
+        if (!isInDoubt() || shows || !(isCounted() || custody == Custody.ARRIVING)) {
+            return null;
+        }
+        double slackWatts = 1 + LOGGED_SLACK * unit.nameplateWatts;
+        boolean stands = logged != null
+                && logged.getNoReading() == unread
+                && Math.min(leastWatts - logged.getLeastW(), logged.getMostW() - mostWatts) >= 0
+                && Math.max(leastWatts - logged.getLeastW(), logged.getMostW() - mostWatts) <= slackWatts;
+        return stands
+                ? logged
+                : UnreadUnit.newBuilder()
+                        .setSlot(unit.slot)
+                        .setLeastW((int) Math.floor(leastWatts))
+                        .setMostW((int) Math.ceil(mostWatts))
+                        .setNoReading(unread)
+                        .build();
     }
 
     double touch() {

@@ -1,0 +1,71 @@
+package tidewell.planner.estimate;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+import tidewell.protocol.log.UnreadChanges;
+import tidewell.protocol.log.UnreadUnit;
+
+/** Keeps each unit's {@link Unasked} power and the log's copy of it in step. */
+public final class UnreadBook {
+    /** Keeps an entry small enough not to hold up a target. */
+    private static final int MOST_CHANGES = 10_000;
+
+    private final List<TrackedUnit> units;
+    /** All that are in the log, or may have to be. */
+    private final BitSet watched = new BitSet();
+
+    private Map<Integer, UnreadUnit> logged = Map.of();
+
+    public UnreadBook(List<TrackedUnit> units) {
+        this.units = units;
+    }
+
+    /** A report or a lesson may have changed it. */
+    public void watch(TrackedUnit unit) {
+        if (unit.unasked.isInDoubt()) {
+            watched.set(unit.slot);
+        }
+    }
+
+    public void logged(Map<Integer, UnreadUnit> bySlot, IntConsumer changed) {
+        Map<Integer, UnreadUnit> former = logged;
+        logged = bySlot;
+        Stream.concat(former.keySet().stream(), bySlot.keySet().stream())
+                .filter(slot -> !Objects.equals(former.get(slot), bySlot.get(slot)))
+                .forEach(slot -> {
+                    remind(units.get(slot));
+                    changed.accept(slot);
+                });
+    }
+
+    /** Tells a unit what the log has of it. */
+    public void remind(TrackedUnit unit) {
+        unit.unasked.logged(logged.get(unit.slot));
+        watched.set(unit.slot);
+    }
+
+    public Optional<UnreadChanges> changes(double listenedSeconds) {
+        var changes = UnreadChanges.newBuilder();
+        int count = 0;
+        for (int slot = watched.nextSetBit(0); slot >= 0 && count < MOST_CHANGES; slot = watched.nextSetBit(slot + 1)) {
+            Unasked unasked = units.get(slot).unasked;
+            UnreadUnit wanted = unasked.toLog(listenedSeconds);
+            if (Objects.equals(wanted, logged.get(slot))) {
+                watched.set(slot, wanted != null || unasked.isInDoubt());
+                continue;
+            }
+            count++;
+            if (wanted == null) {
+                changes.addEndedSlots(slot);
+            } else {
+                changes.addUnits(wanted);
+            }
+        }
+        return count == 0 ? Optional.empty() : Optional.of(changes.build());
+    }
+}
