@@ -4,12 +4,13 @@ import java.util.List;
 
 /**
  * A pool as the dispatcher believes it to be. Delivery and baseline are sums over answering units, and delivery is of
- * their readings alone.
+ * their readings, as {@link LiveDelivery} has it.
  *
  * @param uncoveredWatts the part of the worst failure domain's load that the rest could not take over in time. Above
  *     zero, the reserve is being spent
  * @param unread the answering units that delivery leaves out, since their readings cannot be true
- * @param unreadWatts the most that those may give or take together, with any silent ones whose load is not known to end
+ * @param unreadWatts the most that those may give or take together, with any silent ones whose load is not known to end,
+ *     and what the ages of the readings leave in doubt
  */
 public record Figures(
         int units,

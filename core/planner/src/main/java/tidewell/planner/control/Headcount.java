@@ -18,6 +18,8 @@ public final class Headcount {
     private double unreadUpWatts;
     private double unreadDownWatts;
     private double readWatts;
+    private double mayHaveRisenWatts;
+    private double mayHaveFallenWatts;
     private double deliveredWatts;
     private double lostFromSightWatts;
     private double baselineWatts;
@@ -54,6 +56,9 @@ public final class Headcount {
             leaveOut(table, slot, table.value(slot, UnitTable.METERED_WATTS));
         } else {
             readWatts += reading;
+            if (table.is(slot, UnitTable.SELDOM_HEARD)) {
+                allowForAge(table, slot, reading);
+            }
         }
         deliveredWatts += table.value(slot, UnitTable.METERED_WATTS);
         baselineWatts += table.value(slot, UnitTable.BASELINE_WATTS);
@@ -62,6 +67,15 @@ public final class Headcount {
         } else {
             upWatts += table.value(slot, UnitTable.UP_WATTS);
             downWatts += table.value(slot, UnitTable.DOWN_WATTS);
+        }
+    }
+
+    private void allowForAge(UnitTable table, int slot, double reading) {
+        double believedWatts = table.value(slot, UnitTable.METERED_WATTS);
+        double goalWatts = table.value(slot, UnitTable.GOAL_WATTS);
+        if (believedWatts != 0 || goalWatts != 0 || table.value(slot, UnitTable.ANCHOR_WATTS) != 0) {
+            mayHaveRisenWatts += Math.max(0, Math.max(believedWatts, goalWatts) - reading);
+            mayHaveFallenWatts += Math.max(0, reading - Math.min(believedWatts, goalWatts));
         }
     }
 
@@ -93,6 +107,15 @@ public final class Headcount {
     /** The sum of the other readings. */
     public double readWatts() {
         return readWatts;
+    }
+
+    /** How far the units whose readings are old may have moved since, if they follow their setpoints. */
+    public double mayHaveRisenWatts() {
+        return mayHaveRisenWatts;
+    }
+
+    public double mayHaveFallenWatts() {
+        return mayHaveFallenWatts;
     }
 
     /** A belief: readings, carried on to their reports as if the units followed their setpoints. */

@@ -1,5 +1,7 @@
 package tidewell.planner.proof;
 
+import java.util.DoubleSummaryStatistics;
+import java.util.Arrays;
 import tidewell.planner.Proof;
 import tidewell.planner.control.UnitTable;
 import tidewell.planner.estimate.Evidence;
@@ -46,5 +48,13 @@ public final class Prover {
             provedSeconds = nowSeconds;
         }
         return proof;
+    }
+
+    /** The pool's power at each tick of the last so many seconds, by the estimate in hindsight. It reads every unit's row. */
+    public DoubleSummaryStatistics countedLately(double nowSeconds, double seconds) {
+        advanceTo(nowSeconds);
+        table.tails.bringUpToDate();
+        double[] watts = counted.take(table.tails, table.rows());
+        return Arrays.stream(watts, watts.length - (int) (seconds / Ticks.SECONDS), watts.length).summaryStatistics();
     }
 }

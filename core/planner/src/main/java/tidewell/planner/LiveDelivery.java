@@ -1,0 +1,32 @@
+package tidewell.planner;
+
+import java.util.DoubleSummaryStatistics;
+import tidewell.planner.control.Headcount;
+import tidewell.planner.proof.Prover;
+
+/**
+ * The delivery that people are shown. The units' newest readings describe different times. While some units take over from
+ * others, their sum is a power that the pool never had.
+ *
+ * @param doubtWatts how far that sum is from any power that the estimate has lately had
+ */
+record LiveDelivery(double watts, double doubtWatts) {
+    /** A late meter's lag, and its time between reports. */
+    private static final double TRAILS_SECONDS = 8;
+
+    private static final double SLACK_BANDS = 0.25;
+
+    /** That sum, brought to the nearest power that the pool has lately had, as far as the readings' ages explain the gap. */
+    static LiveDelivery of(Headcount count, Prover prover, double nowSeconds, double bandWatts) {
+        double readWatts = count.readWatts();
+        double slackWatts = SLACK_BANDS * bandWatts;
+        if (Math.max(count.mayHaveRisenWatts(), count.mayHaveFallenWatts()) <= slackWatts) {
+            return new LiveDelivery(readWatts, 0);
+        }
+        DoubleSummaryStatistics had = prover.countedLately(nowSeconds, TRAILS_SECONDS);
+        double gapWatts = Math.clamp(
+                Math.clamp(readWatts, had.getMin(), had.getMax()) - readWatts,
+                -count.mayHaveFallenWatts(), count.mayHaveRisenWatts());
+        return new LiveDelivery(readWatts + gapWatts - Math.clamp(gapWatts, -slackWatts, slackWatts), Math.abs(gapWatts));
+    }
+}
