@@ -155,6 +155,22 @@ final class Approach {
                 gapWatts(range.less((double) -stray.upWatts())).orElseThrow());
     }
 
+    /** How far power stays from it by the counters' hindsight, and what is left of the forecast's move. It is 0 if that is not known. */
+    double countedGapWatts(long nowMillis, Proof proof, Estimate estimate) {
+        Proof.Extremes had = proof.counted(dueMillis, deadlineMillis);
+        var range = Range.of(had.lowWatts(), had.highWatts(), 0);
+        if (range.isEmpty() || !proof.reachesBackTo(dueMillis)) {
+            return 0;
+        }
+        if (nowMillis < deadlineMillis) {
+            double newestWatts = proof.counted(proof.endMillis(), proof.endMillis()).highWatts();
+            range = range.with(withSilent.ahead.less(estimate.watts()[0] - newestWatts));
+        } else if (proof.endMillis() < deadlineMillis) {
+            return 0;
+        }
+        return gapWatts(range).orElseThrow();
+    }
+
     private Range range(boolean withSilentUnits) {
         Path path = withSilentUnits ? withSilent : withoutSilent;
         return counted.less(withSilentUnits ? 0 : earlySilentWatts)

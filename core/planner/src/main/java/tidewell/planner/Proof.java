@@ -25,6 +25,7 @@ public final class Proof {
     private static final int COLUMNS = 5;
 
     private final long startMillis;
+    private final long readMillis;
     private final double[] leastWatts;
     private final double[] mostWatts;
     private final double[] noise;
@@ -47,7 +48,12 @@ public final class Proof {
     }
 
     private Proof(long startMillis, double[][] columns) {
+        this(startMillis, columns, startMillis + (long) columns[0].length * TICK_MILLIS);
+    }
+
+    private Proof(long startMillis, double[][] columns, long readMillis) {
         this.startMillis = startMillis;
+        this.readMillis = readMillis;
         leastWatts = columns[0];
         mostWatts = columns[1];
         noise = columns[2];
@@ -65,7 +71,7 @@ public final class Proof {
     public Proof withCounted(double[] watts) {
         double[][] columns = columns();
         columns[COLUMNS - 1] = watts.length < ticks() ? unknown(ticks()) : Arrays.copyOf(watts, ticks());
-        return new Proof(startMillis, columns);
+        return new Proof(startMillis, columns, readMillis);
     }
 
     /** Of units that are known to have had no power. */
@@ -81,7 +87,7 @@ public final class Proof {
                 .toArray();
         columns[1] =
                 Arrays.stream(mostWatts).map(watts -> watts + stray.upWatts()).toArray();
-        return new Proof(startMillis, columns);
+        return new Proof(startMillis, columns, readMillis);
     }
 
     public static Proof fromFloats(long startMillis, float[] floats) {
@@ -108,6 +114,15 @@ public final class Proof {
         return startMillis;
     }
 
+    /** The units that answer have been read up to this time. Later bounds take it that none has begun to give power of its own. */
+    public long readMillis() {
+        return readMillis;
+    }
+
+    public Proof readUntil(long millis) {
+        return new Proof(startMillis, columns(), millis);
+    }
+
     public int ticks() {
         return leastWatts.length;
     }
@@ -124,10 +139,10 @@ public final class Proof {
     /** The same on a clock that is ahead of this one's by something between these two. */
     public Proof shifted(long leastMillis, long mostMillis) {
         return leastMillis == mostMillis
-                ? new Proof(startMillis + leastMillis, columns())
+                ? new Proof(startMillis + leastMillis, columns(), readMillis + leastMillis)
                 : new Proof(
                         startMillis + mostMillis,
-                        worst(startMillis, endMillis() - (mostMillis - leastMillis), mostMillis - leastMillis));
+                        worst(startMillis, endMillis() - (mostMillis - leastMillis), mostMillis - leastMillis), readMillis + leastMillis);
     }
 
     /** The proof of both groups of units together, for the time that both cover. */
@@ -142,7 +157,7 @@ public final class Proof {
                 sums[column][tick] += others[column][tick];
             }
         }
-        return new Proof(fromMillis, sums);
+        return new Proof(fromMillis, sums, Math.min(readMillis, other.readMillis));
     }
 
     /** For ticks between two times, the least least and the greatest of the rest, from each tick to so much after it. */

@@ -1,5 +1,7 @@
 package tidewell.lab;
 
+import java.util.function.LongToDoubleFunction;
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.TreeMap;
@@ -44,7 +46,6 @@ class LiveDeliveryTest {
     }
 
     @Test
-    @ExpectedToFail("N48")
     void afterAFallItIsAPowerThatThePoolHasLatelyHad() {
         Hearing run = Hearing.of("units: 600, hardware: real, duration_s: 100", seconds -> seconds < 50 ? 1 : 0.1);
         var shown = new AtomicLong();
@@ -61,6 +62,27 @@ class LiveDeliveryTest {
 
         assertThat(shown.doubleValue() / 1e3)
                 .isLessThan(run.kw(70_000, 80_000).max().orElseThrow() + run.bandKw(40));
+    }
+
+    @Test
+    void withNoMarkItIsWithinABandOfSuchAPower() {
+        ManySeeds.upTo(6).allPass(seed -> {
+            var run = Hearing.of("seed: " + seed + ", units: 600, hardware: real, duration_s: 100", seconds -> seconds < 50 ? 1 : 0.1);
+            var shown = new TreeMap<Long, Figures>();
+            LongStream.range(12, 98).map(second -> second * 1_000).forEach(at -> run.at(at,
+                    () -> shown.put(at, run.trial.coordinator().replica.status().orElseThrow().figures())));
+            run.trial.runPastTheLastTarget(0);
+            LongToDoubleFunction bandKw = at -> run.bandKw((int) ((at - 1) / 2_000));
+            shown.entrySet().removeIf(each -> each.getValue().mayLack(1e3 * bandKw.applyAsDouble(each.getKey())));
+
+            assertThat(shown).hasSizeGreaterThan(20);
+            shown.forEach((at, figures) -> {
+                var had = run.kw(at - TRAILS_MILLIS - 2_000, at).summaryStatistics();
+                assertThat((double) figures.deliveredWatts() / 1e3)
+                        .as("kW shown at %d ms", at)
+                        .isBetween(had.getMin() - bandKw.applyAsDouble(at), had.getMax() + bandKw.applyAsDouble(at));
+            });
+        });
     }
 
     private static void assertTrueOnceUnitsIgnoreTheirSetpoints(int seed, double share) {

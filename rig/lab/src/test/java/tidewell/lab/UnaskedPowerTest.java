@@ -149,7 +149,6 @@ class UnaskedPowerTest {
     }
 
     @Test
-    @ExpectedToFail("N49")
     void noTargetIsMetBeforeLateMetersCouldShowPowerOfAUnitsOwn() {
         String keys =
                 "columns: {sim_meter_ms: 1000, meter_lag_ms: 4000}, events: [{at_s: 29.5, do: own_power, to_pct: -80, units: {share: 0.1}}]";

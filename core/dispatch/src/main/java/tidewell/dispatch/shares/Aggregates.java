@@ -29,7 +29,7 @@ public final class Aggregates {
                 .setStrayUpW(aggregate.stray().upWatts())
                 .setStrayDownW(aggregate.stray().downWatts())
                 .setWantedFenceMs(aggregate.wantedFenceMillis());
-        sums.setProofFromMs(proof.startMillis());
+        sums.setProofFromMs(proof.startMillis()).setProofReadMs(proof.readMillis());
         for (float value : proof.toFloats()) {
             sums.addProof(value);
         }
@@ -111,7 +111,7 @@ public final class Aggregates {
         for (int i = 0; i < values.length; i++) {
             values[i] = sums.getProof(i);
         }
-        return Proof.fromFloats(sums.getProofFromMs(), values);
+        return Proof.fromFloats(sums.getProofFromMs(), values).readUntil(sums.getProofReadMs());
     }
 
     static Aggregate sum(Aggregate one, Aggregate other) {

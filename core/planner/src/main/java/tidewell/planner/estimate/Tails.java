@@ -33,7 +33,10 @@ public final class Tails {
     public static final int REST_WATTS = 9;
     public static final int REST_VARIANCE = 10;
 
-    private static final int COLUMNS = 11;
+    /** A target is not met after this time, since the unit's readings have yet to show that it gave only what it was told. */
+    public static final int AWAITED_SECONDS = 11;
+
+    private static final int COLUMNS = 12;
 
     private final List<TrackedUnit> units;
     private final Fetch fetch;
@@ -100,6 +103,7 @@ public final class Tails {
         double readSeconds = delivery.seconds();
         double vouchedSeconds = delivery.isSure() ? delivery.vouchedSeconds() : readSeconds;
         rows[at + READ_SECONDS] = readSeconds;
+        rows[at + AWAITED_SECONDS] = awaitedSeconds(unit);
         rows[at + LEAST_WATTS] = -furthestWatts(unit, -1, readSeconds);
         rows[at + MOST_WATTS] = furthestWatts(unit, 1, readSeconds);
         rows[at + REST_WATTS] = delivery.showsRest() ? delivery.restWatts() : Double.NaN;
@@ -114,6 +118,13 @@ public final class Tails {
         rows[at + ENOUGH_UNTIL] = isBounded(unit) && unit.statedDoubt == null
                 ? unit.link.answersUntilSeconds()
                 : Double.NEGATIVE_INFINITY;
+    }
+
+    /** No wait is made for the time that a unit was asked to save between its reports. No large pool would be met in time. */
+    private static double awaitedSeconds(TrackedUnit unit) {
+        return unit.isRetired()
+                ? Double.POSITIVE_INFINITY
+                : unit.delivery.seconds() + (unit.link.isSlowedDown() ? unit.link.periodSeconds() : 0);
     }
 
     private static double furthestWatts(TrackedUnit unit, int sign, double sinceSeconds) {
