@@ -23,6 +23,10 @@ none had no such miss within the aim for false alarms.
 [Three more parts of the doubt](../decisions/on-track.md#small-pools) nearly ended it in pools of under 30 units, but showed no gain on fresh seeds with 40. The audit's runs were not repeated.
 On 300 further seeds of `real-sharp` with 40 units, from 3001 on, 8 of 1,082 plain misses had no alarm, with 3.3% false alarms (a46c8286).
 
+**A second witness.** In 400 runs of 40 real units, ten targets were plainly missed with no alarm. In eight, the counters' hindsight had stayed over 1.25 bands away by the last call. In a pool of under 400 units with one log, that is now an alarm too.
+The limit was chosen on those runs. Asking for one band raised false alarms from 3.9 to 5.9% on 200 fresh seeds.
+The other two were missed by just 1.5 bands. Eight more cases were lapses of little over one band around a target of zero, which is within the meters' noise.
+
 In seed 645 of the market's world, the counters of twelve units with no lag showed a finished jump as 7 kW more to come. That correction carried the estimate through a target that power missed by two bands.
 
 **Test.** One case of `UnalarmedMissTest` holds the share under 3%, and the other is expected to fail. The audit's `3s` checks the same on real processes.

@@ -1,4 +1,4 @@
-# N47: A reversal that no unit has shown counts as instant (open)
+# N47: A reversal that no unit had shown counted as instant
 
 Found by: a tester of the verdicts of 0.6.0.
 
@@ -6,6 +6,11 @@ Found by: a tester of the verdicts of 0.6.0.
 
 **Cause.** `Census` takes a unit's rest as 0 until one has been seen.
 
-**Not tried yet.** Count a kind that has not reversed as untested that way, and try it with small loads, as `Readying` does for sleepers. Without those loads no sound pool would be covered before its first reversal.
+**Fix.** A unit that would have to reverse counts as `untested` that way, until one of its kind has been seen to reverse within 6 s, or its rest is known.
 
-**Test.** `OfferedPowerTest.aReversalThatNoUnitHasShownIsNotOfferedInTime`.
+**Not chosen.** Trying reversals with small loads. A pool at rest must stay still (`ExamLoadsTest`), and the band of a small one has no room for a load beyond a house's own.
+
+**Cost.** A sound pool whose batteries work for their owners can be `untested`, and not covered, until targets have taken them both ways. Targets of zero do not settle that. A restart of all nodes forgets it.
+With 300 real units under the lab's calm signal it took under 15 s. Under a steady target of a fifth of what was sold, 0.9 of that stayed offered the other way.
+
+**Tests.** `OfferedPowerTest.aReversalThatNoUnitHasShownIsNotOfferedInTime` and `oneThatTheirLikeHaveShownIs`.

@@ -1,4 +1,4 @@
-# N49: A target can be `met` before a unit's own power shows (open)
+# N49: A target can be `met` before a unit's own power shows (partly open)
 
 Found by: the lab, with the faults that N40 to N42 brought.
 
@@ -7,6 +7,11 @@ With a standby draw that begins at once in a real pool of 200 units, 48 runs had
 
 **Cause.** From its last reading on, the proof bounds a unit by that reading and its orders. A silent unit is bounded so for as long as it is silent.
 
-**Not tried yet.** Give `met` only for an instant that every answering unit has been read past. Each `met` would then wait for the pool's slowest meter.
+**Fix, in part.** A target is `met` only by an instant that every answering unit has been read past. The wait is at most 12 s.
 
-**Test.** `UnaskedPowerTest.noTargetIsMetBeforeLateMetersCouldShowPowerOfAUnitsOwn`.
+**Cost.** Each `met` waits for the pool's latest meter. Its median time went from 2.1 to 2.6 s with 500 ideal units, and from 6.1 to 10.6 s with 500 real ones. There none now comes by the deadline, where a quarter did. As many come in the end.
+
+**Left.** A silent unit sends the same, nothing, whether or not it begins to give power of its own. Only its nameplate bounds it, and then no large pool would ever have a `met`.
+Nor is a unit waited for while it was itself asked to report seldom. That was tried: of the targets of 3,000 ideal units, 30% had their `met` in time, and not 97%.
+
+**Tests.** `UnaskedPowerTest.noTargetIsMetBeforeLateMetersCouldShowPowerOfAUnitsOwn`. `norWhileTheUnitsThatBeginToGiveItAreSilent` is expected to fail.

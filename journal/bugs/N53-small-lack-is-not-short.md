@@ -1,9 +1,13 @@
-# N53: A lasting lack of two bands may never be `short` (open)
+# N53: A lasting lack of two bands got no `short`
 
 Found by: `ShortSizeTest.soIsASmallOne`, on seed 2.
 
 **Showed.** With 70% of 500 real units ignoring commands, 123 kW lacked for 26 s, with a band of 54. Each target had an alarm, and none a `short`. On 0.6.0 that seed had nine.
 
-**Cause.** The proof's upper bound stays at or near the band's edge. It does so with 0.6.0's readings and proof too. Which change moved this run is not traced, and no fix was tried.
+**Cause.** The lack is 2.3 bands, and the proof's upper bound lies about one band above true power, so it is at the band's edge. That width comes from units that are silent,
+from failed ones whose repeated zero may be a frozen meter, and from retests. Whether a `short` can be proved is then a matter of chance.
 
-**Test.** `ShortSizeTest.aLastingLackOfTwoBandsIsShort`.
+**Outcome.** No change was aimed at it. The run has nine `short` again since [N50](N50-unread-load-forgotten.md) changed its course. With the fault at 12 nearby moments it had 1 to 10.
+Leaving the retests' doubt out gave 2 to 11, which is not worth a bound that may be false.
+
+**Test.** `ShortSizeTest.soIsASmallOne` again demands a `short` of every seed.

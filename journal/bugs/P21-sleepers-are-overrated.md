@@ -9,7 +9,8 @@ Of 16 seeds, two are over the limit, with 5 and 7%. At 6b0ec3d9 one was, with 3.
 
 **Fix.** The offer is lowered by 1.5 times the root of the sum of the squares of what sleepers add to it (`Census`). With a factor of 1, one of 120 seeds was still 6% over.
 Learning nothing from the reading that ends a sleep lost: two of 24 seeds were 10 and 12% over.
+That still left seed 79 over the limit. So a sleeper now counts as `untested` until it has given more than it takes to wake it.
 
-**Cost.** Such a pool offers under half of what then comes, where it offered three quarters.
+**Cost.** Such a pool offers next to nothing in time until it has had load.
 
-**Test.** `InTimePowerTest.alsoFromSleepersThatHaveShownLittle`, on 40 seeds.
+**Test.** `InTimePowerTest.alsoFromSleepersThatHaveShownLittle`, on 120 seeds.

@@ -21,7 +21,7 @@ public enum Condition {
     OPERATOR_SILENT,
     /** The pool could not hold what it has sold through the loss of its worst failure domain. */
     UNCOVERED,
-    /** It could, if its idle units are awake. No load has shown that yet. */
+    /** It could, if its units neither sleep nor rest. No load has shown that yet. */
     UNTESTED,
     /** The target in force uses power that would be needed at once if the worst failure domain were lost. */
     SPENDING_RESERVE,

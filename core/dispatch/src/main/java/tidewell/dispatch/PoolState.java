@@ -1,11 +1,10 @@
 package tidewell.dispatch;
 
-import java.util.Map;
-import tidewell.protocol.log.UnreadUnit;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -28,6 +27,7 @@ import tidewell.protocol.log.Order;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
+import tidewell.protocol.log.UnreadUnit;
 
 /** What all replicas of a pool agree on. Only committed entries and snapshots change it. */
 final class PoolState {
@@ -446,7 +446,8 @@ final class PoolState {
                 .addAllReenrolments(reenrolments.all())
                 .addAllRetiredStamps(retirements.lastStamps())
                 .setStoredRuns(records.snapshot())
-                .setIssued(issued.snapshot()).addAllUnread(unread().values())
+                .setIssued(issued.snapshot())
+                .addAllUnread(unread().values())
                 .setLargestFenceMs(largestFenceMillis);
         if (order.getNumber() > 0) {
             head.setOrder(order).setOrderIsUntold(orderIsUntold);

@@ -74,7 +74,8 @@ final class RoutineEntries {
         }
         if (proposer.idle(Entry.KindCase.UNREAD) && nowMillis >= unreadDueMillis && estimating.isReady()) {
             unreadDueMillis = nowMillis + UNREAD_EVERY_MILLIS;
-            planner.unreadChanges(nowMillis).ifPresent(changes -> proposer.propose(Entry.newBuilder().setUnread(changes)));
+            planner.unreadChanges(nowMillis)
+                    .ifPresent(changes -> proposer.propose(Entry.newBuilder().setUnread(changes)));
         }
         if (proposer.idle(Entry.KindCase.LEDGER) && nowMillis >= ledgerDueMillis) {
             ledgerDueMillis = nowMillis + LEDGER_EVERY_MILLIS;

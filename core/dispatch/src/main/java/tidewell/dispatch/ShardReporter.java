@@ -200,7 +200,8 @@ final class ShardReporter {
             return;
         }
         if (isUnused()) {
-            proof = Proof.atRest(nowMillis - AT_REST_TICKS * Proof.TICK_MILLIS, AT_REST_TICKS).with(planner.aggregate(nowMillis).stray());
+            proof = Proof.atRest(nowMillis - AT_REST_TICKS * Proof.TICK_MILLIS, AT_REST_TICKS)
+                    .with(planner.aggregate(nowMillis).stray());
         } else if (nowMillis >= provingUntilMillis) {
             proof = Proof.NONE;
         } else if (deadlineNear || nowMillis >= provedMillis + PROOF_AFTER_MILLIS) {

@@ -1,11 +1,9 @@
 package tidewell.dispatch;
 
-import tidewell.protocol.log.UnreadChanges;
-import java.util.Map;
-import tidewell.protocol.log.UnreadUnit;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -31,6 +29,8 @@ import tidewell.protocol.Trials.Stage;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
+import tidewell.protocol.log.UnreadChanges;
+import tidewell.protocol.log.UnreadUnit;
 
 /**
  * Keeps a log's units under test apart. To the pool's planner they are retired meanwhile, so they are in none of its plans,

@@ -21,15 +21,21 @@ class UnreadUnitsTest {
                 .addUnits(Unit.newBuilder().setName("one"))
                 .build());
         UnreadUnit atRest = UnreadUnit.newBuilder().setNoReading(true).build();
-        state.apply(Entry.newBuilder().setUnread(UnreadChanges.newBuilder().addUnits(atRest)).build(), state::apply);
+        state.apply(
+                Entry.newBuilder()
+                        .setUnread(UnreadChanges.newBuilder().addUnits(atRest))
+                        .build(),
+                state::apply);
 
         state.apply(Allocation.newBuilder()
                 .setEpoch(1)
-                .setSetpoints(Setpoints.newBuilder().addSlots(0).addWatts(-3_000).addHoldMs(2_000))
+                .setSetpoints(
+                        Setpoints.newBuilder().addSlots(0).addWatts(-3_000).addHoldMs(2_000))
                 .build());
         var restored = new PoolState();
         restored.restore(state.snapshot(), restored::apply);
 
-        assertThat(restored.unread().values()).containsExactly(atRest.toBuilder().setLeastW(-3_000).build());
+        assertThat(restored.unread().values())
+                .containsExactly(atRest.toBuilder().setLeastW(-3_000).build());
     }
 }

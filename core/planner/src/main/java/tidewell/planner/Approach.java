@@ -88,6 +88,7 @@ final class Approach {
     /** What units that had fallen silent by then were still counted with. */
     private double earlySilentWatts;
 
+    private double seenWatts;
     private long seenMillis;
     private boolean missed;
 
@@ -110,7 +111,8 @@ final class Approach {
         missed |= broken;
         if (nowMillis < deadlineMillis) {
             seenMillis = Math.max(seenMillis, nowMillis);
-            seen = seen.with(estimate.watts()[0], doubtWatts, leanWatts);
+            seenWatts = estimate.watts()[0];
+            seen = seen.with(seenWatts, doubtWatts, leanWatts);
             withSilent.see(nowMillis, estimate.watts());
             withoutSilent.see(nowMillis, estimate.withoutSilentWatts());
         } else if (broken) {
@@ -155,20 +157,21 @@ final class Approach {
                 gapWatts(range.less((double) -stray.upWatts())).orElseThrow());
     }
 
-    /** How far power stays from it by the counters' hindsight, and what is left of the forecast's move. It is 0 if that is not known. */
-    double countedGapWatts(long nowMillis, Proof proof, Estimate estimate) {
+    /** How far power stays from it by the counters' hindsight. It is 0 if that is not known. */
+    double countedGapWatts(long nowMillis, Proof proof) {
+        boolean covered =
+                proof.reachesBackTo(dueMillis) && (nowMillis < deadlineMillis || proof.endMillis() >= deadlineMillis);
+        return covered ? gapWatts(hindsight(proof)).orElse(0) : 0;
+    }
+
+    /** From where it ends, it goes on by what is left of the forecast's move. */
+    private Range hindsight(Proof proof) {
         Proof.Extremes had = proof.counted(dueMillis, deadlineMillis);
         var range = Range.of(had.lowWatts(), had.highWatts(), 0);
-        if (range.isEmpty() || !proof.reachesBackTo(dueMillis)) {
-            return 0;
-        }
-        if (nowMillis < deadlineMillis) {
-            double newestWatts = proof.counted(proof.endMillis(), proof.endMillis()).highWatts();
-            range = range.with(withSilent.ahead.less(estimate.watts()[0] - newestWatts));
-        } else if (proof.endMillis() < deadlineMillis) {
-            return 0;
-        }
-        return gapWatts(range).orElseThrow();
+        double endWatts = proof.counted(proof.endMillis(), proof.endMillis()).highWatts();
+        return range.isEmpty() || proof.endMillis() >= deadlineMillis || Double.isInfinite(endWatts)
+                ? range
+                : range.with(withSilent.ahead.less(seenWatts - endWatts));
     }
 
     private Range range(boolean withSilentUnits) {
@@ -180,10 +183,8 @@ final class Approach {
 
     /** Of a target that readings rule out. Any error makes power seem to come nearer, so this is by the witness that is furthest. */
     double widestGapWatts(Proof proof) {
-        Proof.Extremes watts = proof.counted(dueMillis, deadlineMillis);
         return Sizes.larger(
-                gapWatts(counted.with(Range.of(watts.lowWatts(), watts.highWatts(), 0)))
-                        .orElse(0),
+                gapWatts(counted.with(hindsight(proof))).orElse(0),
                 gapWatts(withSilent.past.with(withSilent.ahead)).orElse(0));
     }
 

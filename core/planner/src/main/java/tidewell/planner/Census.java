@@ -77,11 +77,14 @@ final class Census {
             double unitJoules = watts > 0 ? unit.charge.joules(sign) : 0;
             usableWatts += watts;
             double awakeWatts = reachedWatts(unit, watts);
-            double reachedWatts = unit.maySleepUnseen(nowSeconds) ? 0 : awakeWatts;
+            boolean sleeps = Leeway.isLong(unit.wakeSeconds(Double.POSITIVE_INFINITY));
+            boolean untested = unit.maySleepUnseen(nowSeconds)
+                    || unit.mayRestUnseen(sign)
+                    || (sleeps && !unit.delivery.hasCarriedLoad());
+            double reachedWatts = untested ? 0 : awakeWatts;
             untestedWatts += awakeWatts - reachedWatts;
             inTimeWatts += reachedWatts;
-            sleepersSquares +=
-                    Leeway.isLong(unit.wakeSeconds(Double.POSITIVE_INFINITY)) ? reachedWatts * reachedWatts : 0;
+            sleepersSquares += sleeps ? reachedWatts * reachedWatts : 0;
             double sellableWatts = SELLABLE_SHARE * reachedWatts;
             joules += unitJoules;
             now.add(unit.maker.number, watts, dropoutChance);

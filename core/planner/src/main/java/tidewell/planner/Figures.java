@@ -114,7 +114,7 @@ public record Figures(
      * @param reserveWatts headroom beyond the target in force
      * @param lastingWatts the firm power that the energy sustains for {@link #COVER_MINUTES}
      * @param inTimeWatts how far the answering units get from rest within the deadline
-     * @param untestedWatts how much further they get if idle ones that may be asleep are not
+     * @param untestedWatts how much further they get if those that may prove to sleep, rest or be slow do not
      * @param withheld by the lowest limits of the next {@link #COVER_MINUTES}
      */
     public record Direction(

@@ -26,7 +26,9 @@ record LiveDelivery(double watts, double doubtWatts) {
         DoubleSummaryStatistics had = prover.countedLately(nowSeconds, TRAILS_SECONDS);
         double gapWatts = Math.clamp(
                 Math.clamp(readWatts, had.getMin(), had.getMax()) - readWatts,
-                -count.mayHaveFallenWatts(), count.mayHaveRisenWatts());
-        return new LiveDelivery(readWatts + gapWatts - Math.clamp(gapWatts, -slackWatts, slackWatts), Math.abs(gapWatts));
+                -count.mayHaveFallenWatts(),
+                count.mayHaveRisenWatts());
+        return new LiveDelivery(
+                readWatts + gapWatts - Math.clamp(gapWatts, -slackWatts, slackWatts), Math.abs(gapWatts));
     }
 }

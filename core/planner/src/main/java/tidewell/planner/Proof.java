@@ -142,7 +142,8 @@ public final class Proof {
                 ? new Proof(startMillis + leastMillis, columns(), readMillis + leastMillis)
                 : new Proof(
                         startMillis + mostMillis,
-                        worst(startMillis, endMillis() - (mostMillis - leastMillis), mostMillis - leastMillis), readMillis + leastMillis);
+                        worst(startMillis, endMillis() - (mostMillis - leastMillis), mostMillis - leastMillis),
+                        readMillis + leastMillis);
     }
 
     /** The proof of both groups of units together, for the time that both cover. */

@@ -1,8 +1,10 @@
 package tidewell.lab;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.lang.reflect.Proxy;
 import java.util.function.DoubleUnaryOperator;
 import tidewell.planner.Planner;
+import tidewell.protocol.ReportRow;
 import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
 
@@ -28,11 +30,17 @@ enum Agents {
         Planner planner = Planner.create();
         return (Planner) Proxy.newProxyInstance(
                 Planner.class.getClassLoader(), new Class<?>[] {Planner.class}, (_, method, arguments) -> {
-                    if (arguments != null && arguments[0] instanceof Report report) {
-                        arguments[0] = told(report);
+                    if (arguments != null && arguments[0] instanceof ReportRow row) {
+                        arguments[0] = told(row);
                     }
                     return method.invoke(planner, arguments);
                 });
+    }
+
+    private ReportRow told(ReportRow row) throws InvalidProtocolBufferException, ReflectiveOperationException {
+        ReportRow told = ReportRow.of(told(Report.parseFrom(Capture.encode(row))));
+        told.setHeldUpMillis(row.heldUpMillis());
+        return told;
     }
 
     private Report told(Report report) {

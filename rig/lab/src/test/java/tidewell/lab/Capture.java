@@ -82,7 +82,7 @@ final class Capture implements InvocationHandler {
         planner.learn(0, 0, ByteString.EMPTY, 0);
     }
 
-    private static byte[] encode(ReportRow row) throws ReflectiveOperationException {
+    static byte[] encode(ReportRow row) throws ReflectiveOperationException {
         Report.Builder report = Report.newBuilder().addAllRecords(row.toRecords());
         if (row.hasOpenRecord()) {
             report.setOpenRecord(row.getOpenRecord().toRecord());

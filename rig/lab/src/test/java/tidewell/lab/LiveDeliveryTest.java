@@ -1,14 +1,13 @@
 package tidewell.lab;
 
-import java.util.function.LongToDoubleFunction;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongToDoubleFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Figures;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 class LiveDeliveryTest {
@@ -67,10 +66,22 @@ class LiveDeliveryTest {
     @Test
     void withNoMarkItIsWithinABandOfSuchAPower() {
         ManySeeds.upTo(6).allPass(seed -> {
-            var run = Hearing.of("seed: " + seed + ", units: 600, hardware: real, duration_s: 100", seconds -> seconds < 50 ? 1 : 0.1);
+            var run = Hearing.of(
+                    "seed: " + seed + ", units: 600, hardware: real, duration_s: 100",
+                    seconds -> seconds < 50 ? 1 : 0.1);
             var shown = new TreeMap<Long, Figures>();
-            LongStream.range(12, 98).map(second -> second * 1_000).forEach(at -> run.at(at,
-                    () -> shown.put(at, run.trial.coordinator().replica.status().orElseThrow().figures())));
+            LongStream.range(12, 98)
+                    .map(second -> second * 1_000)
+                    .forEach(at -> run.at(
+                            at,
+                            () -> shown.put(
+                                    at,
+                                    run.trial
+                                            .coordinator()
+                                            .replica
+                                            .status()
+                                            .orElseThrow()
+                                            .figures())));
             run.trial.runPastTheLastTarget(0);
             LongToDoubleFunction bandKw = at -> run.bandKw((int) ((at - 1) / 2_000));
             shown.entrySet().removeIf(each -> each.getValue().mayLack(1e3 * bandKw.applyAsDouble(each.getKey())));

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Figures;
-import tidewell.testkit.ExpectedToFail;
 
 /** Power is offered only as far as charge and evidence bear it out. */
 class OfferedPowerTest {
@@ -48,7 +47,6 @@ class OfferedPowerTest {
     }
 
     @Test
-    @ExpectedToFail("N47")
     void aReversalThatNoUnitHasShownIsNotOfferedInTime() {
         Hearing run = Hearing.of(
                 "units: 60, duration_s: 76, columns: {sim_house_kw: 0.5, sim_reverse_ms: 20000}",
@@ -57,5 +55,15 @@ class OfferedPowerTest {
 
         assertThat(offeredKw)
                 .isLessThan(2 * Math.abs(run.kw(70_000, 74_000).min().orElseThrow()));
+    }
+
+    @Test
+    void oneThatTheirLikeHaveShownIs() {
+        Hearing run = Hearing.of(
+                "units: 60, duration_s: 76, columns: {sim_house_kw: 0.5}",
+                seconds -> seconds > 30 && seconds < 40 ? -0.5 : 0.2);
+
+        assertThat(figuresAt(69_900, run).down().inTimeWatts())
+                .isGreaterThan(run.pool.pool().soldWatts());
     }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.checker.AlarmScore;
 import tidewell.testkit.ExpectedToFail;
 
@@ -25,6 +27,13 @@ class UnalarmedMissTest {
 
         assertThat(score.unalarmedMisses()).as("%s", score).isLessThanOrEqualTo(score.plainMisses() * 3 / 100);
         assertThat(score.falseAlarms()).as("%s", score).isLessThanOrEqualTo(score.soundTargets() * 6 / 100);
+    }
+
+    /** In each the estimate touches a target for a moment, and the next reports show that power was far from it. */
+    @ParameterizedTest
+    @ValueSource(ints = {169, 264, 316})
+    void alsoWhereCountersRefuteAnEstimateThatWasSure(int seed) {
+        assertThat(ofASignalThatJumps(40, seed).unalarmedMisses()).isZero();
     }
 
     @Test

@@ -1,6 +1,5 @@
 package tidewell.lab;
 
-import tidewell.planner.Planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.DoubleUnaryOperator;
@@ -10,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Figures;
+import tidewell.planner.Planner;
 import tidewell.protocol.log.Notice;
 import tidewell.testkit.ExpectedToFail;
 
@@ -120,7 +120,8 @@ class UnaskedPowerTest {
     @ParameterizedTest
     @ValueSource(strings = {"", ", {at_s: 30, do: silence, units: {maker: m1}}"})
     void soItIsThroughASplit(String silence) {
-        String keys = "units: 200, duration_s: 150, events: [{at_s: 25, do: inverter_lost, units: {maker: m1}}" + silence + "]";
+        String keys = "units: 200, duration_s: 150, events: [{at_s: 25, do: inverter_lost, units: {maker: m1}}"
+                + silence + "]";
         PoolCase pool = Hearing.withTargets(Hearing.pool(keys), seconds -> seconds < 30 ? 0.9 : 0.2)
                 .with(Sharding.of(2, 3, 40));
 
@@ -152,6 +153,15 @@ class UnaskedPowerTest {
     void noTargetIsMetBeforeLateMetersCouldShowPowerOfAUnitsOwn() {
         String keys =
                 "columns: {sim_meter_ms: 1000, meter_lag_ms: 4000}, events: [{at_s: 29.5, do: own_power, to_pct: -80, units: {share: 0.1}}]";
+        assertThat(run(keys, _ -> 0).falseMet()).as("false met").isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("N49")
+    void norWhileTheUnitsThatBeginToGiveItAreSilent() {
+        String keys =
+                "events: [{at_s: 20, do: silence, units: {maker: m1}}, {at_s: 40, do: own_power, to_pct: -80, units: {maker: m1}}]";
+
         assertThat(run(keys, _ -> 0).falseMet()).as("false met").isEmpty();
     }
 

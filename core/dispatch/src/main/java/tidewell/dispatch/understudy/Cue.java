@@ -1,8 +1,7 @@
 package tidewell.dispatch.understudy;
 
-import java.util.Map;
-import tidewell.protocol.log.UnreadUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import tidewell.planner.Planner;
@@ -10,6 +9,7 @@ import tidewell.protocol.Aim;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
+import tidewell.protocol.log.UnreadUnit;
 
 /** Something that a planner is told, other than a report. They differ in what must outlast them. */
 sealed interface Cue {

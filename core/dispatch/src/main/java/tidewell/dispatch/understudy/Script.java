@@ -1,12 +1,12 @@
 package tidewell.dispatch.understudy;
 
-import java.util.Map;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tidewell.protocol.Stamp;
@@ -147,8 +147,8 @@ final class Script {
                     settings, List.copyOf(units.subList(from, Math.min(units.size(), from + ENROLLED_AT_ONCE)))));
         }
         if (!unread.bySlot().isEmpty()) {
- gist.add(unread);
-}
+            gist.add(unread);
+        }
         long unknownUntilMillis = forgottenMillis != NEVER ? forgottenMillis : firstHeardMillis;
         if (unknownUntilMillis != NEVER) {
             gist.add(new Cue.Missed(planner -> planner.commandsMissed(unknownUntilMillis)));

@@ -1,7 +1,5 @@
 package tidewell.dispatch.understudy;
 
-import tidewell.protocol.log.UnreadChanges;
-import tidewell.protocol.log.UnreadUnit;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +21,8 @@ import tidewell.protocol.ReportRow;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
+import tidewell.protocol.log.UnreadChanges;
+import tidewell.protocol.log.UnreadUnit;
 
 /**
  * Stands in a planner's place. On a follower it only keeps what it is told, and answers no question. When its replica comes

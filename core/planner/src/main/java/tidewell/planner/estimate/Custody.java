@@ -1,7 +1,7 @@
 package tidewell.planner.estimate;
 
-import java.util.function.IntFunction;
 import java.util.List;
+import java.util.function.IntFunction;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
@@ -22,7 +22,8 @@ public enum Custody {
         List<Shard> taking = Shards.heirsOf(log).stream()
                 .filter(heir -> heir.getStage() != Shard.Stage.WAITING && heir.getStage() != Shard.Stage.OWNING)
                 .toList();
-        return slot -> taking.stream().anyMatch(heir -> Shards.owns(heir, Shards.poolSlot(own, slot))) ? LEAVING : SETTLED;
+        return slot ->
+                taking.stream().anyMatch(heir -> Shards.owns(heir, Shards.poolSlot(own, slot))) ? LEAVING : SETTLED;
     }
 
     public static boolean isSameUnder(PoolSettings log, PoolSettings other) {

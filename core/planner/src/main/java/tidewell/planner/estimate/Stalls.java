@@ -24,6 +24,8 @@ final class Stalls {
 
     static final double IDLE_WATTS = 20;
 
+    /** The slowest meters have shown a reversal by then, if there was no rest in it. */
+    private static final double QUICK_REVERSAL_SECONDS = 6;
     /** A meter shows a start about this much after it. */
     private static final double SHOWS_SECONDS = 0.3;
 
@@ -385,6 +387,11 @@ final class Stalls {
     /** It has been idle, and its like have shown neither that they sleep nor that they do not. */
     boolean maySleepUnseen(double atSeconds) {
         return isUntried(atSeconds) && !kind.isAwake(atSeconds);
+    }
+
+    /** It is not known to rest before a change of sign, but nor have its like shown that they do not. */
+    boolean mayRestUnseen() {
+        return restSeconds == 0 && rest.most() > QUICK_REVERSAL_SECONDS;
     }
 
     private boolean isUntried(double atSeconds) {

@@ -1,12 +1,12 @@
 package tidewell.planner.estimate;
 
-import org.jspecify.annotations.Nullable;
-import tidewell.protocol.log.UnreadUnit;
 import static tidewell.planner.estimate.Tuning.LONGEST_STILL_SECONDS;
 import static tidewell.planner.estimate.Tuning.NOISE_DEVIATIONS;
 import static tidewell.planner.estimate.Tuning.WILD_SHARE;
 
+import org.jspecify.annotations.Nullable;
 import tidewell.protocol.ReportRow;
+import tidewell.protocol.log.UnreadUnit;
 
 /**
  * The power that one unit gives, or may give, whatever it is told: a standby draw, a reading that no command explains, or a
@@ -251,7 +251,8 @@ public final class Unasked {
     }
 
     /** What the log should have of it. That is nothing while its next report would tell a successor as much. */
-    @Nullable UnreadUnit toLog(double listenedSeconds) {
+    @Nullable
+    UnreadUnit toLog(double listenedSeconds) {
         boolean shows = !unread && unit.meter.health() == Meter.Health.SOUND && unit.isAnswering(listenedSeconds);
         if (!isInDoubt() || shows || !(isCounted() || custody == Custody.ARRIVING)) {
             return null;

@@ -1,7 +1,7 @@
 package tidewell.planner.proof;
 
-import java.util.DoubleSummaryStatistics;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import tidewell.planner.Proof;
 import tidewell.planner.control.UnitTable;
 import tidewell.planner.estimate.Evidence;
@@ -55,6 +55,7 @@ public final class Prover {
         advanceTo(nowSeconds);
         table.tails.bringUpToDate();
         double[] watts = counted.take(table.tails, table.rows());
-        return Arrays.stream(watts, watts.length - (int) (seconds / Ticks.SECONDS), watts.length).summaryStatistics();
+        return Arrays.stream(watts, watts.length - (int) (seconds / Ticks.SECONDS), watts.length)
+                .summaryStatistics();
     }
 }

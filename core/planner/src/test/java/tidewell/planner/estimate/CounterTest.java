@@ -74,8 +74,12 @@ class CounterTest {
 
     private boolean showsTheEndAfter(boolean fromReadings, int... countedWatts) {
         for (int watts : countedWatts) {
-            var record = DeliveryRecord.newBuilder().setEpoch(++reports).setInForceMs(500).setDeliveredW(watts);
-            var report = Report.newBuilder().setRecordsFromReadings(fromReadings).setOpenRecord(record);
+            var record = DeliveryRecord.newBuilder()
+                    .setEpoch(++reports)
+                    .setInForceMs(500)
+                    .setDeliveredW(watts);
+            var report =
+                    Report.newBuilder().setRecordsFromReadings(fromReadings).setOpenRecord(record);
             counter.read(ReportRow.of(report.build()), 0.5, 0, 0, 5_000);
         }
         return counter.showsEndOf(2_000);
@@ -83,9 +87,13 @@ class CounterTest {
 
     @Test
     void onlyOneThatStillMovesShowsTheEndOfALoad() {
-        assertThat(showsTheEndAfter(false, 2_000, 2_000, 2_000)).as("the load goes on").isFalse();
+        assertThat(showsTheEndAfter(false, 2_000, 2_000, 2_000))
+                .as("the load goes on")
+                .isFalse();
         assertThat(showsTheEndAfter(false, 2_000, 30, 0, 0, 0)).as("it freezes").isFalse();
-        assertThat(showsTheEndAfter(true, 2_000, 30, -20, 10)).as("it is made of readings").isFalse();
+        assertThat(showsTheEndAfter(true, 2_000, 30, -20, 10))
+                .as("it is made of readings")
+                .isFalse();
         assertThat(showsTheEndAfter(false, 2_000, 30, -20)).isTrue();
         assertThat(counter.showsEndOf(40)).as("of a load within the noise").isFalse();
     }
