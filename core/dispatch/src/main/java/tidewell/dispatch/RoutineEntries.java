@@ -72,7 +72,10 @@ final class RoutineEntries {
             recordsDueMillis = nowMillis + RECORDS_EVERY_MILLIS;
             records.drainOne(deliveries -> proposer.propose(Entry.newBuilder().setDeliveries(deliveries)));
         }
-        if (proposer.idle(Entry.KindCase.UNREAD) && nowMillis >= unreadDueMillis && estimating.isReady()) {
+        if (proposer.idle(Entry.KindCase.UNREAD)
+                && nowMillis >= unreadDueMillis
+                && estimating.isReady()
+                && state.roster().defined()) {
             unreadDueMillis = nowMillis + UNREAD_EVERY_MILLIS;
             planner.unreadChanges(nowMillis)
                     .ifPresent(changes -> proposer.propose(Entry.newBuilder().setUnread(changes)));
