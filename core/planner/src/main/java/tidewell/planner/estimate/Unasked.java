@@ -225,16 +225,17 @@ public final class Unasked {
         return resting ? restVariance : 0;
     }
 
-    /** Says whether that is a change. */
+    /** Says whether that changes what it may give. */
     public boolean passTo(Custody next) {
-        boolean changes = next != custody;
+        boolean changes = next != custody && isInDoubt();
         custody = next;
         return changes;
     }
 
     /** Of those that leave, a suspended unit differs from a retired one only by what the log has kept of it. */
     private boolean isCounted() {
-        return !unit.isRetired() || (custody == Custody.LEAVING && (unit.isHandedOver() || logged != null));
+        return !unit.isRetired()
+                || (custody == Custody.LEAVING && isInDoubt() && (unit.isHandedOver() || logged != null));
     }
 
     boolean isInDoubt() {
