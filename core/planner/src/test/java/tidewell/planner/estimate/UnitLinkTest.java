@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.unit.Report;
@@ -108,5 +110,23 @@ class UnitLinkTest {
         for (int i = 19; i < sentMillis.size(); i++) {
             assertThat(sentMillis.get(i) - sentMillis.get(i - 19)).isGreaterThan(10_000);
         }
+    }
+
+    @Test
+    void aSilenceAmongUnitsThatReportSeldomIsNotOneOfAll() {
+        var delays = new CommandDelays();
+        var seldom = new UnitLink(delays);
+        IntConsumer reportAt = seconds -> seldom.heard(
+                ReportRow.of(Report.newBuilder()
+                        .setBootId(7)
+                        .setClockMs(seconds * 1_000L)
+                        .setPeriodMs(10_000)
+                        .build()),
+                seconds);
+
+        IntStream.of(0, 10, 20, 30).forEach(reportAt);
+        assertThat(delays.allWereSilentAfter(5)).isFalse();
+        reportAt.accept(50);
+        assertThat(delays.allWereSilentAfter(5)).isTrue();
     }
 }
