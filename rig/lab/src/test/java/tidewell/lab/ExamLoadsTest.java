@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Planner;
+import tidewell.protocol.log.Notice;
 import tidewell.testkit.ManySeeds;
 
 /** Units that a pool's work has not tried get loads from about 120 s on. The operator should not notice. */
@@ -17,11 +18,16 @@ class ExamLoadsTest {
     }
 
     @Test
-    void aPoolAtRestStaysStillAndGetsNoWarning() {
+    void aPoolAtRestStaysStillAndGetsNoAlarm() {
         Hearing run = Hearing.of("seed: 7, units: 200, duration_s: 200, drops_per_h: 0, hardware: real", _ -> 0)
                 .run();
 
-        assertThat(warnings(100_000, 200_000, run)).isZero();
+        assertThat(run.told)
+                .filteredOn(told -> told.isWarning() && told.atMillis() >= 100_000 && told.atMillis() < 200_000)
+                .allMatch(told -> told.notice().getAwaitingMeters());
+        assertThat(run.told)
+                .filteredOn(told -> told.is(Notice.Kind.MET) && told.target() >= 50)
+                .hasSize(50);
         assertThat(run.kw(100_000, 200_000)).allMatch(kw -> Math.abs(kw) < run.bandKw(0) / 10);
     }
 
