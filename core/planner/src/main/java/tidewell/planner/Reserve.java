@@ -1,34 +1,81 @@
 package tidewell.planner;
 
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /** Firm power: what is left of some units' power after losing the worst failure domain, and random dropouts. */
 final class Reserve {
-    /** Random dropouts take more than this many deviations one time in a thousand. */
+    /** A normal loss takes more than this many deviations one time in a thousand. */
     private static final double DEVIATIONS = 3.09;
 
-    private final double[] meanWatts;
-    private final double[] variance;
+    /** Sums over units: the power that is expected to be left, and the second and third cumulants of what drops out. */
+    private static final class Dropouts {
+        double meanWatts;
+        double variance;
+        double skew;
 
-    Reserve(int domains) {
-        meanWatts = new double[domains];
-        variance = new double[domains];
+        void add(int times, double watts, double chance) {
+            double unitVariance = chance * (1 - chance) * watts * watts;
+            meanWatts += times * (1 - chance) * watts;
+            variance += times * unitVariance;
+            skew += times * unitVariance * (1 - 2 * chance) * watts;
+        }
+
+        void add(int times, Dropouts other) {
+            meanWatts += times * other.meanWatts;
+            variance += times * other.variance;
+            skew += times * other.skew;
+        }
+
+        /** Rare losses have a longer tail than a normal curve. The second term is Cornish and Fisher's for that. */
+        double firmWatts() {
+            return variance < 1
+                    ? meanWatts
+                    : meanWatts
+                            - DEVIATIONS * Math.sqrt(variance)
+                            - (DEVIATIONS * DEVIATIONS - 1) / 6 * skew / variance;
+        }
+    }
+
+    private final Dropouts[] domains;
+    // Of each domain's largest unit that may drop out.
+    private final double[] largestWatts;
+    private final double[] largestChance;
+
+    Reserve(int count) {
+        domains = new Dropouts[count];
+        Arrays.setAll(domains, _ -> new Dropouts());
+        largestWatts = new double[count];
+        largestChance = new double[count];
     }
 
     void add(int domain, double watts, double dropoutChance) {
-        meanWatts[domain] += (1 - dropoutChance) * watts;
-        variance[domain] += dropoutChance * (1 - dropoutChance) * watts * watts;
+        domains[domain].add(1, watts, dropoutChance);
+        if (dropoutChance > 0 && watts > largestWatts[domain]) {
+            largestWatts[domain] = watts;
+            largestChance[domain] = dropoutChance;
+        }
     }
 
     long firmWatts() {
-        double allWatts = 0;
-        double allVariance = 0;
-        for (int domain = 0; domain < meanWatts.length; domain++) {
-            allWatts += meanWatts[domain];
-            allVariance += variance[domain];
-        }
-        double firmWatts = allWatts;
-        for (int lost = 0; lost < meanWatts.length; lost++) {
-            double deviationWatts = Math.sqrt(Math.max(0, allVariance - variance[lost]));
-            firmWatts = Math.min(firmWatts, allWatts - meanWatts[lost] - DEVIATIONS * deviationWatts);
+        var all = new Dropouts();
+        Arrays.stream(domains).forEach(domain -> all.add(1, domain));
+        List<Integer> byLargest = IntStream.range(0, domains.length)
+                .boxed()
+                .sorted(Comparator.comparingDouble(domain -> -largestWatts[domain]))
+                .toList();
+        double firmWatts = domains.length < 2 ? 0 : all.meanWatts;
+        for (int lost = 0; lost < domains.length && firmWatts > 0; lost++) {
+            var rest = new Dropouts();
+            rest.add(1, all);
+            rest.add(-1, domains[lost]);
+            double withLargestWatts = rest.firmWatts();
+            // One unit that outweighs all others can take no more than its own power, so it may be written off instead.
+            int largest = byLargest.get(byLargest.getFirst() == lost ? 1 : 0);
+            rest.add(-1, largestWatts[largest], largestChance[largest]);
+            firmWatts = Math.min(firmWatts, Math.max(withLargestWatts, rest.firmWatts()));
         }
         return (long) Math.max(0, firmWatts);
     }

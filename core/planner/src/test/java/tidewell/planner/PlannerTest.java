@@ -281,12 +281,12 @@ class PlannerTest {
 
         assertThat(up.usableWatts()).isEqualTo(200_000);
         assertThat(up.reserveWatts()).isEqualTo(40_000);
-        assertThat(up.firmWatts()).isCloseTo(140_080, within(10L));
+        assertThat(up.firmWatts()).isCloseTo(133_100, within(10L));
         assertThat(up.lastingWatts()).isEqualTo(up.firmWatts());
         assertThat(up.sellableQuarterHourWatts())
                 .isCloseTo(up.firmWatts() * up.inTimeWatts() * 97 / 100 / up.usableWatts(), within(10L));
         // Each unit can give 4.75 kWh, so a little under 1.2 kW for four hours.
-        assertThat(up.sellableFourHoursWatts()).isCloseTo(33_270, within(30L));
+        assertThat(up.sellableFourHoursWatts()).isCloseTo(31_600, within(30L));
     }
 
     @Test
