@@ -1,6 +1,5 @@
 package tidewell.lab;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.lang.reflect.Proxy;
 import java.util.function.DoubleUnaryOperator;
 import tidewell.planner.Planner;
@@ -37,8 +36,8 @@ enum Agents {
                 });
     }
 
-    private ReportRow told(ReportRow row) throws InvalidProtocolBufferException, ReflectiveOperationException {
-        ReportRow told = ReportRow.of(told(Report.parseFrom(Capture.encode(row))));
+    private ReportRow told(ReportRow row) throws ReflectiveOperationException {
+        ReportRow told = ReportRow.of(told(Capture.report(row)));
         told.setHeldUpMillis(row.heldUpMillis());
         return told;
     }

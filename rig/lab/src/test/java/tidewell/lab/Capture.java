@@ -82,7 +82,7 @@ final class Capture implements InvocationHandler {
         planner.learn(0, 0, ByteString.EMPTY, 0);
     }
 
-    static byte[] encode(ReportRow row) throws ReflectiveOperationException {
+    static Report report(ReportRow row) throws ReflectiveOperationException {
         Report.Builder report = Report.newBuilder().addAllRecords(row.toRecords());
         if (row.hasOpenRecord()) {
             report.setOpenRecord(row.getOpenRecord().toRecord());
@@ -92,7 +92,11 @@ final class Capture implements InvocationHandler {
                 report.setField(field.descriptor, field.get.invoke(row));
             }
         }
-        byte[] bytes = report.build().toByteArray();
+        return report.build();
+    }
+
+    private static byte[] encode(ReportRow row) throws ReflectiveOperationException {
+        byte[] bytes = report(row).toByteArray();
         return Arrays.copyOf(bytes, bytes.length + ReportRows.PADDING_BYTES);
     }
 
