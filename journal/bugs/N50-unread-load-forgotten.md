@@ -12,6 +12,6 @@ A giving log answers for a unit until its heir owns it (`Custody`). The heir has
 **Cost.** A new kind of log entry. A restart no longer ends such an alarm.
 
 **Left.** A fault within half a second of the loss of all nodes is not logged. An heir whose parent has no leader throughout the handover gets no lessons.
-In both cases the unit is in doubt by its nameplate if it reports, and unknown if it never does again. A restore from a backup is the same.
+In both cases the unit is in doubt by its nameplate if it reports, and unknown if it never does again. A restore from a backup is the same. A silent unit's last reading is not logged if it is within 2% of its nameplate.
 
 **Tests.** `UnaskedPowerTest.anUnreadLoadIsKnownAfterARestartOfAllNodes` and `soItIsThroughASplit`, `UnreadUnitsTest`.

@@ -255,10 +255,11 @@ public final class Unasked {
     @Nullable
     UnreadUnit toLog(double listenedSeconds) {
         boolean shows = !unread && unit.meter.health() == Meter.Health.SOUND && unit.isAnswering(listenedSeconds);
-        if (!isInDoubt() || shows || !(isCounted() || custody == Custody.ARRIVING)) {
+        double slackWatts = 1 + LOGGED_SLACK * unit.nameplateWatts;
+        boolean mayBeNoise = !unread && mostWatts - leastWatts <= slackWatts + unit.register.stepWatts();
+        if (!isInDoubt() || shows || mayBeNoise || !(isCounted() || custody == Custody.ARRIVING)) {
             return null;
         }
-        double slackWatts = 1 + LOGGED_SLACK * unit.nameplateWatts;
         boolean stands = logged != null
                 && logged.getNoReading() == unread
                 && Math.min(leastWatts - logged.getLeastW(), logged.getMostW() - mostWatts) >= 0
