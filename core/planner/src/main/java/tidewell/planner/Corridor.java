@@ -22,6 +22,9 @@ final class Corridor {
     private final Targets targets = new Targets();
     private final List<Replaced> replaced = new ArrayList<>();
     private PoolSettings settings = PoolSettings.getDefaultInstance();
+    /** Until then power may still be on its way from rest. */
+    private long firstDeadlineMillis;
+
     private long nowMillis = Long.MIN_VALUE / 2;
 
     /** Returns it as a target. */
@@ -29,6 +32,7 @@ final class Corridor {
         if (!targets.isEmpty() && targets.newest().epoch == epoch) {
             replaced.add(new Replaced(targets.newest(), nowMillis + pool.getDeadlineMs()));
         }
+        firstDeadlineMillis = targets.isEmpty() ? dueMillis + pool.getDeadlineMs() : firstDeadlineMillis;
         replaced.removeIf(former -> former.untilMillis < nowMillis);
         targets.add(epoch, aim, pool, dueMillis / 1e3, (dueMillis + pool.getDeadlineMs()) / 1e3);
         return targets.newest();
@@ -64,6 +68,9 @@ final class Corridor {
         for (Replaced former : replaced) {
             watts = Math.max(
                     watts, former.untilMillis > atMillis ? sign * former.aim.watts + former.aim.bandWatts : watts);
+        }
+        if (atMillis < firstDeadlineMillis) {
+            watts = Math.max(watts, Pools.bandWatts(settings, 0));
         }
         if (isWindingDown()) {
             long lastWatts = Math.round(Math.max(0, sign * targets.firstWatts()));

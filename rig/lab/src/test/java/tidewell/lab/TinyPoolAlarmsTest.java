@@ -3,6 +3,7 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import tidewell.testkit.ManySeeds;
 
 /** One unit that the estimate has wrong can be many bands of a pool of a dozen. */
 class TinyPoolAlarmsTest {
@@ -21,5 +22,16 @@ class TinyPoolAlarmsTest {
         assertThat(tally.silentMisses()).isZero();
         assertThat(tally.unalarmedMisses()).as("of %d misses", tally.misses()).isLessThanOrEqualTo(3);
         assertThat(tally.falseAlarmPercent()).isLessThan(10);
+    }
+
+    @Test
+    void theTimeBeforeAPoolsFirstTargetRaisesNone() {
+        ManySeeds.upTo(20)
+                .allPass(seed -> assertThat(
+                                Hearing.of("seed: " + seed + ", units: 300, duration_s: 6, hardware: real", _ -> 0.3)
+                                        .run()
+                                        .told)
+                        .filteredOn(told -> told.isWarning() && told.atMillis() < 3_500)
+                        .allMatch(told -> told.notice().getAwaitingMeters()));
     }
 }
