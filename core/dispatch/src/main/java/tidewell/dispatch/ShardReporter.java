@@ -16,6 +16,7 @@ import tidewell.dispatch.wire.ShardNews;
 import tidewell.dispatch.wire.ShardStatus;
 import tidewell.dispatch.wire.Start;
 import tidewell.dispatch.wire.Sums;
+import tidewell.planner.Aggregate;
 import tidewell.planner.Planner;
 import tidewell.planner.Proof;
 import tidewell.protocol.Aim;
@@ -200,8 +201,7 @@ final class ShardReporter {
             return;
         }
         if (isUnused()) {
-            proof = Proof.atRest(nowMillis - AT_REST_TICKS * Proof.TICK_MILLIS, AT_REST_TICKS)
-                    .with(planner.aggregate(nowMillis).stray());
+            proof = Proof.atRest(nowMillis - AT_REST_TICKS * Proof.TICK_MILLIS, AT_REST_TICKS);
         } else if (nowMillis >= provingUntilMillis) {
             proof = Proof.NONE;
         } else if (deadlineNear || nowMillis >= provedMillis + PROOF_AFTER_MILLIS) {
@@ -210,7 +210,9 @@ final class ShardReporter {
             proof = newer.ticks() > 0 ? newer : proof;
             provedMillis = newer.ticks() > 0 ? nowMillis : provedMillis;
         }
-        Sums.Builder sums = Aggregates.of(planner.aggregate(nowMillis), proof);
+        Aggregate aggregate = planner.aggregate(nowMillis);
+        proof = isUnused() ? proof.with(aggregate.stray()) : proof;
+        Sums.Builder sums = Aggregates.of(aggregate, proof);
         var news = ShardNews.newBuilder()
                 .setSums(sums.setWantedFenceMs(Math.max(sums.getWantedFenceMs(), wantedGrantMillis))
                         .setLingeringW(Aggregates.lingeringWatts(planner))

@@ -121,7 +121,7 @@ final class TrialPlanner implements Planner {
         }
         if (run == null || trialFromSecond != settings.getTrial().getFromS()) {
             trialFromSecond = settings.getTrial().getFromS();
-            run = new TrialRun(new Understudy(Planner::create, checkpoint, clock));
+            run = new TrialRun(new Understudy(Planner::createForTrial, checkpoint, clock));
             run.enrol(settings, tested.stream().mapToObj(roster::unit).toList());
             if (poolHasPlanner) {
                 run.planner.learn(

@@ -160,7 +160,13 @@ final class Census {
         return atSeconds < nowSeconds + GOOD_SECONDS && count.isLike(counted);
     }
 
-    Figures figures(Headcount count, LiveDelivery live, double heldWatts, double uncoveredWatts, double targetWatts) {
+    Figures figures(
+            Headcount count,
+            double deliveredWatts,
+            double doubtWatts,
+            double heldWatts,
+            double uncoveredWatts,
+            double targetWatts) {
         List<Figures.Maker> byMaker = makers.stream()
                 .map(maker -> new Figures.Maker(
                         maker.name,
@@ -173,7 +179,7 @@ final class Census {
                         .mapToInt(maker -> maker.answering() + maker.silent())
                         .sum(),
                 byMaker.stream().mapToInt(Figures.Maker::answering).sum(),
-                Math.round(live.watts()),
+                Math.round(deliveredWatts),
                 Math.round(count.baselineWatts()),
                 // The survey may be older than the count, and presumes what a unit will give later.
                 Math.round(
@@ -186,7 +192,7 @@ final class Census {
                 diagnosis.suspects(),
                 Math.round(uncoveredWatts),
                 count.unread(),
-                Math.round(count.unreadWatts() + live.doubtWatts()));
+                Math.round(count.unreadWatts() + doubtWatts));
     }
 
     private void add(TrackedUnit unit) {

@@ -10,7 +10,7 @@ import tidewell.planner.proof.Prover;
  *
  * @param doubtWatts how far that sum is from any power that the estimate has lately had
  */
-record LiveDelivery(double watts, double doubtWatts) {
+record LiveDelivery(double readWatts, double watts, double doubtWatts) {
     /** A late meter's lag, and its time between reports. */
     private static final double TRAILS_SECONDS = 8;
 
@@ -21,7 +21,7 @@ record LiveDelivery(double watts, double doubtWatts) {
         double readWatts = count.readWatts();
         double slackWatts = SLACK_BANDS * bandWatts;
         if (Math.max(count.mayHaveRisenWatts(), count.mayHaveFallenWatts()) <= slackWatts) {
-            return new LiveDelivery(readWatts, 0);
+            return new LiveDelivery(readWatts, readWatts, 0);
         }
         DoubleSummaryStatistics had = prover.countedLately(nowSeconds, TRAILS_SECONDS);
         double gapWatts = Math.clamp(
@@ -29,6 +29,6 @@ record LiveDelivery(double watts, double doubtWatts) {
                 -count.mayHaveFallenWatts(),
                 count.mayHaveRisenWatts());
         return new LiveDelivery(
-                readWatts + gapWatts - Math.clamp(gapWatts, -slackWatts, slackWatts), Math.abs(gapWatts));
+                readWatts, readWatts + gapWatts - Math.clamp(gapWatts, -slackWatts, slackWatts), Math.abs(gapWatts));
     }
 }
