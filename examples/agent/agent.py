@@ -349,7 +349,9 @@ class Journal:
             self.read_version_1()
         elif stored:
             self.read(stored)
-        self.rewrite()
+        # Records must be handed in from a full disk too. A first journal that cannot be made is a mistake.
+        with going_on("write the journal") if stored else contextlib.nullcontext():
+            self.rewrite()
 
     @classmethod
     def of_pool(cls, path: Path, pool: str) -> Journal:

@@ -297,5 +297,20 @@ class AgentTest(unittest.TestCase):
         self.assert_whole(agent.Journal.of_pool(path, "north"))
 
 
+class FullDisk(unittest.TestCase):
+    def test_an_agent_that_starts_on_one_has_its_records_and_waits_for_room(self) -> None:
+        with tempfile.TemporaryDirectory() as folder, mock.patch.object(agent, "warn"):
+            path = Path(folder) / "journal"
+            _, before = Bench().play(path, 6)
+            before.journal.await_note()
+            with mock.patch.object(agent.Journal, "write", side_effect=OSError("no space")):
+                unit = agent.Agent(Bench(), path, pool="north")
+            self.assertTrue(unit.journal.records)
+            self.assertEqual(list(unit.journal.records), list(before.journal.records))
+            self.assertFalse(unit.journal.sound)
+            unit.expire(agent.clock_ms())
+            self.assertTrue(unit.journal.sound)
+
+
 if __name__ == "__main__":
     unittest.main()
