@@ -17,6 +17,7 @@ enum Point {
 
     /** These three have the names of points of the 700 series. */
     OLD_W_MAX(121, 2, Type.UINT16, 22),
+    ECP_CONN(122, 4, Type.UINT16),
     OLD_W_MAX_LIM_PCT(123, 5, Type.UINT16, 23),
     OLD_W_MAX_LIM_ENA(123, 9, Type.UINT16),
 

@@ -10,6 +10,8 @@ import java.util.List;
 record WindowControls(Device device) implements Controls {
     static final int MODEL = 124;
 
+    private static final int DISCONNECTED = 0;
+    private static final int IDLE_WATTS = 100;
     private static final int NO_LIMIT = 0;
     private static final int BOTH_LIMITS = 3;
     private static final int FULL_PERCENT = 100;
@@ -35,7 +37,7 @@ record WindowControls(Device device) implements Controls {
 
     @Override
     public List<Integer> slowModels() {
-        return List.of(120, 121, 123);
+        return List.of(120, 121, 122, 123);
     }
 
     @Override
@@ -68,7 +70,13 @@ record WindowControls(Device device) implements Controls {
     public boolean isTakenBack() {
         return BATTERY_OUT.stream().anyMatch(state -> device.is(Point.CHA_ST, state))
                 || INVERTER_OUT.contains(
-                        (int) device.first(Point.ST, Point.FLOAT_ST).orElse(0));
+                        (int) device.first(Point.ST, Point.FLOAT_ST).orElse(0))
+                || feedsAnIsland();
+    }
+
+    /** One that gives nothing may have left the grid only to sleep, and a setpoint wakes it. */
+    private boolean feedsAnIsland() {
+        return device.is(Point.ECP_CONN, DISCONNECTED) && device.orNaN(acPower()) > IDLE_WATTS;
     }
 
     @Override

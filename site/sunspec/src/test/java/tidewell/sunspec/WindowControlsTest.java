@@ -41,6 +41,20 @@ class WindowControlsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"0, 2000, true", "1, 2000, false", "65535, 2000, false", "0, -300, false"})
+    void oneThatFeedsItsHouseWithoutTheGridIsWithdrawn(int connection, int watts, boolean withdrawn) {
+        int statusAt = device.addModel(122, 44);
+        device.put(statusAt + 4, 1);
+        Bench bench = ready(window);
+        bench.keep(watts, 4_000);
+        device.put(statusAt + 4, connection);
+        bench.pass(1_000);
+
+        assertThat(bench.report.getWithdrawn()).isEqualTo(withdrawn);
+        assertThat(bench.report.getDeliveredW() == 0).isEqualTo(withdrawn);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {101, 102, 103, 111, 112, 113})
     void itIsSteeredBothWaysAndGivenBack(int model) {
         var other = new ModelledWindow(model);
