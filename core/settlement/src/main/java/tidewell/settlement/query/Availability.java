@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidewell.protocol.Owners;
@@ -52,18 +52,18 @@ public final class Availability {
         }
 
         /** Baseline, charge, and the limits of discharge and charge, each if it was reported. */
-        public List<OptionalInt> values() {
-            int[] all = {
+        public List<OptionalLong> values() {
+            long[] all = {
                 call.getBaselineW(slot),
                 call.getChargePct(slot),
-                call.getDischargeLimitW(slot),
-                call.getChargeLimitW(slot)
+                Integer.toUnsignedLong(call.getDischargeLimitW(slot)),
+                Integer.toUnsignedLong(call.getChargeLimitW(slot))
             };
             boolean heard = state() == RollCall.State.AVAILABLE || state() == RollCall.State.WITHDRAWN;
             return IntStream.range(0, all.length)
                     .mapToObj(i -> heard && (call.getMissing(slot) >> i & 1) == 0
-                            ? OptionalInt.of(all[i])
-                            : OptionalInt.empty())
+                            ? OptionalLong.of(all[i])
+                            : OptionalLong.empty())
                     .toList();
         }
     }
