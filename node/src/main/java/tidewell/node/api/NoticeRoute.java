@@ -101,8 +101,10 @@ public final class NoticeRoute {
     private void listen(Source source, Request request, OutputStream out) throws IOException, InterruptedException {
         Optional<String> resume = request.header("Last-Event-ID");
         long seen = resume.map(source::place).orElseGet(() -> source.bulletin().numberBefore(FRESH_LISTENER_GETS));
-        Predicate<Posted> wanted =
-                posted -> request.identity().mayRead(posted.pool()) && (posted.isNews() || resume.isPresent());
+        long fromMicros =
+                resume.isPresent() ? Long.MIN_VALUE : source.bulletin().microsBefore(FRESH_LISTENER_GETS);
+        Predicate<Posted> wanted = posted -> request.identity().mayRead(posted.pool())
+                && (posted.isNews() || posted.notice().getRaisedUs() >= fromMicros);
         // An id with no data moves the listener's place, so that it has one before its first notice.
         write(out, "retry: 250\nid: " + source.idPrefix() + seen + "\n\n");
         long toldThrough = resume.isEmpty() ? seen : writeOnlyNewsAtFirst(source, wanted, seen, out);

@@ -36,6 +36,11 @@ public final class Bulletin {
         return awaited;
     }
 
+    /** The wall clock's time so long ago. */
+    public long microsBefore(Duration age) {
+        return clock.wallMicros() - TimeUnit.MICROSECONDS.convert(age);
+    }
+
     /** How many have been posted. */
     public synchronized long count() {
         return last;

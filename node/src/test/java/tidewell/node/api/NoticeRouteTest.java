@@ -8,9 +8,12 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.catalog.Placement;
@@ -32,6 +35,38 @@ class NoticeRouteTest {
         var shortfall = Notice.newBuilder().setKind(Notice.Kind.SHORT).setWatts(5_000);
         board.post("p", shortfall.setEpoch(1).setReplayed(true).build());
         board.post("p", shortfall.setEpoch(2).setReplayed(false).build());
+
+        listen(board, request -> request.header("Last-Event-ID", "earlier-7"), events -> {
+            assertThat(events.next()).contains("\"epoch\":2");
+            old.set(false);
+            assertThat(events.next()).contains("\"epoch\":1", "\"kw\":-5");
+        });
+    }
+
+    @Test
+    void aFreshListenerGetsWhatWasRaisedInItsTimeAndIsReadBackLater() throws Exception {
+        var time = new VirtualTime(0);
+        var board = new NoticeBoard(time, (_, _) -> {});
+        var shortfall = Notice.newBuilder().setKind(Notice.Kind.SHORT).setReplayed(true);
+        old.set(false);
+
+        listen(board, request -> request, events -> {
+            board.post(
+                    "p",
+                    shortfall
+                            .setEpoch(1)
+                            .setRaisedUs(time.wallMicros() - 60_000_000)
+                            .build());
+            board.post(
+                    "p",
+                    shortfall.setEpoch(2).setRaisedUs(time.wallMicros() + 1).build());
+            board.post("p", shortfall.setEpoch(3).setReplayed(false).build());
+            assertThat(events.next()).contains("\"epoch\":2");
+        });
+    }
+
+    private void listen(NoticeBoard board, UnaryOperator<HttpRequest.Builder> headers, Consumer<Iterator<String>> check)
+            throws Exception {
         var router = new Router();
         new NoticeRoute(board, this::pool, new EventStreams(() -> false), () -> true, old::get).mount(router);
 
@@ -41,15 +76,12 @@ class NoticeRouteTest {
                         .version(HttpClient.Version.HTTP_1_1)
                         .build();
                 var lines = http.send(
-                                HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port() + "/v1/notices"))
-                                        .header("Last-Event-ID", "earlier-7")
+                                headers.apply(HttpRequest.newBuilder(
+                                                URI.create("http://127.0.0.1:" + server.port() + "/v1/notices")))
                                         .build(),
                                 HttpResponse.BodyHandlers.ofLines())
                         .body()) {
-            var events = lines.filter(line -> line.startsWith("data:")).iterator();
-            assertThat(events.next()).contains("\"epoch\":2");
-            old.set(false);
-            assertThat(events.next()).contains("\"epoch\":1", "\"kw\":-5");
+            check.accept(lines.filter(line -> line.startsWith("data:")).iterator());
         }
     }
 
