@@ -88,7 +88,7 @@ class ChangedRightsTest {
     }
 
     @Test
-    void norDoNodesThatHaveAllLostTheTable() throws IOException {
+    void norDoNodesThatHaveAllLostTheTable() throws Exception {
         cluster.stop(0, 1, 2);
         for (int node = 0; node < 3; node++) {
             Files.delete(table(node));
@@ -96,6 +96,11 @@ class ChangedRightsTest {
         cluster.start(0, 1, 2);
 
         assertNobodyOn(0);
+        try (var own = new NodeClient(cluster.address(0), Credentials.load(pki.resolve("node-0")))) {
+            Eventually.holds(
+                    "the status says why",
+                    () -> own.get("/v1/status", JsonNode.class).toString().contains("has lost its identities.csv"));
+        }
     }
 
     private void assertNobodyOn(int node) {

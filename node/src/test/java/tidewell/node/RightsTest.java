@@ -108,6 +108,22 @@ class RightsTest {
         }
     }
 
+    @Test
+    void theDashboardShowsAViewerEveryPoolAndAnOperatorOnlyItsOwn() throws IOException {
+        for (Role role : List.of(Role.VIEWER, Role.OPERATOR)) {
+            assertThat(get(role, "/").text).contains("<html");
+        }
+        assertThat(get(Role.VIEWER, "/dashboard/overview?history_s=60").text).contains("\"up\"", "\"offtake\"");
+        assertThat(get(Role.OPERATOR, "/dashboard/overview?history_s=60").text)
+                .contains("\"up\"")
+                .doesNotContainPattern("\\bofftake\\b")
+                .doesNotContain("Brandt", "Mill Lane");
+        assertThat(get(Role.OPERATOR, "pools/offtake/epochs/1").status).isEqualTo(403);
+        for (Role role : List.of(Role.MAKER, Role.UNIT)) {
+            assertThat(get(role, "/dashboard/overview").status).isEqualTo(403);
+        }
+    }
+
     private static Credentials issue(Authority authority, Role role, String name) {
         Set<String> pools = role == Role.OPERATOR ? Set.of("up") : Set.of();
         return Credentials.load(authority.issue(new Identity(role, name, pools), List.of()));
@@ -123,7 +139,7 @@ class RightsTest {
 
     private Answer ask(Role role, String method, String path, String body) throws IOException {
         NodeClient client = client(role);
-        var response = client.send(client.request("/v1/" + path)
+        var response = client.send(client.request(path.startsWith("/") ? path : "/v1/" + path)
                 .header("Content-Type", Response.JSON)
                 .method(method, BodyPublishers.ofString(body))
                 .build());

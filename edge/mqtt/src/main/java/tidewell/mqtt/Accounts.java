@@ -3,6 +3,8 @@ package tidewell.mqtt;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import tidewell.web.ClientHeap;
+import tidewell.web.ClientHeap.Kind;
 import tidewell.web.identity.Identity;
 import tidewell.web.identity.Role;
 
@@ -27,7 +29,7 @@ final class Accounts {
     private synchronized boolean take(Identity client, long bytes) {
         // Without TLS all clients are one, and there is no other to leave room for.
         long leftForOthers = client.role() == Role.LOCAL ? 0 : bytesByClient.getOrDefault(client, 0L) + bytes;
-        if (freeBytes - bytes < leftForOthers) {
+        if (freeBytes - bytes < leftForOthers || !ClientHeap.OF_THE_PROCESS.hasRoom(Kind.KEPT_FOR_LINKS, bytes)) {
             return false;
         }
         add(client, bytes);
@@ -35,6 +37,7 @@ final class Accounts {
     }
 
     private synchronized void add(Identity client, long bytes) {
+        ClientHeap.OF_THE_PROCESS.add(Kind.KEPT_FOR_LINKS, bytes);
         freeBytes -= bytes;
         bytesByClient.merge(client, bytes, Long::sum);
         bytesByClient.remove(client, 0L);

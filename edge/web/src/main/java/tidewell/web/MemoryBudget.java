@@ -1,11 +1,15 @@
 package tidewell.web;
 
+import tidewell.web.ClientHeap.Kind;
+
 /** The heap that large requests may use together. They pay as their bytes arrive, so a mere promise holds nothing. */
 final class MemoryBudget {
     private final long maxBytes;
+    private final ClientHeap heap;
     private long heldBytes;
 
-    MemoryBudget(long maxBytes) {
+    MemoryBudget(long maxBytes, ClientHeap heap) {
+        this.heap = heap;
         this.maxBytes = maxBytes;
     }
 
@@ -16,7 +20,8 @@ final class MemoryBudget {
         /** A request that is refused gives its part back in the same step, so that of several rivals one gets through. */
         void grow(long more) {
             synchronized (MemoryBudget.this) {
-                if (heldBytes + more <= maxBytes) {
+                if (heldBytes + more <= maxBytes && heap.hasRoom(Kind.UPLOADS, more)) {
+                    heap.add(Kind.UPLOADS, more);
                     heldBytes += more;
                     bytes += more;
                     return;
@@ -35,6 +40,7 @@ final class MemoryBudget {
         @Override
         public void close() {
             synchronized (MemoryBudget.this) {
+                heap.add(Kind.UPLOADS, -bytes);
                 heldBytes -= bytes;
                 bytes = 0;
             }

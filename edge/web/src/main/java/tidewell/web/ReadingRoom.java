@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import tidewell.web.ClientHeap.Kind;
 import tidewell.web.identity.Identity;
 
 /**
@@ -17,6 +18,10 @@ public final class ReadingRoom {
     /** So that two identities can read, however small the heap is for the pool. */
     private static final int ALWAYS_ADMITTED = 2;
 
+    /** Nobody tells this room when other kinds of client give memory back. */
+    private static final long LOOK_AGAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final ClientHeap heap;
     private final long maxBytes;
     private final Duration patience;
     private final List<Place> places = new ArrayList<>();
@@ -42,6 +47,7 @@ public final class ReadingRoom {
         /** What it really holds takes the place of the estimate. */
         void settle(long heldBytes) {
             synchronized (ReadingRoom.this) {
+                heap.add(Kind.READING, heldBytes - bytes);
                 bytes = heldBytes;
                 ReadingRoom.this.notifyAll();
             }
@@ -56,9 +62,9 @@ public final class ReadingRoom {
                         throw HttpException.unavailable(
                                 "this node's memory for queries is in use: try again, or ask another node");
                     }
-                    TimeUnit.NANOSECONDS.timedWait(ReadingRoom.this, leftNanos);
+                    TimeUnit.NANOSECONDS.timedWait(ReadingRoom.this, Math.min(leftNanos, LOOK_AGAIN_NANOS));
                 }
-                bytes = wantedBytes;
+                settle(wantedBytes);
             }
         }
 
@@ -66,12 +72,17 @@ public final class ReadingRoom {
         public void close() {
             synchronized (ReadingRoom.this) {
                 places.remove(this);
-                ReadingRoom.this.notifyAll();
+                settle(0);
             }
         }
     }
 
     public ReadingRoom(long maxBytes, Duration patience) {
+        this(maxBytes, patience, ClientHeap.OF_THE_PROCESS);
+    }
+
+    ReadingRoom(long maxBytes, Duration patience, ClientHeap heap) {
+        this.heap = heap;
         this.maxBytes = maxBytes;
         this.patience = patience;
     }
@@ -90,7 +101,9 @@ public final class ReadingRoom {
         long freeBytes = maxBytes - wantedBytes - sum(open);
         long ownBytes =
                 sum(open.stream().filter(place -> place.reader.equals(reader)).toList());
-        return ownBytes == 0 ? freeBytes >= 0 || open.size() < ALWAYS_ADMITTED : freeBytes >= ownBytes + wantedBytes;
+        boolean fits =
+                freeBytes >= (ownBytes == 0 ? 0 : ownBytes + wantedBytes) && heap.hasRoom(Kind.READING, wantedBytes);
+        return fits || (ownBytes == 0 && open.size() < ALWAYS_ADMITTED);
     }
 
     private static long sum(List<Place> some) {

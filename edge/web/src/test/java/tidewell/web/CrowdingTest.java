@@ -141,7 +141,7 @@ class CrowdingTest {
 
     @Test
     void ofTwoUploadsThatDoNotFitTogetherOneGetsThrough() {
-        var memory = new MemoryBudget(100);
+        var memory = new MemoryBudget(100, ClientHeap.OF_THE_PROCESS);
         var first = memory.new Share();
         var second = memory.new Share();
         first.grow(50);

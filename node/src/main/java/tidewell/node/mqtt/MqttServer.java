@@ -34,6 +34,7 @@ public final class MqttServer implements Host {
     private static final int HANDSHAKES_BEHIND = 200;
     private static final int PLACES_PER_STRANGER = 4;
     private static final int HEAP_BYTES_PER_TLS_LINK = 9 << 10;
+    private static final int PLACES_PER_LINK_ON_THE_HEAP = 2;
     private static final int HEAP_PER_CERTIFICATE_BYTE = 3;
 
     /** One for its pool, some for pools that it has left with records to hand in, and some that have died unnoticed. */
@@ -59,18 +60,12 @@ public final class MqttServer implements Host {
 
     /** Takes the port and returns its number. Nothing is read until {@link #serve}. */
     public int bind(InetSocketAddress address, int maxLinks) throws IOException {
-        int places = places(
-                Math.min(maxLinks, linksThatFit()),
-                sockets.secure(),
-                Runtime.getRuntime().maxMemory());
-        int strangers = sockets.secure() ? Math.ceilDiv(places, PLACES_PER_STRANGER) : 0;
+        int wanted = Math.min(maxLinks, linksThatFit());
+        int places = places(wanted, sockets.secure(), Runtime.getRuntime().maxMemory());
+        int strangers = sockets.secure() ? Math.ceilDiv(quota(Role.UNIT, wanted).places(), PLACES_PER_STRANGER) : 0;
         // With TLS the door keeps the count, and its lobby comes on top, so that strangers take no link's place.
         int mostOpen = Math.clamp((long) places + strangers, 0, linksThatFit());
-        var door = new Door(
-                sockets,
-                strangers,
-                role -> Optional.of(new Door.Quota("links", places, role == Role.MAKER ? places : MAX_LINKS_OF_UNIT)),
-                clock);
+        var door = new Door(sockets, strangers, role -> Optional.of(quota(role, wanted)), clock);
         listener = sockets.bind(
                 address,
                 new AcceptLimiter(sockets, mostOpen, this::admittedPerSecond, clock),
@@ -80,6 +75,14 @@ public final class MqttServer implements Host {
                     server.attach(channel);
                 });
         return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    /** A new authority can change the kind of TLS while the node runs. */
+    private Door.Quota quota(Role role, int wanted) {
+        int weight = sockets.linksAreOnTheHeap() ? PLACES_PER_LINK_ON_THE_HEAP : 1;
+        int places = places(wanted, sockets.secure(), Runtime.getRuntime().maxMemory() / weight);
+        return new Door.Quota(
+                "links", places, role == Role.MAKER ? places : MAX_LINKS_OF_UNIT, weight * HEAP_BYTES_PER_TLS_LINK);
     }
 
     /** A connection that is taken faster than hands can be shaken only pushes another out of the lobby. */

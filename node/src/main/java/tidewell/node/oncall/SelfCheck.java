@@ -343,6 +343,11 @@ public final class SelfCheck {
                 .ifPresent(problem -> found.add(Finding.warning(
                         self + " keeps some of its earlier TLS files, because " + problem,
                         "Put a complete set in its tls folder.")));
+        if (credentials.hasLostItsTable()) {
+            found.add(Finding.warning(
+                    self + " has lost its identities.csv, and refuses all whom that named",
+                    "Copy it into its tls folder, or take their authorities out of its ca.pem."));
+        }
         if (credentials.own().isEmpty()) {
             found.add(Finding.critical("the certificate of " + self + " is revoked or expired", renew));
         } else if (isSoon(credentials.expiry())) {

@@ -16,7 +16,6 @@ import tidewell.node.mqtt.Uplink;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.UnitIndex.Listing;
 import tidewell.node.runtime.Machine;
-import tidewell.node.runtime.OwnedLoop;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.Background;
 import tidewell.protocol.Shards;
@@ -31,7 +30,7 @@ public final class Switchboard implements Uplink {
     /** A larger one is not read on the socket's thread, where commands would wait for it. */
     private static final int SMALL_HELLO_BYTES = 256;
 
-    private final OwnedLoop largeHellos;
+    private final Inbox largeHellos;
     private final HostedPools pools;
     private final Supplier<Directory> directory;
     private final SlotFinder finder;
@@ -39,7 +38,10 @@ public final class Switchboard implements Uplink {
     private final Map<String, Routes> routesByPool = new ConcurrentHashMap<>();
 
     public Switchboard(HostedPools pools, Supplier<Directory> directory, Calls calls, Machine machine, Tally tally) {
-        largeHellos = machine.loop("hellos");
+        largeHellos = new Inbox(
+                machine.loop("hellos"),
+                item -> Background.task("reading a Hello", () -> deal((Inbox.Greeted) item))
+                        .run());
         this.pools = pools;
         this.directory = directory;
         this.tally = tally;
@@ -55,16 +57,23 @@ public final class Switchboard implements Uplink {
     public void hello(ClientLink link, ByteString payload) {
         Routes routes = routes(link.pool());
         var greeted = new Inbox.Greeted(link, payload);
-        Runnable deal = () -> greeted.hello().ifPresent(hello -> deal(link, hello, routes));
         if (!routes.sharded()) {
             if (!pass(link.pool(), greeted)) {
                 send(link, routes.directions());
             }
         } else if (payload.size() <= SMALL_HELLO_BYTES) {
-            deal.run();
-        } else if (!largeHellos.offer(payload.size(), Background.task("reading a Hello", deal))) {
+            deal(greeted);
+        } else if (largeHellos.offer(greeted)) {
+            largeHellos.drainSoon();
+        } else {
             tally.add(Tally.Count.REPORT_MESSAGES_SHED);
         }
+    }
+
+    private void deal(Inbox.Greeted greeted) {
+        greeted.hello()
+                .ifPresent(hello ->
+                        deal(greeted.link(), hello, routes(greeted.link().pool())));
     }
 
     /** Each log on this node is greeted with the names that are its own. The rest are looked for on other nodes. */

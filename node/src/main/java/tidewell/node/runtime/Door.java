@@ -12,6 +12,8 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Function;
 import tidewell.protocol.Clock;
+import tidewell.web.ClientHeap;
+import tidewell.web.ClientHeap.Kind;
 import tidewell.web.Lobby;
 import tidewell.web.identity.Identity;
 import tidewell.web.identity.Role;
@@ -25,8 +27,13 @@ public final class Door {
      * Roles with the same {@code room} share its places.
      *
      * @param mostOfOne past this, an identity's newest connection replaces its oldest
+     * @param heapBytes what a place takes of the heap that all clients share
      */
-    public record Quota(String room, int places, int mostOfOne) {}
+    public record Quota(String room, int places, int mostOfOne, int heapBytes) {
+        public Quota(String room, int places, int mostOfOne) {
+            this(room, places, mostOfOne, 0);
+        }
+    }
 
     private final Sockets sockets;
     private final Function<Role, Optional<Quota>> quotas;
@@ -79,7 +86,11 @@ public final class Door {
         } else if (its.size() >= quota.places() - takenByRoom.getOrDefault(quota.room(), 0)) {
             turnAway(channel, identity + " has " + its.size() + " connections, and no more places than that are free");
             return;
+        } else if (quota.heapBytes() > 0 && !ClientHeap.OF_THE_PROCESS.hasRoom(Kind.LINKS, quota.heapBytes())) {
+            turnAway(channel, "the node's memory for clients is used up");
+            return;
         }
+        ClientHeap.OF_THE_PROCESS.addFor(channel, Kind.LINKS, quota.heapBytes());
         held.computeIfAbsent(identity, _ -> LinkedHashSet.newLinkedHashSet(1)).add(channel);
         takenByRoom.merge(quota.room(), 1, Integer::sum);
         var _ = channel.closeFuture().addListener(_ -> leave(channel, identity, quota));

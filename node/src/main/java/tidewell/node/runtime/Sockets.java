@@ -85,6 +85,10 @@ public final class Sockets implements AutoCloseable {
         return credentials != null;
     }
 
+    public boolean linksAreOnTheHeap() {
+        return credentials != null && credentials.linksAreOnTheHeap();
+    }
+
     public EventLoop nextThread() {
         return threads.next();
     }

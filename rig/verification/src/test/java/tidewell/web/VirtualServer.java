@@ -24,7 +24,7 @@ public final class VirtualServer {
 
     private final Router router;
     private final Places places = new Places(1_000, Duration.ofSeconds(1), false);
-    private final MemoryBudget memory = new MemoryBudget(ROOM_BYTES);
+    private final MemoryBudget memory = new MemoryBudget(ROOM_BYTES, new ClientHeap(Long.MAX_VALUE));
     private final ReadingRoom largeAnswers = new ReadingRoom(ROOM_BYTES, Duration.ofSeconds(10));
 
     public VirtualServer(Router router) {

@@ -3,6 +3,7 @@ package tidewell.web.identity;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslHandler;
 import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -98,6 +99,11 @@ public final class Credentials {
         return Optional.ofNullable(problem);
     }
 
+    /** Authorities are confined to the rows of a table that is not there. */
+    public boolean hasLostItsTable() {
+        return folder != null && !distrust().confined().isEmpty() && !Files.exists(folder.resolve(IdentityTable.FILE));
+    }
+
     /** Empty if the certificate is revoked, expired or not from a trusted authority. */
     public Optional<Identity> own() {
         return keys.trust().identify(keys.trust().own());
@@ -160,6 +166,11 @@ public final class Credentials {
             links = tls;
         }
         return tls.context().newHandler(buffers, steps);
+    }
+
+    /** Whether a {@link #linkServer} now keeps its state on the heap. */
+    public boolean linksAreOnTheHeap() {
+        return LinkTls.isOnTheHeap(keys);
     }
 
     /** Only with the ciphers that have what TLS 1.3 demands: forward secrecy and authenticated encryption. */

@@ -27,6 +27,10 @@ record LinkTls(KeySet keys, SslContext context) {
         }
     }
 
+    static boolean isOnTheHeap(KeySet keys) {
+        return provider(keys) == SslProvider.JDK;
+    }
+
     /** BoringSSL takes no client with an Ed25519, P-521 or RSA-PSS key, and another's authority may have certified those. */
     private static SslProvider provider(KeySet keys) {
         boolean anyKey = keys.trust().issuers().all().stream()
