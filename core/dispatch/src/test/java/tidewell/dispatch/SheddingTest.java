@@ -116,6 +116,24 @@ class SheddingTest {
     }
 
     @Test
+    void aPoolThatRefusesEveryTargetStillTakesChangesAndCallsNoOperatorSilent() {
+        strain(0, STARVED_MILLIS);
+        accept(1);
+        for (int seq = 2; seq < 12; seq++) {
+            leader.replica.turnedAway(seq);
+            if (seq == 9) {
+                bench.nodes.forEach(node -> node.replica.define(
+                        2, Bench.POOL.toBuilder().setBandPct(4).build(), Bench.UNITS));
+            }
+            bench.run(2_000);
+        }
+
+        assertThat(leader.status().settings().getBandPct()).isEqualTo(4);
+        assertThat(bench.allocations().stream().skip(1)).allMatch(revision -> revision.getAllocatedW() == 0);
+        assertThat(leader.notices).noneMatch(notice -> notice.getKind() == Notice.Kind.OPERATOR_SILENT);
+    }
+
+    @Test
     void anAbsurdTargetReplacesNone() {
         strain(0, STARVED_MILLIS);
         accept(1);
