@@ -131,7 +131,8 @@ class ExportedSeriesTest {
         export("--from=2027-01-15T12:00Z", "--to=2027-01-15T12:01Z");
 
         Desk.Run run = Desk.offline("verify", export, "--checkpoint", kept);
-        assertThat(run.status()).as(run.text()).isZero();
+        assertThat(run.text()).contains("ok series.csv");
+        assertThat(run.status()).isZero();
     }
 
     private Path keepACheckpointAndGoOn() throws IOException {

@@ -48,6 +48,7 @@ final class EnergyTally {
     }
 
     private final Warnings warnings = new Warnings();
+    private final LateCounter late = new LateCounter();
     private final Fading fadingUp = new Fading();
     private final Fading fadingDown = new Fading();
     private int setpointWatts;
@@ -110,6 +111,7 @@ final class EnergyTally {
         if ((long) setpointWatts * nextWatts < 0) {
             reversedWatts += Math.min(Math.abs((double) setpointWatts), Math.abs((double) nextWatts));
         }
+        late.steered(setpointWatts, nextWatts, nowMillis);
         setpointWatts = nextWatts;
         steeredSpanWatts = Math.max(steeredSpanWatts, 2 * Math.abs((double) nextWatts));
     }
@@ -219,6 +221,8 @@ final class EnergyTally {
         aheadJoules = Math.clamp(nextAheadJoules, -mostAheadJoules(), mostAheadJoules());
         // No lateness of the counter explains what is cut off here.
         doubtJoules += Math.abs(nextAheadJoules - aheadJoules);
+        double misplacedJoules = late.doubtOf(movedJoules, readJoules);
+        doubtJoules += suspect ? 0 : misplacedJoules;
         if (suspect) {
             doubtReadings(SHAPE_DOUBT);
         } else if (countedMillis > movedMillis) {
@@ -260,6 +264,7 @@ final class EnergyTally {
         missedJoules += Math.clamp(watts, Math.min(0, setpointWatts), Math.max(0, setpointWatts)) * seconds;
         readJoules += fit == null ? newJoules : fit.gain() * newJoules;
         unborneJoules += Math.abs(newJoules);
+        late.read(newJoules, seconds);
         seenJoules += Math.abs((double) watts) * seconds;
         askedJoules += Math.max(highestWatts, -lowestWatts) * ((nowMillis - summedMillis) / 1_000.0);
         if (fit != null) {
