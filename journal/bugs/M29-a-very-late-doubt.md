@@ -9,9 +9,11 @@ Found by: the author of the fix of [M28](M28-truth-outside-the-bounds.md).
 **Fix.** A record whose doubt is more than its unit could have moved in it is sealed among the late records, which can be read without the rows. A statement looks for those until a day after its end.
 It goes through the rows of just those units beforehand, to find which energy they put in doubt (`LaterDoubts`). The protocol now says that a doubt may come a day late, where it said one record.
 
+A tester of this fix found that a doubt of the next day lowered `_low`, and raised no `_high`. It now does both, in the records that it is about. The same tester found the limit for such a doubt five times too high.
+
 A first pass over all rows of two days needs no such mark. But it would about treble the time of a statement, and a command gives up after 150 s.
 
 **Test.** `BoundsTest.soIsOneThatComesHalfAnHourLate` and `andOneThatComesOnTheNextDay`.
 
 **Cost.** A statement also reads the late records of the next day, and needs its segments. A day with such a doubt decodes that unit's block three times.
-Ten minutes stay the reach of a smaller doubt, and of one that 0.6.0 sealed. None reaches back across a split or a move. A sealed page of the series has it only with `resettle=true`.
+Ten minutes stay the reach of a smaller doubt, which is up to about 15 Wh in 2 s of a unit of 10 kW, and of one that 0.6.0 sealed. None reaches back across a split or a move. A sealed page of the series has it only with `resettle=true`.

@@ -59,6 +59,13 @@ class TodaysTablesTest extends BackupFixture {
         loseEverything();
         Path pools = Files.writeString(folder.resolve("pools.csv"), "pool,sold_kw\na,120\nbad,120\n");
 
+        // The catalog waits only for a pool that has been founded, so a first try makes this one.
+        Path mislaid = Files.move(backup().resolve("a"), folder.resolve("mislaid"));
+        fail(new RestoreCommand(), backup(), "--pools", pools);
+        Files.move(mislaid, backup().resolve("a"));
+        Eventually.holds(
+                "it has started", () -> !LogIds.isAwaited(fleet().getPools(0).getSettings()));
+
         assertThat(fail(new RestoreCommand(), backup(), "--pools", pools)).contains("FAILED pool bad");
 
         target("a");

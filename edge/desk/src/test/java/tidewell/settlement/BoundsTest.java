@@ -165,8 +165,19 @@ class BoundsTest {
             books.replicas.sealAll();
         }
 
-        expectMargins(books, 10 * RECORD_JOULES - CALIBRATED_JOULES, 0);
+        expectWithinBounds(books, CALIBRATED_JOULES);
+        expectWithinBounds(books, 28 * RECORD_JOULES);
         assertThat(books.sum(Document.ENERGY, "up_kwh_low")).isZero();
+    }
+
+    @Test
+    void andOneThatIsLittleMoreThanItsOwnRecordCanHold() {
+        Books books = books(COUNTED, -1);
+        int millis = 4 * 3_600_000;
+        books.command(12, millis, 1_000, 0);
+        books.report(0, 12, 0, 1_000, false, new Counted(COUNTED, millis, 0, 0, 20, 0).stating(3 * RECORD_JOULES));
+
+        expectWithinBounds(books, 7 * RECORD_JOULES + CALIBRATED_JOULES);
     }
 
     @Test

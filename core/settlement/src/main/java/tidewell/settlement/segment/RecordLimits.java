@@ -60,10 +60,14 @@ public final class RecordLimits {
         return mostWatts(spanWatts, largestSetpointWatts) * millis + COUNTER_STEP_WATT_MILLIS;
     }
 
-    /** Whether a record states more doubt than it and its fall can hold, which must then be of earlier ones. */
+    /** Whether a record states more doubt than its unit could have moved in it, beside its fall. A note may also doubt the rest of its hold. */
     public static boolean doubtsEarlierRecords(int spanWatts, int inForceMillis, Counted counted) {
         return (double) Integer.toUnsignedLong(counted.doubtJoules()) * 1_000
-                > mostWattMillis(spanWatts, 0, (double) inForceMillis + Commanding.LONGEST_HOLD_MILLIS);
+                > mostWattMillis(
+                                spanWatts,
+                                0,
+                                (double) inForceMillis + (counted.isCutShort() ? Commanding.LONGEST_HOLD_MILLIS : 0))
+                        + (double) counted.fall().gross();
     }
 
     public static double mostWatts(int spanWatts, long largestSetpointWatts) {

@@ -89,7 +89,11 @@ record Command(
 
     /** Bridged ones are paid all the same, since the mean is made of the same readings and cancels at a reversal. */
     boolean hasDoubtfulCounters() {
-        return counted.hasCounters() && (counted.isBridged() || !hasSoundCounters() || doubtsEarlierRecords());
+        return counted.hasCounters()
+                && (counted.isBridged()
+                        || !hasSoundCounters()
+                        || counted.knownDoubtJoules().orElse(0) * 1_000
+                                > mostWattMillis((double) inForceMillis + Commanding.LONGEST_HOLD_MILLIS));
     }
 
     boolean doubtsEarlierRecords() {

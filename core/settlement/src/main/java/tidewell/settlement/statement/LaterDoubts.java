@@ -45,10 +45,15 @@ final class LaterDoubts {
     private final Direction up = new Direction();
     private final Direction down = new Direction();
 
+    /** The same for what the unit could have moved, by which the truth may be more. */
+    private final Direction room = new Direction();
+
     void learn(Command command) {
         up.learntWattMillis += sureWattMillis(command, 1);
         down.learntWattMillis += sureWattMillis(command, -1);
+        room.learntWattMillis += roomWattMillis(command);
         if (command.doubtsEarlierRecords()) {
+            room.doubt(Math.max(0, statedWattMillis(command) - mostOwnWattMillis(command)));
             long wattMillis =
                     Math.max(0, statedWattMillis(command) - command.shown().grossWattMillis());
             up.doubt(wattMillis);
@@ -59,6 +64,21 @@ final class LaterDoubts {
     /** How much of the next record's energy in this direction they put in doubt. */
     long take(Command command, int sign) {
         return (sign > 0 ? up : down).take(sureWattMillis(command, sign));
+    }
+
+    /** How much more than the next record says they allow for, in either direction. */
+    long takeMore(Command command) {
+        return room.take(roomWattMillis(command));
+    }
+
+    /** The most of a doubt that can be about its own record. */
+    static long mostOwnWattMillis(Command command) {
+        return Math.max(
+                command.mostWattMillis(command.inForceMillis()), command.shown().grossWattMillis());
+    }
+
+    private static long roomWattMillis(Command command) {
+        return command.hasRecord() ? Math.max(0, mostOwnWattMillis(command) - statedWattMillis(command)) : 0;
     }
 
     private static long sureWattMillis(Command command, int sign) {

@@ -83,6 +83,15 @@ final class UnitDoubt {
         long wattMillis = !paidInFull || (counted.isBridged() && !counted.statesDoubt())
                 ? Math.min(allWattMillis, command.mostWattMillis(command.inForceMillis() + (double) FALL_MILLIS))
                 : Math.min(counted.knownDoubtJoules().orElse(0) * 1_000, undoubtedWattMillis);
+        if (later != null) {
+            wattMillis = command.doubtsEarlierRecords()
+                    ? Math.min(wattMillis, LaterDoubts.mostOwnWattMillis(command))
+                    : wattMillis;
+            long moreWattMillis = later.takeMore(command);
+            eitherWay(moreWattMillis, fromMillis, endMillis);
+            payee.mayBeMore(moreWattMillis);
+            payee.mayBeMore(-moreWattMillis);
+        }
         undoubtedWattMillis = Math.max(0, undoubtedWattMillis - wattMillis);
         if (wattMillis > 0) {
             eitherWay(wattMillis, fromMillis, endMillis);
