@@ -6,7 +6,7 @@ Found by: a tester of the log, by reading.
 
 **Cause.** Each pool's schedules and waiting changes had a bound, and their sum over all pools had none.
 
-**Fix.** A schedule or test is refused if it takes the directory past 48 MiB, and a change of pools, units or limits past 56 MiB (`DirectorySize`). A change that does not enlarge it is always taken.
+**Fix.** A schedule is refused if it takes the directory past 48 MiB, and a change of pools, units, limits or tests past 56 MiB (`DirectorySize`). A change that does not enlarge it is always taken.
 
 **Test.** `DirectorySizeTest`.
 

@@ -12,6 +12,8 @@ Found by: a reader of the design, on real processes.
 - A replica that had skipped a warning's entry by a snapshot offered it each second, unanswered. It is now told that the log is done with it.
 - A write that failed counted as written, and one failed read barred a file until a restart. Both are tried again.
 
+A tester of this fix found that a cut-off node then offered its files to its own replica, and wrote them again, up to 20 times. A replica with no leader now takes none.
+
 **Test.** `LateWarningsTest`, `WarningsComeToRestTest`.
 
 **Cost.** One more kind of message. `notices/` can grow to 1,024 files, which is eleven days of a cut with up to 32 pools. Beyond that a node keeps only each pool's newest 2,048 warnings, in memory.

@@ -6,7 +6,7 @@ Found by: a reader of the design, on real processes.
 
 **Cause.** An unknown `seq` was taken for the same one.
 
-**Fix.** A warning of an epoch that is not yet committed carries the token of its proposal, and replicas keep the first epoch of each of the last 1,024 coordinators. It is recorded only if its `seq` or its token is known to be the epoch's.
+**Fix.** A warning of an epoch that is not yet committed carries the token of its proposal, and replicas keep the first epoch of each of the last 1,024 coordinators. It is recorded only if its `seq` or its token is known to be the epoch's. An epoch that a leap has skipped has neither.
 
 Sound nodes also streamed such a warning when they were handed it (audit run 11027). They now do so only once it is logged.
 

@@ -14,8 +14,8 @@ final class DirectorySize {
 
     static void check(CatalogRequest request, Draft draft) {
         switch (request.getKindCase()) {
-            case SCHEDULE, ENERGY_SCHEDULE, TRIAL -> check(draft, MAX_PLANNED_BYTES);
-            case POOLS, LIMITS, UNITS -> check(draft, MAX_BYTES);
+            case SCHEDULE, ENERGY_SCHEDULE -> check(draft, MAX_PLANNED_BYTES);
+            case POOLS, LIMITS, UNITS, TRIAL -> check(draft, MAX_BYTES);
             default -> {} // It adds next to nothing, or brings back what has fitted before.
         }
     }

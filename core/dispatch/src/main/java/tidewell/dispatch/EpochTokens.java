@@ -9,9 +9,15 @@ import tidewell.dispatch.wire.PoolSnapshot;
 final class EpochTokens {
     private static final int MAX_COORDINATORS = 1_024;
 
+    /** No coordinator has this token. */
+    private static final long SKIPPED = 0;
+
     private final NavigableMap<Long, Long> byFirstEpoch = new TreeMap<>();
 
-    void began(long epoch, long token) {
+    void began(long epochBefore, long epoch, long token) {
+        if (epoch > epochBefore + 1) {
+            byFirstEpoch.put(epochBefore + 1, SKIPPED);
+        }
         if (!of(epoch).equals(OptionalLong.of(token))) {
             byFirstEpoch.put(epoch, token);
         }

@@ -68,6 +68,7 @@ final class PoolState {
 
     /** Rebuilds the same state on every replica, however old the entry. {@code enrol} must apply an enrolment here too. */
     void apply(Entry entry, Consumer<Enrolment> enrol) {
+        long epochBefore = last.getEpoch();
         switch (entry.getKindCase()) {
             case ENROLMENT -> enrol.accept(entry.getEnrolment());
             case ALLOCATION -> apply(entry.getAllocation());
@@ -78,7 +79,7 @@ final class PoolState {
             case KIND_NOT_SET -> throw new IllegalStateException("the log has an entry of a newer release: upgrade");
         }
         if (entry.hasAllocation() && entry.getAllocation().getRevision() == 0) {
-            tokens.began(last.getEpoch(), entry.getToken());
+            tokens.began(epochBefore, last.getEpoch(), entry.getToken());
         }
     }
 

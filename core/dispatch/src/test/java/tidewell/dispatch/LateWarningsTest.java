@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.notices.Outlet;
+import tidewell.protocol.ReplicatedLog;
+import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Order;
@@ -128,5 +130,32 @@ class LateWarningsTest {
         for (int node : List.of(0, 1)) {
             assertThat(bench.node(node).notices).noneMatch(notice -> notice.getSeq() == 1);
         }
+    }
+
+    /** It could only keep them, and its node would write its own files again. */
+    @Test
+    void aReplicaWithNoLeaderTakesNone() {
+        var bench = new Bench();
+        bench.answer(0, 1, 0);
+        bench.elect(ReplicatedLog.NOBODY);
+        List<Notice> kept = List.of(warning(1, 7).build());
+
+        assertThat(bench.node(2).replica.log(kept)).isFalse();
+
+        assertThat(bench.node(2).replica.watchdog().unlogged()).doesNotContainAnyElementsOf(kept);
+    }
+
+    @Test
+    void anEpochThatALeapHasSkippedWentToNoProposal() {
+        var state = new PoolState();
+        for (long epoch : List.of(1L, 1_000L)) {
+            var first = Allocation.newBuilder().setEpoch(epoch).setSeq(epoch);
+            state.apply(Entry.newBuilder().setToken(epoch).setAllocation(first).build(), _ -> {});
+        }
+
+        assertThat(state.isOfItsEpoch(warning(1, 7).setProposalToken(1).build()))
+                .isTrue();
+        assertThat(state.isOfItsEpoch(warning(2, 7).setProposalToken(1).build()))
+                .isFalse();
     }
 }
