@@ -10,7 +10,8 @@ Found by: a tester of the fix of [S12](S12-curtailed-sun.md).
 A discharge that stands at its own peak is lowered a little, and is sure while it stays below that peak. With no believed site meter, a load in the sun is in doubt. See [the decision](../decisions/unseen-ceilings.md), which also has what no agent can see.
 
 **Tried.** Doubting a return to the peak only if the sun brought it. A real node raised the setpoint by just what had been taken off, and one `met` was still false.
+Sparing a hybrid that follows its house: a tester of this fix filled its battery, and got 18 false `met`.
 
-**Cost.** A hybrid that does not follow its house gives 50 W less, or 0.5% of its rating, under a steady discharge in the sun. Under a charge it rests whenever an exporting site's house draws 300 W less. With `--own-control none` and no site meter it proves nothing in the sun.
+**Cost.** A hybrid gives 50 W less, or 0.5% of its rating, under a steady discharge in the sun. Under a charge, one that does not follow its house rests whenever an exporting site's house draws 300 W less. With `--own-control none` and no site meter it proves nothing in the sun.
 
 **Test.** `FeedInLimitTest`, and the last two of `CurtailedSunTest`.

@@ -168,6 +168,10 @@ final class Curtailment {
         return Math.min(batteryWatts, Math.max(0, restBatteryWatts + Math.max(0, roomWatts)));
     }
 
+    double capWatts() {
+        return capWatts;
+    }
+
     boolean restedInTheSun() {
         return restSunWatts() > slackWatts;
     }

@@ -13,7 +13,7 @@ final class FollowedPowers {
     private static final long SPAN_MILLIS = 60_000;
 
     /** Within this much of full or empty, each percent may cost power. */
-    private static final double TAPER_PERCENT = 20;
+    static final double TAPER_PERCENT = 20;
 
     private static final double NEAR_PERCENT = 10;
     private static final double NEAR_PERCENT_IN_A_TAPER = 1;

@@ -67,6 +67,11 @@ final class Habit {
         follows = spread(followed.ever()) > 2 * slackWatts;
     }
 
+    /** Its charging may taper, whatever its limits say. An unknown charge counts as such. */
+    boolean isNearlyFull() {
+        return Double.isNaN(chargePercent) || chargePercent > 100 - FollowedPowers.TAPER_PERCENT;
+    }
+
     /** The meter was read at the last rest. */
     boolean isMetered() {
         return !Double.isNaN(meterWatts);

@@ -236,6 +236,10 @@ final class OwnControl {
         return !word.is(Control.NONE) && Double.isNaN(liveMeterWatts());
     }
 
+    boolean isNearlyFull() {
+        return habit.isNearlyFull();
+    }
+
     boolean meterIsStill() {
         return isBelieved() && register.isStill(seenMillis);
     }

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An idle 5 kW hybrid with a site meter. It turns its sun down at a limit on feeding in, which no register shows. */
+/** A 5 kW hybrid with a site meter. It turns its sun down at a limit on feeding in, which no register shows. */
 class FeedInLimitTest {
     private final ModelledInverter device = new ModelledInverter();
     private final ModelledSite site;
@@ -24,10 +24,14 @@ class FeedInLimitTest {
     }
 
     private Bench under(int limit, int shining, int house) {
+        site.control = _ -> 0;
+        return under(limit, shining, house, Options.Control.NONE);
+    }
+
+    private Bench under(int limit, int shining, int house, Options.Control control) {
         limitWatts = limit;
         shiningWatts = shining;
         site.houseWatts = house;
-        site.control = _ -> 0;
         var random = new Random(1);
         device.showsSun = true;
         device.meter = device.dcMeter = watts -> watts + random.nextInt(-3, 4);
@@ -35,12 +39,14 @@ class FeedInLimitTest {
         device.afterStep = () -> {
             int ceilingWatts = limitWatts + site.houseWatts;
             device.sunWatts = Math.clamp(ceilingWatts - (long) device.batteryWatts, 0, shiningWatts);
-            trueWatts = device.batteryWatts + device.sunWatts - Math.min(shiningWatts, ceilingWatts);
+            trueWatts = device.batteryWatts
+                    + device.sunWatts
+                    - Math.min(shiningWatts + site.control.applyAsInt(site.houseWatts - shiningWatts), ceilingWatts);
             trueJoules += 0.02 * trueWatts;
             device.trueJoules = trueJoules;
             metering.run();
         };
-        return Bench.ready(new Bench(device, null, new Options(5_000, false, false, Options.Control.NONE)));
+        return Bench.ready(new Bench(device, null, new Options(5_000, false, false, control)));
     }
 
     private void keepTrue(Bench bench, int watts, int seconds) {
@@ -74,6 +80,22 @@ class FeedInLimitTest {
         keepTrue(bench, laterWatts, 1);
         shiningWatts = 2_900;
         keepTrue(bench, laterWatts, 30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 2_030, 2_200, 9_000})
+    void norBehindAFullBatteryThatFollowsItsHouse(int limit) {
+        site.control = watts -> Math.max(0, watts);
+        device.showCharge(100);
+        Bench bench = under(limit, 500, 3_500, Options.Control.STEADY);
+        site.houseWatts = 1_000;
+        bench.pass(14_000);
+        keepTrue(bench, 2_000, 10);
+        assertThat(bench.report.getDoubtW()).isLessThan(60);
+        shiningWatts = 3_500;
+        keepTrue(bench, 2_000, 30);
+
+        bench.assertTruthWithinDoubt(2_000);
     }
 
     @Test
