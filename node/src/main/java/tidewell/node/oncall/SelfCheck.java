@@ -348,6 +348,13 @@ public final class SelfCheck {
                     self + " has lost its identities.csv, and refuses all whom that named",
                     "Copy it into its tls folder, or take their authorities out of its ca.pem."));
         }
+        if (credentials.hasUnnamedSibling()) {
+            found.add(
+                    Finding.warning(
+                            self
+                                    + " trusts a second authority from `tidewell pki`, but refuses its nodes, admins, operators and viewers",
+                            "If it is this cluster's, put both authorities in cluster-ca.pem in the tls folder of every node."));
+        }
         if (credentials.own().isEmpty()) {
             found.add(Finding.critical("the certificate of " + self + " is revoked or expired", renew));
         } else if (isSoon(credentials.expiry())) {

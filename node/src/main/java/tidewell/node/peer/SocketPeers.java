@@ -108,7 +108,8 @@ public final class SocketPeers extends Peers {
 
     void checkIdentity(Channel channel, int node) {
         if (sockets.secure() && !sockets.identify(channel).equals(Optional.of(Identity.node(node)))) {
-            throw new DecoderException("its certificate is not a valid one of node " + node);
+            throw new DecoderException("its certificate is not a valid one of node " + node
+                    + ", or its authority is missing from cluster-ca.pem");
         }
     }
 }

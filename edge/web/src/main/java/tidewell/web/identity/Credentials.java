@@ -101,7 +101,12 @@ public final class Credentials {
 
     /** Authorities are confined to the rows of a table that is not there. */
     public boolean hasLostItsTable() {
-        return folder != null && !distrust().confined().isEmpty() && !Files.exists(folder.resolve(IdentityTable.FILE));
+        return folder != null && keys.trust().confinesAny() && !Files.exists(folder.resolve(IdentityTable.FILE));
+    }
+
+    /** An authority seems to be from {@code tidewell pki}, and no file says what it is for. */
+    public boolean hasUnnamedSibling() {
+        return keys.trust().hasUnnamedSibling();
     }
 
     /** Empty if the certificate is revoked, expired or not from a trusted authority. */
@@ -215,7 +220,7 @@ public final class Credentials {
             var certificate = (X509Certificate) session.getPeerCertificates()[0];
             return !keys.trust().holds(certificate)
                     ? "this certificate is revoked or expired: ask for a new one"
-                    : "this certificate's subject, %s, names no known role: from the cluster's authority it needs one CN, and one O that is a role such as operator, and from any other a row in the node's identities.csv"
+                    : "this certificate's subject, %s, names no known role: from the cluster's authority it needs one CN, and one O that is a role such as operator, and from any other a row in the node's identities.csv. A second authority of the cluster belongs in the node's cluster-ca.pem"
                             .formatted(certificate.getSubjectX500Principal().getName());
         } catch (SSLPeerUnverifiedException anonymous) {
             return "no certificate was shown";

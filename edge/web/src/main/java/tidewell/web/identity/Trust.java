@@ -54,7 +54,7 @@ record Trust(X509Certificate own, Issuers issuers, Set<String> clusterKeys, Iden
 
     /** Such an authority gives the roles of its rows alone, also once they are gone: a table can be lost or cut short. */
     private boolean isConfined(Issuer issuer) {
-        return distrust.confined().contains(issuer.key()) && !isOwn(issuer);
+        return distrust.confined().contains(issuer.key()) && !isOfTheCluster(issuer);
     }
 
     /** The owner's own, or one that comes before or after it. Any other may be one whose rows have not arrived yet. */
@@ -70,6 +70,15 @@ record Trust(X509Certificate own, Issuers issuers, Set<String> clusterKeys, Iden
     boolean sharesAClusterWith(X509Certificate other) {
         return issuers.of(other).stream().allMatch(this::isOfTheCluster)
                 && issuers.of(own).stream().allMatch(ownedBy(other)::isOfTheCluster);
+    }
+
+    boolean confinesAny() {
+        return issuers.all().stream().anyMatch(this::isConfined);
+    }
+
+    boolean hasUnnamedSibling() {
+        return issuers.all().stream()
+                .anyMatch(it -> Signer.made(it.certificate()) && !isOfTheCluster(it) && !isConfined(it));
     }
 
     /** Whether this authority can make a unit or a maker. */

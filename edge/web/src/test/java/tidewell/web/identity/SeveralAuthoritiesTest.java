@@ -216,6 +216,8 @@ class SeveralAuthoritiesTest {
         put(KeySet.AUTHORITIES, both);
         node.refresh();
         assertThat(who(peers.getLast())).isEmpty();
+        assertThat(node.hasUnnamedSibling()).isTrue();
+        assertThat(node.refusalOf(connect(peers.getLast()))).contains("cluster-ca.pem");
 
         for (String name : List.of(KeySet.CERTIFICATE, KeySet.KEY)) {
             put(name, Files.readString(renewed.resolve(name)));
@@ -226,6 +228,7 @@ class SeveralAuthoritiesTest {
 
         put("cluster-ca.pem", both);
         node.refresh();
+        assertThat(node.hasUnnamedSibling()).isFalse();
         assertThat(node.problem()).isEmpty();
         assertThat(peers).allMatch(peer -> who(peer).isPresent());
 
@@ -237,6 +240,17 @@ class SeveralAuthoritiesTest {
         Files.delete(folder.resolve("cluster-ca.pem"));
         node.refresh();
         assertThat(peers).map(peer -> who(peer).isPresent()).containsExactly(false, true);
+    }
+
+    @Test
+    void oneThatATableOnceNamedCanBecomeTheClusters() throws Exception {
+        trust(north);
+        Files.delete(folder.resolve(IdentityTable.FILE));
+        put(KeySet.CLUSTER_AUTHORITIES, north.pem());
+        node.refresh();
+
+        assertThat(who(north.issue("CN=1,O=node", FIRST, 365))).contains(Identity.node(1));
+        assertThat(node.hasLostItsTable()).isFalse();
     }
 
     @Test
