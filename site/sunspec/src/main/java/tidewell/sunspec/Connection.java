@@ -1,5 +1,7 @@
 package tidewell.sunspec;
 
+import java.util.DoubleSummaryStatistics;
+
 /**
  * Turns the limits of a site's grid connection into limits of its battery. They only ever cut delivery: a site that
  * passes one by itself is its owner's affair, so the baseline is always within them.
@@ -13,6 +15,10 @@ final class Connection {
     private double lowestWatts = Double.NEGATIVE_INFINITY;
     private double highestWatts = Double.POSITIVE_INFINITY;
     private double restMeterWatts = Double.NaN;
+    private final Peak excessUp = new Peak();
+    private final Peak excessDown = new Peak();
+    private double excessUpWatts;
+    private double excessDownWatts;
     private boolean blind;
     private boolean heldBeyond;
 
@@ -23,6 +29,17 @@ final class Connection {
 
     boolean isLimited() {
         return Double.isFinite(Math.min(exportWatts, importWatts));
+    }
+
+    /** An inverter that takes its setpoints for DC power passes them by its losses, so that much is kept free. */
+    void followed(double batteryWatts, DoubleSummaryStatistics latelyAsked, boolean resting) {
+        if (resting) {
+            excessUp.clear();
+            excessDown.clear();
+        }
+        double mostWatts = Losses.MOST_SHARE * Math.abs(batteryWatts);
+        excessUpWatts = Math.clamp(excessUp.with(batteryWatts - latelyAsked.getMax()), 0, mostWatts);
+        excessDownWatts = Math.clamp(excessDown.with(latelyAsked.getMin() - batteryWatts), 0, mostWatts);
     }
 
     /**
@@ -43,8 +60,10 @@ final class Connection {
         restMeterWatts = resting ? meterWatts : restMeterWatts;
         if (site.showsItsHouse()) {
             blind = false;
-            lowestWatts = Math.min(Math.max(baselineWatts, promptWatts), site.houseWatts() - sunWatts - importWatts);
-            highestWatts = Math.max(Math.min(baselineWatts, promptWatts), site.houseWatts() - sunWatts + exportWatts);
+            lowestWatts = Math.min(
+                    Math.max(baselineWatts, promptWatts), site.houseWatts() - sunWatts - importWatts + excessDownWatts);
+            highestWatts = Math.max(
+                    Math.min(baselineWatts, promptWatts), site.houseWatts() - sunWatts + exportWatts - excessUpWatts);
             double exportedWatts = within(askedWatts) + sunWatts - site.houseWatts();
             double restWatts = -site.importSign() * restMeterWatts;
             heldBeyond = exportedWatts > Math.max(exportWatts, restWatts) + site.slackWatts()

@@ -10,7 +10,7 @@ import tidewell.sunspec.BatteryMeter.Reading;
  */
 final class Losses {
     private static final double LEAST_SHARE = 0.02;
-    private static final double MOST_SHARE = 0.09;
+    static final double MOST_SHARE = 0.09;
     /** A step that shows a share further beyond those had a change of the sun in it, or registers of different ages. */
     private static final double SLACK_SHARE = 0.02;
 

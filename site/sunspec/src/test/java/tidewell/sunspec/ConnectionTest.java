@@ -131,6 +131,22 @@ class ConnectionTest {
         assertThat(bench.latestBatteryWatts(10_000)).allMatch(watts -> Math.abs(watts - 600) < SLACK_WATTS);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, -1})
+    void aBatteryThatGivesMoreThanItIsAskedKeepsThemToo(int way) {
+        site.control = _ -> 0;
+        Runnable metering = device.afterStep;
+        device.afterStep = () -> {
+            device.batteryWatts += device.batteryWatts / 25;
+            metering.run();
+        };
+        Bench bench = limited(4_000, 4_000, false, Control.NONE);
+        bench.keep(5_000 * way, 30_000);
+
+        assertThat(exportedWatts()).isCloseTo(4_000 * way, within(SLACK_WATTS));
+        assertThat(longestExcessMillis).isLessThan(2_500);
+    }
+
     @Test
     void aHybridsSunCountsAgainstTheExport() {
         device.addPorts(1);
