@@ -35,6 +35,10 @@ public final class MqttServer implements Host {
     private static final int PLACES_PER_STRANGER = 4;
     private static final int HEAP_BYTES_PER_TLS_LINK = 9 << 10;
     private static final int PLACES_PER_LINK_ON_THE_HEAP = 2;
+
+    /** Sixteen times what an unfinished handshake on the heap can hold. */
+    private static final int HEAP_BYTES_PER_STRANGER = 384 << 10;
+
     private static final int HEAP_PER_CERTIFICATE_BYTE = 3;
 
     /** One for its pool, some for pools that it has left with records to hand in, and some that have died unnoticed. */
@@ -62,10 +66,11 @@ public final class MqttServer implements Host {
     public int bind(InetSocketAddress address, int maxLinks) throws IOException {
         int wanted = Math.min(maxLinks, linksThatFit());
         int places = places(wanted, sockets.secure(), Runtime.getRuntime().maxMemory());
-        int strangers = sockets.secure() ? Math.ceilDiv(quota(Role.UNIT, wanted).places(), PLACES_PER_STRANGER) : 0;
+        int strangers = sockets.secure() ? Math.ceilDiv(places, PLACES_PER_STRANGER) : 0;
         // With TLS the door keeps the count, and its lobby comes on top, so that strangers take no link's place.
         int mostOpen = Math.clamp((long) places + strangers, 0, linksThatFit());
-        var door = new Door(sockets, strangers, role -> Optional.of(quota(role, wanted)), clock);
+        var door =
+                new Door(sockets, () -> strangersThatFit(strangers), role -> Optional.of(quota(role, wanted)), clock);
         listener = sockets.bind(
                 address,
                 new AcceptLimiter(sockets, mostOpen, this::admittedPerSecond, clock),
@@ -75,6 +80,12 @@ public final class MqttServer implements Host {
                     server.attach(channel);
                 });
         return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    private int strangersThatFit(int wanted) {
+        return sockets.linksAreOnTheHeap()
+                ? Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_STRANGER, 0, wanted)
+                : wanted;
     }
 
     /** A new authority can change the kind of TLS while the node runs. */

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import tidewell.protocol.Clock;
 import tidewell.web.ClientHeap;
 import tidewell.web.ClientHeap.Kind;
@@ -44,6 +45,10 @@ public final class Door {
 
     /** A role that has no quota is closed as its handshake ends. */
     public Door(Sockets sockets, int strangers, Function<Role, Optional<Quota>> quotas, Clock clock) {
+        this(sockets, () -> strangers, quotas, clock);
+    }
+
+    public Door(Sockets sockets, IntSupplier strangers, Function<Role, Optional<Quota>> quotas, Clock clock) {
         this.sockets = sockets;
         this.quotas = quotas;
         lobby = new Lobby<>(strangers);
