@@ -8,4 +8,6 @@ Found by: a tester of the operator's tools, on real processes.
 
 **Fix.** An earlier segment does as well if every page of the period was final by then. For any other case, `export --checkpoint` reads the record as of that file.
 
+A tester of the fix got empty tables by a checkpoint from before the period, with no word. Both commands now say when the evidence ends before its period does.
+
 **Test.** `ExportedSeriesTest.soIsASeriesWhosePagesWereFinalByThen` and `anExportAsOfTheKeptCheckpointIsVouchedForThoughItsPeriodRuns`.

@@ -15,6 +15,7 @@ import tidewell.desk.record.cli.CheckpointCommand;
 import tidewell.desk.record.cli.RestoreCommand;
 import tidewell.desk.record.cli.VerifyCommand;
 import tidewell.protocol.LogIds;
+import tidewell.protocol.saved.SavedSlot;
 
 /** A cluster is lost, and the desk has tables that are newer than its backup. */
 @Timeout(240)
@@ -47,6 +48,25 @@ class TodaysTablesTest extends BackupFixture {
         assertThat(fleet().getPools(0).getSettings().getSchedule().getUp().getWattsList())
                 .containsExactly(80_000L, 0L);
         assertThat(read("/v1/units/a-1")).contains("Ada");
+    }
+
+    @Test
+    void aSaleThatTheBackupOnlyPlannedMayHaveBeenMadeSince() throws Exception {
+        apply("units", "unit,owner,owner_from\na-1,Bo," + tomorrow + "\n");
+        succeed(new BackupCommand(), backup());
+        loseEverything();
+
+        succeed(
+                new RestoreCommand(),
+                backup(),
+                "--units",
+                Files.writeString(folder.resolve("units.csv"), "unit,owner,owner_from\na-1,Bo,\n"));
+
+        assertThat(SavedSlot.parseFrom(fleet().getPools(0).getSlots(1))
+                        .getUnit()
+                        .getFormerOwnersList())
+                .singleElement()
+                .matches(seller -> seller.getUntilUs() < tomorrow.toEpochMilli() * 1_000);
     }
 
     @Test
@@ -83,5 +103,20 @@ class TodaysTablesTest extends BackupFixture {
         enrol();
 
         assertThat(fail(new BackupCommand(), backup())).contains("name a new folder");
+    }
+
+    @Test
+    void norInTheFolderOfAnEarlierRelease() throws Exception {
+        apply("pools", "pool,sold_kw\nNew,100\n");
+        target("a");
+        succeed(new BackupCommand(), backup());
+        disk().makeItOfAnEarlierRelease();
+        loseEverything();
+        enrol();
+        apply("pools", "pool,sold_kw\nNew,50\n");
+
+        fail(new BackupCommand(), backup());
+
+        assertThat(backup().resolve("New/pool.csv")).content().contains("New,100,");
     }
 }

@@ -389,8 +389,14 @@ final class UnitEditor {
     }
 
     /** What a unit has earned stays with the owner that it had then. */
-    private Unit owned(Unit unit, UnitEdit edit) {
+    private Unit owned(Unit stored, UnitEdit edit) {
         long nowMicros = request.getAskedUs();
+        // A table with times knows what has become of a sale that the backup only planned.
+        boolean replansSale = request.getOverBackup()
+                && edit.hasOwner()
+                && edit.getTellsTimes()
+                && Owners.isChanging(stored, nowMicros);
+        Unit unit = replansSale ? Owners.handOver(stored, ownerNow(stored), nowMicros, nowMicros) : stored;
         boolean planned = edit.getOwnerFromUs() > nowMicros;
         boolean pending = Owners.isChanging(unit, nowMicros);
         if ((planned || (pending && edit.hasOwnerFromUs())) && !edit.hasOwner() && !restores(edit)) {

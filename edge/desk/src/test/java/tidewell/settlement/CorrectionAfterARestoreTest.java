@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidewell.protocol.Counted;
 import tidewell.protocol.Pools;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.log.Order;
@@ -137,6 +138,22 @@ class CorrectionAfterARestoreTest {
         issue(dark);
 
         assertThat(issue(record(2, 2, false)).text()).contains("stands");
+    }
+
+    @Test
+    void norOneThatLacksADoubtOfTheNextDay() throws IOException {
+        issue(goingOnTheNextDay(true));
+
+        assertThat(issue(goingOnTheNextDay(false)).text()).contains("stands");
+    }
+
+    private Books goingOnTheNextDay(boolean doubting) {
+        Books books = record(2, 2, false);
+        books.command(3, 20 * HOUR, 1_000, 0);
+        if (doubting) {
+            books.report(0, 3, 0, 1_000, false, new Counted(1, 0, 0, 0, 0, 0).stating(100_000));
+        }
+        return books;
     }
 
     @Test

@@ -126,6 +126,14 @@ class ExportedSeriesTest {
     }
 
     @Test
+    void butBothCommandsSayIfItEndsBeforeItsPeriod() throws IOException {
+        Path kept = keepACheckpointAndGoOn();
+
+        assertThat(export("--day=2027-01-16", "--checkpoint=" + kept)).contains("warning", "before its period ends");
+        assertThat(Desk.offline("verify", export).text()).contains("before its period ends");
+    }
+
+    @Test
     void soIsASeriesWhosePagesWereFinalByThen() throws IOException {
         Path kept = keepACheckpointAndGoOn();
         export("--from=2027-01-15T12:00Z", "--to=2027-01-15T12:01Z");

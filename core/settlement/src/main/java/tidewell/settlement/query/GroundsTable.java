@@ -6,8 +6,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
 import tidewell.input.TableWriter;
+import tidewell.protocol.Counted;
 import tidewell.protocol.log.Allocation;
 import tidewell.settlement.segment.Block;
+import tidewell.settlement.segment.RecordLimits;
 import tidewell.settlement.wire.Revision;
 
 /**
@@ -42,7 +44,22 @@ public final class GroundsTable {
         scan.poolRevisions(revision -> grounds.writeRequest(revision.getAllocation()));
         // A record that has this one has every order and trade that stood while the pool made none.
         new RevisionFinder(scan.own()).firstFrom(scan.selection().toMicros()).ifPresent(grounds::writeRequest);
+        scan.rowsOfUnitsThatDoubtEarlierRecords((slice, unit, row, _) -> grounds.writeDoubt(slice, unit, row));
         grounds.table.flush();
+    }
+
+    /** It may be of the next day. A record that only stands in for its unit's own may yet be replaced. */
+    private void writeDoubt(Slice slice, int unit, int row) {
+        Block block = slice.block();
+        Counted counted = block.counters().get(row);
+        if (!counted.isAsLastHeard()
+                && RecordLimits.doubtsEarlierRecords(slice.spanWatts(unit, row), block.inForceMillis()[row], counted)) {
+            long digest = scrambled(scrambled(slice.name(unit).hashCode()) + counted.doubtJoules());
+            beginRow(slice.revisions().all().get(block.revision()[row]).getAllocation())
+                    .text(HexFormat.of().toHexDigits(digest))
+                    .empty()
+                    .endRow();
+        }
     }
 
     private void writeRequest(Allocation revision) {

@@ -21,6 +21,9 @@ public final class Scan {
     /** The most that a pool's settings allow. */
     private static final long LONGEST_KEEP_MICROS = 86_400 * Times.SECOND_MICROS;
 
+    /** The protocol lets a doubt come so late. */
+    private static final long LATEST_DOUBT_MICROS = 86_400 * Times.SECOND_MICROS;
+
     /** Takes one thing after another. */
     public interface Visitor<T> {
         void visit(T value) throws IOException;
@@ -107,9 +110,10 @@ public final class Scan {
         }
     }
 
-    /** The rows of the few units that have stated a doubt of earlier records, from the period's start until so long after its end. */
-    public void rowsOfUnitsThatDoubtEarlierRecords(long laterMicros, Slice.RowVisitor visitor) throws IOException {
-        var longer = new Scan(record, Selection.period(selection.fromMicros(), selection.toMicros() + laterMicros));
+    /** The rows of the few units that have stated a doubt of earlier records, from the period's start until such a doubt can come no more. */
+    public void rowsOfUnitsThatDoubtEarlierRecords(Slice.RowVisitor visitor) throws IOException {
+        var longer =
+                new Scan(record, Selection.period(selection.fromMicros(), selection.toMicros() + LATEST_DOUBT_MICROS));
         for (String log : slicedLogs()) {
             longer.scanOf(log).rowsOfUnitsThatDoubtEarlierRecords(visitor);
         }

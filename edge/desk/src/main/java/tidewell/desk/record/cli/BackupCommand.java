@@ -7,12 +7,14 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tidewell.input.Durable;
@@ -115,7 +117,11 @@ public final class BackupCommand extends ClusterCommand {
                 attempts.fail(pool, problem);
             }
         });
-        for (int i = 0; i < pools.size(); i++) {
+        // Only a pool that had a record can show whose cluster this is, so those go first.
+        for (int i : IntStream.range(0, pools.size())
+                .boxed()
+                .sorted(Comparator.comparing(place -> !hadARecord.contains(name(pools.get(place)))))
+                .toList()) {
             JsonNode listed = pools.get(i);
             var remote = new RemotePool(client, name(listed));
             checkpoints
@@ -157,6 +163,9 @@ public final class BackupCommand extends ClusterCommand {
         Backup before = backup.pool(remote.name());
         long held = before.entry().extent(remote.name()).segments();
         unchecked.add(remote.name());
+        if (held == 0 && backup.pools().contains(remote.name()) && showsAnotherCluster()) {
+            throw new AuditFailure("other pools show that this backup is of another cluster: name a new folder");
+        }
         backup.checkHistory(remote, checkpoint);
         unchecked.remove(remote.name());
         isFoldersCluster |= held > 0;
@@ -179,6 +188,10 @@ public final class BackupCommand extends ClusterCommand {
                                         .mapToLong(ShardHead::getSegments)
                                         .sum() + " segments in its "
                                 + checkpoint.shards().size() + " shards");
+    }
+
+    private boolean showsAnotherCluster() {
+        return !isFoldersCluster && hadARecord.stream().anyMatch(unchecked::contains);
     }
 
     private boolean hasEverySlot(SavedPool fleet, Backup before, SortedMap<String, Extent> logs) throws IOException {
@@ -225,7 +238,9 @@ public final class BackupCommand extends ClusterCommand {
             String name = pool.getSettings().getName();
             boolean isNew = !backup.pools().contains(name);
             // All of the folder's own catalog is saved at one moment, or a unit that has moved would be in no pool.
-            if (isNew || (!unchecked.contains(name) && (isFoldersCluster || !hadARecord.contains(name)))) {
+            if (isNew
+                    || (!unchecked.contains(name)
+                            && (isFoldersCluster || !(hadARecord.contains(name) || showsAnotherCluster())))) {
                 attempts.of(name, () -> {
                     backup.putFromCatalog(pool, fleet);
                     if (notStarted.contains(name)) {

@@ -77,6 +77,9 @@ public final class ExportCommand extends ClusterCommand {
                 say("It has no " + Document.SERIES.path() + ": " + refused.getMessage());
             }
         }
+        if (kept != null) {
+            manifest.earlyEndIn(folder).ifPresent(words -> say("warning: " + words + ". Give a newer checkpoint"));
+        }
         Set<Long> cutDown = manifest.cutDownIn(folder);
         if (!cutDown.isEmpty()) {
             say(

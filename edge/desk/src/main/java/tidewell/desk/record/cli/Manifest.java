@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.DoubleConsumer;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import tidewell.settlement.export.ExportEvidence;
 import tidewell.settlement.proof.AuditFailure;
 import tidewell.settlement.query.PoolRecord;
 import tidewell.settlement.query.Scanner;
+import tidewell.settlement.query.Times;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.settlement.segment.StoredSegments;
@@ -86,5 +88,14 @@ record Manifest(int format, Map<String, String> question, List<Document> documen
                         .own()
                         .chain())
                 .checkIn(new StoredSegments(evidence(folder)));
+    }
+
+    /** Nothing in an export shows whether its pool went on after its last segment. */
+    Optional<String> earlyEndIn(Path folder) throws IOException {
+        long lastMicros = Chain.in(evidence(folder)).head().lastMicros();
+        long toMicros = new Question(question).selection().toMicros();
+        return Optional.of("the evidence ends at " + Times.text(lastMicros)
+                        + ", before its period ends, and lacks whatever came later")
+                .filter(_ -> toMicros != Long.MAX_VALUE && lastMicros < toMicros);
     }
 }

@@ -60,6 +60,7 @@ final class TableAudit {
                     "UNVOUCHED: of segments " + cutDown
                             + " there is only the link, as after retention. The tables lack any notice or standing target that those had for this period");
         }
+        manifest.earlyEndIn(folder).ifPresent(words -> out.println("note: " + words));
         return vouched;
     }
 
