@@ -86,9 +86,11 @@ def _vary(units: list[Unit], chance: random.Random, over: threading.Event) -> No
 def _hold_records(run: Run, unit: Unit, change: Callable[[Run, Unit], None], after_s: float) -> None:
     """A unit in a cloud keeps its connection, and so comes back under its old slot."""
     def commanded_again() -> bool:
-        """One that the audit's own slow link makes late counts too."""
+        """One that the audit's own slow link makes late counts too. A command's window runs from a report's clock."""
+        uplink_s = run.fleet.gateway(unit).up[unit.name].delay_s
         return any(each.unit == unit.name and each.arrived > back
-                   and (each.outcome == "applied" or each.outcome == "late" and each.handled > each.arrived + SLOW_S)
+                   and (each.outcome == "applied"
+                        or each.outcome == "late" and max(uplink_s, each.handled - each.arrived) > SLOW_S)
                    for each in run.history.commands[-RECENT_COMMANDS:])
 
     time.sleep(after_s)

@@ -10,4 +10,4 @@ Found by: node seed 107, once other fixes had shifted it.
 
 **Test.** `NoticeRouteTest`.
 
-**Cost.** That wait. A node on such a disk that cannot reach the catalog still words notices the old way: alarms must not wait, and nothing on it knows of the change.
+**Cost.** That wait. A node on such a disk that reaches no node with the change still words notices the old way: alarms must not wait, and nothing on it knows of the change.

@@ -67,10 +67,10 @@ None of these has a fix or a test.
 | none | the market's world, seed 462 | Power seemed to return after `operator_silent`. | 0.5.0 passes that seed. It looks like [P19](P19-beyond-the-schedule.md). |
 | none | `thousand-pools` | Two drills of three did not finish. | See [one judge](../decisions/one-judge.md). |
 | D2, D6 | 11010, 11015, 11017, 11018, 12013, 12015, 13011, 13013 | Bounds were up to 48% too wide for energy, and 57% for a shortfall. | The truth lay within them. 5d42f7e7 states bounds as wide from the record of 12015. |
-| C15 | `staged`, 11027 | Two sound nodes streamed an `unconfirmed` for `seq` 83 under epoch 29, which went to `seq` 87. | It was raised 0.13 s after the third node woke with `seq` 83 in its socket, so it seems to be that node's, passed on. The promise allows that node the epoch. The check goes by the stream. |
+| C15 | `staged`, 11027 | Two sound nodes streamed an `unconfirmed` for `seq` 83 under epoch 29, which went to `seq` 87. | Since traced: [N72](N72-void-warning-is-recorded.md). |
 | C24 | `rejoin`, 11005 | A marked notice came 0.24 s after one that a shard's setpoints were not known to be stored. | Power stayed off its target for 8 s more. |
 | C50 | 11010, 11022 | One episode had two ids, 101 and 28 ms apart. | Each time a node raised `no_coordinator` with no fault near, on busy cores. |
-| E4 | `staged`, 11027 | With one slow disk of three, one target of 19 took 1.64 s to be accepted. | A slow sync takes 1.5 s, so it may have waited for that disk. The load was 170. |
+| E4 | `staged`, 11027 | With one slow disk of three, one target of 19 took 1.64 s to be accepted. | Since traced: [L58](L58-hand-over-of-a-slow-disk.md). |
 | E2, B10, C14, C17 | 11023, 11024, 11026 to 11029 | Nine periods and ten setpoints were not accepted away from faults. Three answers took up to 3.7 s, and two heartbeats up to 1.6 s. | Seven audits ran on 12 cores, at a load of 90 to 185. But for 11024 the audit itself kept time. Earlier runs, with fewer audits on a machine about as busy, kept these, so a regression is not ruled out. On the same code with 8 cores, `staged` kept all its checks (11030). |
 | C19 | `upgrade`, 11031 | Power passed a target of 479 kW by 8 kW. | The run kept every other check. It looks like [P3](P3-stray-power.md). |
 | C17 | `local`, 11024 | The streams of notices and of verdicts differed in 21 notices. | The three that were printed are a starting node's warnings under epoch 0. |
@@ -88,7 +88,7 @@ On a46c8286, 6 of 3,039 seeds of the node world failed, from 100001 on. So did 3
 | `RECORDED` | 100276 | A record of 2,179 ms got its receipt, and its row has 1,529 ms. | As a lost majority came back, reports of the unit's boot before came two minutes late. They passed for a reboot, so the open record stood in for the closed one. A boot that is under an older command now shows no loss, and the wait runs from when the record's boot was last heard (`OpenRecordsTest`). A straggler with no open record, after 15 s of silence, still passes for a reboot, but the closed record [then replaces the open one](M21-a-receipt-by-a-mark.md). |
 | `FENCED` | 101923 | Units applied commands whose shard token was lower than one handled before. | Every disk of that shard was lost 0.3 s after its first command, which seems to be before the catalog had noted that it has a record (`LogMarks`). It began anew, with token 2 after 4, and nothing said that a record was lost. No earlier leader was alive: every node had lost power 34 s before. |
 | `BACKED_UP` | 100719 | The restore of a lost pool with shards failed for five minutes, on every node. | A node could not tell whether a log's record was complete. A drain had been taken back 7 s before the loss. |
-| `DURABLE` | 101612 | An accepted target was not in a restored record. | It was due after the last backup, 0.3 s before the whole cluster was lost. Its answer names that cluster's epoch, and reached the operator 13 ms after the time that the check excuses. |
+| `DURABLE` | 101612 | An accepted target was not in a restored record. | Since traced: [X12](X12-known-faults-of-the-log.md). |
 | `FLEET` | 102725 | A confirmed award of 27 kW down was listed as 0. | Nothing more. |
 | `PAID` | 103001 | A statement failed the check of its bounds. | True upward energy was 0.01 Wh over its high bound, of 96 Wh. |
 | `RECOVERS` | market 244, 2634, 3065 | A marked notice seemed to be the last word on a sound pool. | The check's fault. Meters were late, and each target ended as `unproved` after 30 s, which the check does not read. |
@@ -98,8 +98,8 @@ On a46c8286, 6 of 3,039 seeds of the node world failed, from 100001 on. So did 3
 | D84 | `moves`, 13005 | With `resettle=true`, all five nodes gave another series than the one read before. On the first, the bounds of one second in 383 differed by 3 W. | That second lay 11 s before the end, so a late record may have come between the reads. That is not shown. |
 | C50 | `local`, 13007 | One episode had two ids, 108 ms apart. | One was a `no_coordinator`, as in 11010. |
 | C9 | `staged`, 13010 | A `short` gave 959 kW, and power lacked 2,340. | Its bounds were 785 to 3,915. The target was five times what was sold, and was answered `unknown`. |
-| E4 | `staged`, 13010 | With one slow disk, one target of 18 took 1.56 s to be accepted. | As in 11027, that is about one slow sync. This time the machine was far less busy, and the audit did not stall. |
-| `kept-over` | `changes`, 13012 | A unit that had moved and handed in its records was not commanded again while the check waited. | No record was lost. The machine was busy. |
+| E4 | `staged`, 13010 | With one slow disk, one target of 18 took 1.56 s to be accepted. | Since traced: [L58](L58-hand-over-of-a-slow-disk.md). |
+| `kept-over` | `changes`, 13012 | A unit that had moved and handed in its records was not commanded again while the check waited. | Since traced: [X12](X12-known-faults-of-the-log.md). |
 
 ## Grid limits
 
