@@ -13,4 +13,6 @@ The records' bounds, -49 to -38 kW, were too wide to stand in. `Trace` then judg
 
 **Tests.** That one, and `VerdictTest.aPartialFigureIsUnknownOnlyIfTheRecordsRuleItOutAndShowNoMiss`.
 
-**Left.** A second reader showed that a real dip can pass this way. With a target of 1,000, a true 870, a live 860, a settled 970 and bounds of 865 to 1,100, the second is unknown. Not tried: judging by the bound that is nearest to the live figure.
+**Later.** A second reader showed that a real dip could pass this way: a target of 1,000, a true 870, a live 860, a settled 970, and bounds of 865 to 1,100.
+The live figure must now lie 5% of the test's power outside the bounds. Only then is it shown to be no witness, and the second is as unknown as one in a failover.
+Not chosen: judging by the nearest bound, which fails the sound group above.

@@ -21,13 +21,14 @@ public record Trace(double[] kw, int breaks, int filled) {
     /** A settled figure within this share of the test's power from its target shows no dip. */
     private static final double ON_TARGET = 0.05;
 
+    private static final double CLEARLY_OUTSIDE = 0.05;
     /** Bounds that leave room for a miss of this share excuse no live figure. */
     private static final double PLAIN_MISS = 0.15;
 
     private record Row(boolean good, double targetKw, double liveKw, double settledKw, double lowKw, double highKw) {
-        /** The records rule the live figure out, and show no miss of their own. */
+        /** The records rule the live figure out, and show no miss of their own. One just outside them is a witness still. */
         boolean isRefuted(double testKw) {
-            return (liveKw < lowKw || liveKw > highKw)
+            return Math.max(lowKw - liveKw, liveKw - highKw) > CLEARLY_OUTSIDE * testKw
                     && Math.abs(settledKw - targetKw) <= ON_TARGET * testKw
                     && Math.max(targetKw - lowKw, highKw - targetKw) < PLAIN_MISS * testKw;
         }

@@ -120,10 +120,11 @@ class VerdictTest {
                 1000,500,970,550,1110,partial
                 1000,750,880,870,1110,partial
                 1000,750,,,,partial
+                1000,860,970,865,1100,partial
                 """, 1_000);
         assertThat(trace.kw()[0]).isNaN();
         assertThat(trace.kw()[1]).isNaN();
-        assertThat(trace.kw()).endsWith(750, 880, 500, 750, 750);
+        assertThat(trace.kw()).endsWith(750, 880, 500, 750, 750, 860);
         assertThat(trace.filled()).isZero();
     }
 
