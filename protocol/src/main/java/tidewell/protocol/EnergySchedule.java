@@ -91,8 +91,8 @@ public final class EnergySchedule {
         for (long stepSecond : steps(pool).getFromSList()) {
             OptionalInt kept = keptRampMillis(pool, stepSecond);
             int itsMillis = kept.orElse(rampMillis(pool));
-            boolean near = stepSecond < firstUnbegunSecond(itsMillis, nowSecond)
-                    || stepSecond < firstUnbegunSecond(rampMillis, settledSecond);
+            boolean near = stepSecond < firstUnbegunSecond(Math.max(itsMillis, rampMillis), nowSecond)
+                    || stepSecond - Math.ceilDiv(rampMillis, 2_000) < settledSecond;
             if (near && (kept.isPresent() || stepSecond > nowSecond - REACH_SECONDS)) {
                 var ramp = schedule.addKeptRampsBuilder().setStepS(stepSecond).setRampMs(itsMillis);
                 settledSecond = Math.max(settledSecond, endSecond(ramp));

@@ -101,6 +101,20 @@ class ScheduleDeskTest extends DeskFixture {
                 .endsWith(-100_000L);
     }
 
+    @Test
+    void rampsThatOnlyTouchDoNotHoldTheWholeSchedule() throws IOException {
+        run("pools", "set", "north", "schedule_ramp_ms=899000");
+        run(
+                "schedule",
+                "apply",
+                file("pool,from,scheduled_kw\nnorth,2027-01-05T09:15Z,1\nnorth,2027-01-05T09:30Z,2\n"));
+        now = Instant.parse("2027-01-05T09:13:00Z");
+
+        run("pools", "set", "north", "schedule_ramp_ms=900000");
+
+        assertThat(north().getSchedule().getKeptRampsList()).hasSize(1);
+    }
+
     private PoolSettings north() {
         return cluster.node(3)
                 .catalog()
