@@ -21,5 +21,6 @@ A pool that is set aside is treated as one whose reports were missed. Its units 
 - Losses come in one burst for each period, so a short round could see none, and forgot the bad round before it.
 - A tester of the fix found that a stopped pool's refusals counted as losses, and set a sound pool aside. They no longer do, and no loss counts while the node is prompt.
 - The same tester found that a pool which was set aside took no change. The log must end a target before it takes a setting, and a starved pool made no revision at all. It now makes that one, with no command.
+- With whole replicas, the cuts stopped while every second target was still answered `unknown`. Once it has begun, a node now goes on cutting while any takes over a period.
 - It was thought that setting pools aside frees nearly all of their cost. It frees about a third: the compiler, the drill's 13 retries of each refused target, and the pools' own ticks go on.
   So 150 pools at half their processor serve about one in ten, and not one in two. Cheaper refusals would raise that.

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.function.Supplier;
 import tidewell.dispatch.Strain.Work;
 import tidewell.protocol.Orders;
+import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Setpoints;
 
 /** How one replica does with fewer reports and revisions, while its node's {@link Strain} sheds them. */
@@ -79,6 +80,11 @@ final class Relief {
     void offered(long seq, long nowMillis) {
         replacement.offered(seq, nowMillis);
         turn.offered(seq, nowMillis);
+    }
+
+    /** If so, a target that runs out does not show that the operator is silent. */
+    boolean turnsTargetsAway(Allocation last, long nowMillis) {
+        return turn.wasSetAsideWithin(RETURNING_MILLIS, nowMillis) || replacement.isKnown(last, nowMillis);
     }
 
     Replacement replacement() {

@@ -72,7 +72,10 @@ final class StatusReader {
                 figures.quality(nowMillis),
                 episode.open(),
                 parts.notices().outlet().restoration().markedSince(nowMillis - OpenTargets.METERS_AWAITED_MILLIS),
-                hadTarget && !overridden && target.hasRunOut(nowMillis),
+                hadTarget
+                        && !overridden
+                        && target.hasRunOut(nowMillis)
+                        && !parts.relief().turnsTargetsAway(last, nowMillis),
                 hadTarget && target.isFollowed(nowMillis),
                 last.getEpoch() == 0 || Rest.hasBegun(parts, last, epochAgeMillis, nowMillis),
                 world.clock().wallSeconds(),

@@ -20,7 +20,7 @@ public final class Triage {
     /** A pause or a failover costs one round. */
     private static final int BAD_ROUNDS = 2;
     /** After a cut, targets wait this long behind the work from before it. */
-    private static final int DRAINING_MILLIS = 4_000;
+    private static final int DRAINING_MILLIS = 2_000;
     /** A pool that is served again has its first target after this long. */
     private static final int RETURNING_MILLIS = 3_000;
     /** A target that is committed later moves no unit by the usual deadline. */
@@ -40,6 +40,8 @@ public final class Triage {
 
     private long countsFromMillis = Long.MIN_VALUE;
     private long roundEndsMillis = Long.MIN_VALUE;
+    private long slowUntilMillis = Long.MIN_VALUE;
+    private long uneasyMillis = Long.MIN_VALUE;
     private int badRounds;
     private int taken;
     private int lost;
@@ -64,13 +66,13 @@ public final class Triage {
         return lastServed == null;
     }
 
-    synchronized void ticked(String pool, boolean isSetAside, long lateMillis, long nowMillis) {
+    public synchronized void ticked(String pool, boolean isSetAside, long lateMillis, long nowMillis) {
         pools.add(pool);
         var _ = isSetAside ? setAside.add(pool) : setAside.remove(pool);
-        if (nowMillis >= countsFromMillis) {
-            slowestMillis = Math.max(slowestMillis, lateMillis);
-        }
-        if (nowMillis >= roundEndsMillis) {
+        took(lateMillis, nowMillis);
+        if (lastServed != null && nowMillis > uneasyMillis + 3L * ROUND_MILLIS) {
+            serve(pools.size(), nowMillis);
+        } else if (nowMillis >= roundEndsMillis) {
             endRound(nowMillis);
         }
     }
@@ -85,12 +87,21 @@ public final class Triage {
         if (nowMillis - ageMillis >= countsFromMillis) {
             lost += ageMillis > USELESS_MILLIS ? 1 : 0;
             taken += ageMillis > USELESS_MILLIS ? 0 : 1;
-            slowestMillis = Math.max(slowestMillis, ageMillis);
+        }
+        took(ageMillis, nowMillis);
+    }
+
+    /** Of a tick, or of a target, be it one that the next has overtaken. */
+    synchronized void took(long millis, long nowMillis) {
+        uneasyMillis = millis >= AT_EASE_MILLIS ? Math.max(uneasyMillis, nowMillis) : uneasyMillis;
+        if (nowMillis - millis >= countsFromMillis) {
+            slowestMillis = Math.max(slowestMillis, millis);
         }
     }
 
-    /** One that came at this time was not. */
+    /** One that came at this time was not committed before the next. */
     synchronized void lost(long cameMillis) {
+        uneasyMillis = Math.max(uneasyMillis, cameMillis + ROUND_MILLIS);
         lost += cameMillis >= countsFromMillis ? 1 : 0;
     }
 
@@ -98,17 +109,19 @@ public final class Triage {
         String last = lastServed;
         int served = last == null ? pools.size() : pools.headSet(last, true).size();
         boolean starved = strain.sheds(Strain.Work.REVISIONS, nowMillis);
-        if (!starved || lost + taken > 0) {
-            // A node that is prompt has lost them for another cause.
-            badRounds = starved && 2 * lost > taken && slowestMillis > PROMPT_MILLIS / 2 ? badRounds + 1 : 0;
-        }
-        roundEndsMillis = nowMillis + (badRounds > 0 ? ROUND_MILLIS / 2 : ROUND_MILLIS);
+        slowUntilMillis = slowestMillis > PROMPT_MILLIS / 2 ? nowMillis + 3L * ROUND_MILLIS : slowUntilMillis;
+        // A node that is prompt has lost them for another cause.
+        badRounds = starved && 2 * lost > taken && nowMillis < slowUntilMillis ? badRounds + 1 : 0;
+        roundEndsMillis = nowMillis + ROUND_MILLIS;
         if (badRounds >= BAD_ROUNDS) {
             serve(Math.max(served / 3, served * taken / (taken + lost)), nowMillis + DRAINING_MILLIS);
-        } else if (last != null && (!starved || slowestMillis < AT_EASE_MILLIS)) {
+        } else if (last != null && !starved) {
             serve(pools.size(), nowMillis);
+        } else if (last != null && badRounds == 0 && slowestMillis > ROUND_MILLIS) {
+            // Those that are served are to be served in full.
+            serve(served * 3 / 4, nowMillis + DRAINING_MILLIS);
         } else if (last != null && badRounds + lost == 0 && slowestMillis < PROMPT_MILLIS) {
-            double growth = Math.min((double) PROMPT_MILLIS / slowestMillis, MOST_GROWTH);
+            double growth = Math.min((double) PROMPT_MILLIS / Math.max(1, slowestMillis), MOST_GROWTH);
             serve((int) (served * growth) + 1, nowMillis + RETURNING_MILLIS);
         }
         taken = lost = 0;
@@ -122,6 +135,7 @@ public final class Triage {
                 : pools.stream().skip(least - 1).findFirst().orElseThrow();
         badRounds = 0;
         countsFromMillis = settledMillis;
-        roundEndsMillis = settledMillis + ROUND_MILLIS;
+        // The first targets that count come within a round, and may take another.
+        roundEndsMillis = settledMillis + 2L * ROUND_MILLIS;
     }
 }

@@ -71,9 +71,10 @@ final class Turn {
     }
 
     void taken(long seq, long ageMillis, long nowMillis) {
-        // One that a newer has overtaken is not followed, and was counted as lost.
         if (seq > takenSeq && seq >= awaitedSeq) {
             triage.get().taken(ageMillis, nowMillis);
+        } else if (seq > takenSeq) {
+            triage.get().took(ageMillis, nowMillis);
         }
         takenSeq = seq;
     }

@@ -20,6 +20,7 @@ import tidewell.catalog.Placement;
 import tidewell.dispatch.Answer;
 import tidewell.dispatch.Offer;
 import tidewell.dispatch.StallWatch;
+import tidewell.dispatch.Triage;
 import tidewell.node.Eventually;
 import tidewell.node.api.Targets;
 import tidewell.node.pool.HostedPools;
@@ -134,6 +135,13 @@ class CutOffWithoutAReplicaTest {
         replica.locate(1, bound(peers));
         peers.serve();
         replica.serve();
+    }
+
+    @Test
+    void aPoolThatIsSetAsideIsRefusedAtTheDoorWithNoNodeAsked() throws InterruptedException {
+        machine.metronome().triage().ticked("a", true, 0, time.nowMillis());
+
+        assertThat(offer()).isEqualTo(new Answer.Refused(Answer.Cause.UNAVAILABLE, Triage.REFUSAL));
     }
 
     private void startTheReplicasProcess() {
