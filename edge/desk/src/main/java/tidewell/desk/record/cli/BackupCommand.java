@@ -163,14 +163,18 @@ public final class BackupCommand extends ClusterCommand {
         Backup before = backup.pool(remote.name());
         long held = before.entry().extent(remote.name()).segments();
         unchecked.add(remote.name());
-        if (held == 0 && backup.pools().contains(remote.name()) && showsAnotherCluster()) {
-            throw new AuditFailure("other pools show that this backup is of another cluster: name a new folder");
-        }
         backup.checkHistory(remote, checkpoint);
         unchecked.remove(remote.name());
         isFoldersCluster |= held > 0;
         Optional<SavedPool> inCatalog = fleet.map(all ->
                 poolIn(all, remote.name()).orElseThrow(() -> new InputException("the catalog does not have it")));
+        if (held == 0 && backup.pools().contains(remote.name()) && showsAnotherCluster()) {
+            if (inCatalog.isPresent()) {
+                // That says more.
+                backup.checkFollows(inCatalog.get());
+            }
+            throw new AuditFailure("other pools show that this backup is of another cluster: name a new folder");
+        }
         if (inCatalog.isPresent()) {
             backup.putFromCatalog(inCatalog.get(), fleet.orElseThrow());
         }

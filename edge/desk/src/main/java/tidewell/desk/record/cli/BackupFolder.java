@@ -72,7 +72,7 @@ final class BackupFolder {
     }
 
     /** Slots are never taken back, so a fleet that lacks one of the saved is not a later state of it. */
-    private void checkFollows(SavedPool fleet) throws IOException {
+    void checkFollows(SavedPool fleet) throws IOException {
         String name = fleet.getSettings().getName();
         Optional<SavedPool> earlier = savedFleet(name);
         List<String> saved = earlier.isEmpty() ? List.of() : FleetTables.names(earlier.get());
@@ -207,6 +207,7 @@ final class BackupFolder {
         String name = pool.getSettings().getName();
         Optional<SavedPool> earlier = savedFleet(name);
         if (earlier.isPresent() && wasFoundedAnew(earlier.get().getSettings(), pool.getSettings())) {
+            checkFollows(pool);
             throw new AuditFailure("the cluster has made this pool anew, and not restored it: name a new folder");
         }
         if (earlier.isPresent()
