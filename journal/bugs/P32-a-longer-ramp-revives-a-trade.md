@@ -11,6 +11,8 @@ Dispatch and statements read the same function. Not chosen: dating the change in
 
 A tester of the fix found that ramps of two lengths could then overlap, and give -141 kW between trades of 100 and -100. So a new ramp also waits for the end of every kept one.
 
+Another found that the new sum rounded half a watt the other way, so that `verify` called exports of 0.6.0 altered. The old sum is back, and kept ramps only correct it (`aRampIsRoundedAsInEveryRelease`).
+
 **Cost.** A schedule has a new field, `kept_ramps`.
 
 **Tests.** `ScheduleDeskTest.aNewRampHoldsOnlyForStepsWhoseRampHasYetToBegin`. `WhatHasEndedStaysEndedTest.aLongerRampBringsNoTradeBack` has no catalog, so it now changes the ramp by the catalog's function.

@@ -53,21 +53,19 @@ public final class EnergySchedule {
 
     /** The same with another ramp than the pool's, for the steps that keep none of their own. */
     public static long wattsAt(PoolSettings pool, long millis, int rampMillis) {
-        Steps steps = steps(pool);
-        long second = Math.floorDiv(millis, 1_000);
-        int done = StepFunction.stepAt(steps, second - REACH_SECONDS);
-        long before = done < 0 ? 0 : steps.getWatts(done);
-        double watts = (double) before;
-        for (int step = done + 1;
-                step < steps.getFromSCount() && steps.getFromS(step) <= second + REACH_SECONDS;
-                step++) {
-            long stepSecond = steps.getFromS(step);
-            int halfMillis = Math.max(1, keptRampMillis(pool, stepSecond).orElse(rampMillis) / 2);
-            double share = Math.clamp(0.5 + (millis - stepSecond * 1_000) / (2.0 * halfMillis), 0, 1);
-            watts += share * (steps.getWatts(step) - before);
-            before = steps.getWatts(step);
+        int halfMillis = Math.max(1, rampMillis / 2);
+        double watts = meanWatts(pool, millis - halfMillis, millis + halfMillis);
+        for (Schedule.KeptRamp kept : pool.getSchedule().getKeptRampsList()) {
+            long stepWatts = StepFunction.wattsAt(steps(pool), kept.getStepS())
+                    - StepFunction.wattsAt(steps(pool), kept.getStepS() - 1);
+            long afterMillis = millis - kept.getStepS() * 1_000;
+            watts += (shareMade(afterMillis, kept.getRampMs()) - shareMade(afterMillis, rampMillis)) * stepWatts;
         }
         return Math.round(watts);
+    }
+
+    private static double shareMade(long afterStepMillis, int rampMillis) {
+        return Math.clamp(0.5 + afterStepMillis / (2.0 * Math.max(1, rampMillis / 2)), 0, 1);
     }
 
     private static OptionalInt keptRampMillis(PoolSettings pool, long stepSecond) {

@@ -28,4 +28,22 @@ class EnergyScheduleTest {
         assertThat(EnergySchedule.mostWatts(pool, sign, 1_800 + rampMillis / 2_000, 2_700))
                 .isZero();
     }
+
+    /** A series that was exported is verified by making it anew. */
+    @Test
+    void aRampIsRoundedAsInEveryRelease() {
+        var pool = Pools.defaults("p", 100_000).toBuilder();
+        pool.getScheduleBuilder()
+                .getEnergyBuilder()
+                .addFromS(900)
+                .addWatts(25_000)
+                .addFromS(1_800)
+                .addWatts(-5_000);
+        var traded = pool.build();
+
+        for (long millis = 860_000; millis < 1_840_000; millis += 10) {
+            assertThat(EnergySchedule.wattsAt(traded, millis + 2))
+                    .isEqualTo(Math.round(EnergySchedule.meanWatts(traded, millis - 29_998, millis + 30_002)));
+        }
+    }
 }
