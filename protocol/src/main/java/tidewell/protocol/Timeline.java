@@ -46,8 +46,10 @@ public final class Timeline {
     /** What was followed of a revision's target, less what its units lacked the power or the leave for. It has no sign. */
     private static long givenWatts(Allocation revision) {
         long followedWatts = revision.getPhase().getFollowedW();
-        long lackedWatts =
-                Long.signum(followedWatts) * (revision.getShortW() - (revision.getTargetW() - followedWatts));
+        // On a ramp the setpoints run ahead of slow units, which is no lack.
+        long lackedWatts = revision.hasRunOut()
+                ? 0
+                : Long.signum(followedWatts) * (revision.getShortW() - (revision.getTargetW() - followedWatts));
         return Math.max(
                 0,
                 Math.abs(followedWatts)
