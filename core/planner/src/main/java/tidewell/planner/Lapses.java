@@ -9,7 +9,7 @@ final class Lapses {
     private static final int OFF_MILLIS = 1_500;
 
     /** Units that report seldom are missed late. So a pool that is dark waits no longer than this after the first were. */
-    private static final int DARK_MILLIS = 1_800;
+    private static final int DARK_MILLIS = 1_300;
     /** The counters' hindsight is asked about the time from so long ago, which leaves time to tell of a lapse. */
     private static final int HINDSIGHT_MILLIS = 3_000;
     /** Hindsight knows nothing of how silent units run down, which takes this long after their holds. */
