@@ -1,4 +1,4 @@
-# P1: The substitute wave overshot by a quarter (partly open)
+# P1: The substitute wave overshot by a quarter
 
 Found by: the outside review of 0.4.0.
 
@@ -27,8 +27,9 @@ With delays of 1.2, 1.35, 1.6 and 2.5 s, and of 1.3 s on the way down alone, the
 Each unit is steered as a prompt one until a command of its own has been timed. On the real fleet, with 60% of the units 1.3 s late, the worst of 12 runs is 3.0% (before: 13% in 16).
 While the window is wide, [each revision is now harmless as the last](../decisions/harmless-as-the-last.md). Test: `norWhenEveryUnitsAre`.
 
-**Still open.** If the target jumps in the first seconds of late commands, power can pass it by 13% of what was sold ([P1d](P1d-standing-orders-in-a-fall.md)). Prompt units are turned against load that the late ones then drop sooner than foreseen.
-Test: `aFallToZeroAsCommandsTurnLateDoesNotPassIt`, expected to fail.
+**A jump as commands turn late.** Power could pass the target by 13% of what was sold ([P1d](P1d-standing-orders-in-a-fall.md)). Prompt units are turned against load that the late ones then drop sooner than foreseen.
+While a quarter of the units are out of reach or on probation, [no load is set against them](../decisions/a-bound-on-opposed-loads.md). Power now only falls, and is about 5% of the sold power late at the deadline, which is told.
+Test: `aFallToZeroAsCommandsTurnLateDoesNotPassIt`.
 
 The forecast renews those units' holds, though their commands are void. Steering clear of what their lapse would leave took that fall's median from 10 to 8% of what was sold, with all 16 runs still failing, and was not kept.
 

@@ -17,3 +17,12 @@ Found by: the outside review of 0.4.0.
 **On starved nodes,** in two runs of five shards, the shares summed to 100% at most, and power overshot by 0.1%.
 
 **Not shown.** The one overshoot of 12% in an audit's split, 14 s after a handover, was not reproduced. It fits the first cause.
+
+**In a split,** a pool of real units overshot by up to 7% in a few runs of a hundred. There were two causes.
+
+| cause | fix |
+| --- | --- |
+| The parent cancelled slow units by quick ones as its share fell, and was released with both. | A log that is being split [keeps no opposed load](../decisions/a-bound-on-opposed-loads.md). |
+| Drained units were replaced in the revision that stopped them. A large one that stopped late put the pool over. | What a dismissed unit had beyond 0.45 of a band is replaced only by the next forecast. |
+
+Holding back 30% of every dismissed load, or steering short by the largest, missed more targets of an ordinary split than `ShardedPoolTest` allows. Test: `evenAsWholeUnitsAreReplaced`.

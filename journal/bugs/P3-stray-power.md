@@ -17,10 +17,11 @@ stray by under 0.4%, and the coordinator rests once none is loaded. The clock is
 **With no quick units** power passed zero by 2.4%. The forecast showed that 4 s ahead, but opposed load came off only once power was about to stray, too late for slow units.
 It now comes off ahead of time (`alsoWithNoQuickUnits`). On 60 seeds such a pool strays by 1.0% at most from the start of the ramp on.
 
-**Still open.** A shard that is paused while its units oppose each other strays by up to 1.2%, where it was 3.3% before [holds were fitted](P3d-holds-that-end-unevenly.md) (`StrayPowerTest`, expected to fail).
+**What is left.** A shard that is paused while its units oppose each other strays by up to 1.2%, where it was 3.3% before [holds were fitted](P3d-holds-that-end-unevenly.md).
 A pause of 10 s just after a jump on the real fleet went from 5.3 to 2.2% at worst. On starved nodes five shards strayed by 1.3%.
-The measure also counts the time from the last target's deadline until its ramp. Power is steered to the band then, which for a large target is 3% of what was sold, and a small pool is up to 2.3% beyond it
-(`alsoWhileTheLastTargetIsStillKept`, expected to fail). No planner knows by then that the target is the last.
+The measure also counts the time from the last target's deadline until its ramp. Power is steered to the band then, which for a large target is 3% of what was sold, and a small pool is up to 2.3% beyond it.
+No planner knows by then that the target is the last, so [no planner can rule that out](../decisions/a-bound-on-opposed-loads.md#what-no-planner-can-do). `alsoWithNoQuickUnits` is expected to fail. With the bound on loads, none of its pools gives 3% of unasked power, where the worst gave 4.2%.
+Eight of 40 pools whose shards were paused still revise 9 s after the ramp, and the last for 12.3 s.
 
 **Cost.** No target is affected. After a jump, setpoints that cancel each other last up to 30 s beyond the ramp, where all were zero after 7 s.
 

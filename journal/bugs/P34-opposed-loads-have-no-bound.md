@@ -1,4 +1,4 @@
-# P34: Opposed loads have no bound (open)
+# P34: Opposed loads have no bound
 
 Found by: a tester of power.
 
@@ -6,8 +6,8 @@ Found by: a tester of power.
 
 **Cause.** A fall that slow units cannot make in time is met by setting quick ones against them. If no revision follows, only holds end either side, and whole units cannot end in step.
 
-**Fix, in part.** There are none [while the next revision is known to be in doubt](../decisions/harmless-as-the-last.md).
+**Fix.** [A bound on the load in each direction](../decisions/a-bound-on-opposed-loads.md), which has the cost and what else was tried. It is 4% of the sold power in a small log, and grows with the units.
 
-**Tried.** A bound of 5% at all times cost 0.1 points of delivery, but failed the gate: runs with a wild overshoot went from 7 to 16 of 860. Why is not traced. Bounds of 12, 15 and 25% were no better.
+**Left.** A large log of homes with late meters may still have 60%. Its stray power is bounded by [its holds](P3d-holds-that-end-unevenly.md) alone.
 
-**Test.** `HarmlessAsTheLastTest.opposedLoadsHaveABoundWithProcessorToSpareToo`, expected to fail.
+**Test.** `HarmlessAsTheLastTest.opposedLoadsHaveABoundWithProcessorToSpareToo`. It sums setpoints. True power against the target is up to 6.7%, since homes that were told to stop rest or swing on their way.

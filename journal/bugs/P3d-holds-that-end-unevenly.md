@@ -21,7 +21,7 @@ Those units are renewed as often as before, and a hold with its fence window sta
 
 **Tried.** Shortening holds as well. That took the worst run to 22%, but the earlier renewals spent the units' command budget in the middle of a jump, which then overshot by 11% with no fault.
 
-**Still open** (`andThenStrayByUnderOnePercent`, expected to fail). Holds alone cannot reach 1%. None lasts over 8.5 s, when a slow unit can still give a tenth of its load, and in a small pool one unit can carry over 1%.
+**Holds are not enough.** Holds alone cannot reach 1%. None lasts over 8.5 s, when a slow unit can still give a tenth of its load, and in a small pool one unit can carry over 1%.
 Only units that a revision commands get a new hold. In the worst run four large units carried 42% and had no budget left, so they stopped before the load that was set against them.
 
 **Also tried, and not kept.** Letting a jump use such units' last spare command ([P4](P4-overshoot-without-fault.md)). In 48 runs of 120 real units the median fell from 4.6 to 3.3%, and 3 runs strayed by over 15% where 7 or more did. The worst was still 39%.
@@ -30,7 +30,7 @@ That run has few quick units. The first revision leaves much of the fall to late
 A unit at its ramp limit is no quicker for being asked for more, so steering puts that part off. Pricing what the first move alone would leave of the former load (in `Course.abandonedCost`) mends that.
 With quick units' last spare command, the median of 48 runs fell from 5.0 to 3.5%, and the worst from 49 to 14%. It is not in, since three runs were then paid over 0.5% wrong ([P4](P4-overshoot-without-fault.md)).
 
-The same shows where only a part of a pool is left to its holds. `CloudOutageOvershootTest` has an expected failure for each case. Their target is 2% of what was sold, so overshoot is a share of a tenth of it.
+The same shows where only a part of a pool is left to its holds. Their target is 2% of what was sold, so overshoot is a share of a tenth of it.
 
 | case | before the fix | now |
 | --- | --- | --- |
@@ -43,4 +43,9 @@ A paused shard's run-down is kept between zero and its load, so the others do no
 
 **After a paused heir.** One of the 28 moments of `CloudOutageOvershootTest.alsoAtEveryMomentOfTheShift` shows it too, since the fix of N40 to N42 changed that run's course: 885 kW for 800.
 `Handover` releases the parent by a timer, with a share of 0 and about 100 kW either way, and its forecast shows the peak a second ahead. Of 24 moments around it, two passed 3%, and none on 0.6.0, whose worst was 2.2%.
-Not tried: releasing a parent only once its opposed loads are off. That moment is now `alsoIfTheParentsLoadsThenOpposeEachOther`, expected to fail.
+
+**[The bound on opposed loads](../decisions/a-bound-on-opposed-loads.md)** mends that, and much of the rest. Tests: `andThenStrayByUnderOnePercent`, `alsoIfTheParentsLoadsThenOpposeEachOther`.
+
+**Left.** On other seeds and moments, about half of the small pools still stray by over 1%, and the worst by 5 to 6%. That is a tail which nothing cancels, or the cancelling load once the tail has gone. Large pools stray as before.
+A release at a jump is off by up to 0.6% of the sold power, where it was 2.7% (`aParentThatIsReleasedAtAJumpDoesNotOvershoot`, expected to fail).
+Paused shards are up to 1% of the sold power late (`norDoShardsThatArePausedJustAfterOne`, expected to fail).

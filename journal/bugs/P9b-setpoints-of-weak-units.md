@@ -19,3 +19,5 @@ and another was off its target for 3.9 s after a trip (`LossTest`).
 Tried again after later changes to the planner, the same cap passed those two cases and the marked test. The other lab tests and those of pay were not run with it, and it takes the same 9%, so it is still not in.
 
 **Cost.** A weak unit that states more than its rating has that much less usable power.
+
+**Left.** The 1.1% (`notEvenByOnePercent`, expected to fail). The unit's own limit keeps its power within the rating. Without that slack the test passes, but a new pool states 1% too little usable power, and too large a shortfall.

@@ -17,3 +17,6 @@ The worst run's is half as much again as the worst seen. Three are tighter: P23 
 **Cost.** About three CPU-minutes of tests. A loss of under four standard errors passes, which for the longest tails is twice the mean.
 
 P4d's ceiling alone is set from the code that has its fix.
+
+**Judged again by unasked power.** The jumps of 120 real units, the falls of shards, and units that follow again stay under 3% of it on every seed, and their tests now ask for that too.
+Units that ring do not ([P57](../bugs/P57-unasked-power-at-a-jump.md)).

@@ -29,4 +29,4 @@ These are the cases and seeds of `HarmlessAsTheLastTest`, and the last row's wer
 | Cutting prompt units by all that late ones may still have | No unasked power, but 40% delivered with all commands late. Each cut spent a command of the unit's budget, which left more units that could not be told. |
 | Counting on each cut that was sent, without step 2 | 2 to 4 of those 24 runs were over 3%. |
 
-**Not yet covered.** The next revision is in doubt during a split and a failover too. Those are [P2](../bugs/P2-same-power-twice.md) and [P3d](../bugs/P3d-holds-that-end-unevenly.md).
+**Splits and failovers.** A failover cannot be foreseen, so [a looser bound](a-bound-on-opposed-loads.md) holds at all times. It is tightest in a log that is being split, and no share is set against a lost shard.

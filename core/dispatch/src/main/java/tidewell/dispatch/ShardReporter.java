@@ -10,7 +10,6 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import tidewell.dispatch.shares.Aggregates;
-import tidewell.dispatch.shares.RunDown;
 import tidewell.dispatch.wire.GroupMessage;
 import tidewell.dispatch.wire.ShardNews;
 import tidewell.dispatch.wire.ShardStatus;
@@ -66,7 +65,6 @@ final class ShardReporter {
     private final Breaks breaks;
     private final Isolation isolation;
     private final SharesInForce shares;
-    private final RunDown runDown = new RunDown();
     private final Deque<Start> starts = new ArrayDeque<>();
     private final Map<Integer, Echo> echoByNode = new HashMap<>();
     private final long startedMillis;
@@ -163,7 +161,6 @@ final class ShardReporter {
 
     /** The operator's answer waits for an epoch's first revision, so that is told at once, and again by each new leader. */
     void committed(Allocation allocation) {
-        runDown.commanded(Leases.planned(allocation.getSetpoints()), world.nowMillis());
         boolean newShare = shares.committed(Aim.of(allocation).watts(), world.nowMillis());
         boolean newEpoch = starts.isEmpty() || starts.getLast().getEpoch() != allocation.getEpoch();
         if (newEpoch) {
@@ -216,7 +213,7 @@ final class ShardReporter {
         var news = ShardNews.newBuilder()
                 .setSums(sums.setWantedFenceMs(Math.max(sums.getWantedFenceMs(), wantedGrantMillis))
                         .setLingeringW(Aggregates.lingeringWatts(planner))
-                        .addAllRunDownW(runDown.watts(nowMillis, planner.lingeringWatts(RunDown.STEP_MILLIS))));
+                        .addAllRunDownW(parts.planner().runDownWatts(nowMillis)));
         if (nowMillis >= statusDueMillis) {
             statusDueMillis = nowMillis + STATUS_AFTER_MILLIS;
             news.setStatus(status.get());

@@ -11,6 +11,8 @@ import tidewell.scenario.Target;
  * @param errorKwSeconds the integral of |power - target in force|
  * @param wantedKwSeconds the integral of |target in force|
  * @param overshoot the furthest beyond the corridor, away from zero, as a share of the target
+ * @param unaskedShare the furthest beyond zero and the band of every recent target, as a share of the sold power. The
+ *     warm-up counts too.
  * @param outsideSeconds the longest unbroken time outside the corridor
  * @param allOutsideSeconds all time outside the corridor, of {@code scoredSeconds}
  * @param lapses each unbroken time outside the corridor, those of the warm-up included
@@ -22,6 +24,7 @@ public record PoolScore(
         double errorKwSeconds,
         double wantedKwSeconds,
         double overshoot,
+        double unaskedShare,
         double outsideSeconds,
         double allOutsideSeconds,
         double scoredSeconds,

@@ -8,6 +8,7 @@ import tidewell.scenario.Target;
 /** Walks one pool's power millisecond by millisecond. Power that is not known is outside every corridor. */
 final class PowerJudge {
     private static final long WARM_UP_MILLIS = Rules.WARM_UP_SECONDS * 1000L;
+    private static final long ASKED_MILLIS = Rules.ASKED_SECONDS * 1000L;
     private static final long NO_LAPSE = -1;
     /** A pool whose last sample is within this share of its sold power has wound down. */
     private static final double AT_REST_SHARE = 0.1;
@@ -27,10 +28,17 @@ final class PowerJudge {
     private double errorKwMillis;
     private double wantedKwMillis;
     private double overshoot;
+    private double unaskedKw;
     private long outsideMillis;
     private long longestOutsideMillis;
 
-    private record Corridor(double lowKw, double highKw) {}
+    /** @param untilMillis when its oldest target leaves it */
+    private record Corridor(double lowKw, double highKw, long untilMillis) {
+        /** How far power is beyond both this and zero. */
+        double beyondKw(double kw) {
+            return Math.max(kw - Math.max(highKw, 0), Math.min(lowKw, 0) - kw);
+        }
+    }
 
     private record Excursion(double leftSeconds, double furthestKw) {}
 
@@ -74,6 +82,7 @@ final class PowerJudge {
                 errorKwMillis / 1000,
                 wantedKwMillis / 1000,
                 overshoot,
+                unaskedKw / soldKw,
                 longestOutsideMillis / 1000.0,
                 allOutsideMillis / 1000.0,
                 Math.max(0, endMillis - WARM_UP_MILLIS) / 1000.0,
@@ -137,20 +146,16 @@ final class PowerJudge {
 
     /** Measures the time in which this target is in force, and says whether power left the corridor. */
     private Excursion followCorridor(int target) {
-        int oldest = target;
-        while (oldest > 0 && dueMillis[oldest] + deadlineMillis > dueMillis[target]) {
-            oldest--;
-        }
-        Corridor corridor = corridor(oldest, target);
+        Corridor corridor = corridor(target, dueMillis[target], deadlineMillis);
+        Corridor asked = corridor(target, dueMillis[target], ASKED_MILLIS);
         PowerTrace.Cursor delivered = power.new Cursor(power.deliveredKw(), micros(dueMillis[target]));
         double leftSeconds = Double.NaN;
         double furthestKw = 0;
         for (long ms = dueMillis[target]; ms < dueMillis[target + 1]; ms++) {
-            while (dueMillis[oldest + 1] + deadlineMillis <= ms) {
-                oldest++;
-                corridor = corridor(oldest, target);
-            }
+            corridor = ms < corridor.untilMillis ? corridor : corridor(target, ms, deadlineMillis);
+            asked = ms < asked.untilMillis ? asked : corridor(target, ms, ASKED_MILLIS);
             double kw = delivered.read(micros(ms));
+            unaskedKw = Double.isNaN(kw) ? unaskedKw : Math.max(unaskedKw, asked.beyondKw(kw));
             boolean inside = corridor.lowKw <= kw && kw <= corridor.highKw;
             leftSeconds = inside || !Double.isNaN(leftSeconds) ? leftSeconds : micros(ms) / 1e6;
             noteLapse(ms, inside);
@@ -172,7 +177,12 @@ final class PowerJudge {
         }
     }
 
-    private Corridor corridor(int oldest, int newest) {
+    /** Of the newest target, and of each that was replaced less than so long before this time. */
+    private Corridor corridor(int newest, long atMillis, long keptMillis) {
+        int oldest = newest;
+        while (oldest > 0 && dueMillis[oldest] + keptMillis > atMillis) {
+            oldest--;
+        }
         double lowKw = Double.POSITIVE_INFINITY;
         double highKw = Double.NEGATIVE_INFINITY;
         for (int target = oldest; target <= newest; target++) {
@@ -180,7 +190,7 @@ final class PowerJudge {
             lowKw = Math.min(lowKw, owedKw(target) - bandKw);
             highKw = Math.max(highKw, owedKw(target) + bandKw);
         }
-        return new Corridor(lowKw, highKw);
+        return new Corridor(lowKw, highKw, dueMillis[oldest + 1] + keptMillis);
     }
 
     private void measure(double kw, int target, Corridor corridor, boolean inside) {
@@ -190,8 +200,7 @@ final class PowerJudge {
         outsideMillis = inside ? 0 : outsideMillis + 1;
         if (!inside) {
             allOutsideMillis++;
-            double beyondKw = Math.max(kw - Math.max(corridor.highKw, 0), Math.min(corridor.lowKw, 0) - kw);
-            overshoot = Math.max(overshoot, beyondKw / Math.max(Math.abs(wantedKw), soldKw / 10));
+            overshoot = Math.max(overshoot, corridor.beyondKw(kw) / Math.max(Math.abs(wantedKw), soldKw / 10));
             longestOutsideMillis = Math.max(longestOutsideMillis, outsideMillis);
         }
     }

@@ -23,6 +23,7 @@ public record Result(
         long impossibleWithoutShortNotice,
         @Nullable Double energyError,
         double overshoot,
+        double unaskedPower,
         @JsonProperty("time_to_cover_s") double timeToCoverSeconds,
         @Nullable Double timeOutsideShare,
         @Nullable Double strayPower,

@@ -55,6 +55,7 @@ final class Scores {
                         each(PoolScore::errorKwSeconds).sum(),
                         each(PoolScore::wantedKwSeconds).sum()),
                 each(PoolScore::overshoot).max().orElse(0),
+                each(PoolScore::unaskedShare).max().orElse(0),
                 each(PoolScore::outsideSeconds).max().orElse(0),
                 ratio(
                         each(PoolScore::allOutsideSeconds).sum(),

@@ -46,6 +46,7 @@ record Wording(Result result) {
         figures.put("Overshoot", percent(result.overshoot()));
         figures.put("Time to cover", figure("%.1f s", result.timeToCoverSeconds()));
         figures.put("Time outside the corridor", percent(result.timeOutsideShare()));
+        figures.put("Unasked power", percent(result.unaskedPower()));
         figures.put("Stray power", percent(result.strayPower()));
         figures.put("Dispatch latency, p50", figure("%,.0f ms", result.dispatchP50Ms()));
         figures.put("Dispatch p99, outside faults", figure("%,.0f ms", result.dispatchP99MsOutsideFaults()));

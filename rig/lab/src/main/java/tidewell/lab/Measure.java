@@ -4,6 +4,7 @@ package tidewell.lab;
 enum Measure {
     DELIVERED_PCT(-1, 0.5, 0.1),
     OVERSHOOT_PCT(1, 1, 0.2),
+    UNASKED_PCT(1, 0.5, 0.1),
     STRAY_PCT(1, 0.5, 0.1),
     FALSE_ALARMS_PCT(1, 2, 0.5),
     MET_PCT(-1, 3, 1),
@@ -32,6 +33,7 @@ enum Measure {
         double value = switch (this) {
             case DELIVERED_PCT -> tally.deliveredPercent();
             case OVERSHOOT_PCT -> tally.overshootPercent();
+            case UNASKED_PCT -> tally.unaskedPercent();
             case STRAY_PCT -> tally.strayPercent();
             case FALSE_ALARMS_PCT -> tally.falseAlarmPercent();
             case MET_PCT -> tally.metPercent();

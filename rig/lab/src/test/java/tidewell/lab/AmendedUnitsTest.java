@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Unit;
+import tidewell.testkit.ExpectedToFail;
 
 /** The fleet desk corrects what is enrolled of units while they are under load. */
 class AmendedUnitsTest {
@@ -82,6 +83,35 @@ class AmendedUnitsTest {
     @Test
     void norIsOneSentBeyondARatingThatStays() {
         assertThat(highestShareOfTheFormerRating(100)).isBetween(0.95, 1.012);
+    }
+
+    @Test
+    @ExpectedToFail("P9b")
+    void notEvenByOnePercent() {
+        assertThat(highestShareOfTheFormerRating(100)).isBetween(0.95, 1.001);
+    }
+
+    @Test
+    void aSuspendedUnitIsSentNoLoadHoweverSmallItsLastWas() {
+        for (int seed = 1; seed <= 8; seed++) {
+            Hearing run = Hearing.of("units: 200, duration_s: 26, seed: " + seed, seconds -> 0.3 - seconds / 100);
+            run.at(
+                    19_800,
+                    () -> run.trial.cluster.amend(unit -> unit.getSlot() % 2 == 0
+                            ? unit.toBuilder()
+                                    .setStanding(Unit.Standing.SUSPENDED)
+                                    .build()
+                            : unit));
+
+            assertThat(run.run().recording.revisions.stream()
+                            .filter(revision -> revision.atMillis() >= 20_000)
+                            .map(revision -> revision.allocation().getSetpoints())
+                            .flatMapToInt(sent -> IntStream.range(0, sent.getSlotsCount())
+                                    .filter(row -> sent.getSlots(row) % 2 == 0)
+                                    .map(sent::getWatts)))
+                    .as("seed " + seed)
+                    .containsOnly(0);
+        }
     }
 
     /** The pool is at its limit. Setpoints count from the baseline. */

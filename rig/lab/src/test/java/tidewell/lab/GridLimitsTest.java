@@ -18,6 +18,7 @@ import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
 import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
+import tidewell.testkit.ExpectedToFail;
 
 /** No area's true power passes its limit by over 3% for longer than a deadline. */
 class GridLimitsTest {
@@ -193,6 +194,16 @@ class GridLimitsTest {
     @Test
     void aLimitOfZeroIsKeptFromItsStartByUnitsThatRestBeforeTheyTurn() {
         var limited = new LimitedRun(pool(105, "hardware: real"), new Limits(10, 4, 0, 0, 85, 200));
+
+        limited.run();
+
+        assertThat(limited.longestExcessMillis()).isLessThanOrEqualTo(DEADLINE_MILLIS);
+    }
+
+    @Test
+    @ExpectedToFail("P60")
+    void soIsOneThatIsLoadedOnlySecondsAhead() {
+        var limited = new LimitedRun(pool(105, "hardware: real"), new Limits(10, 4, 0, 60, 65, 200));
 
         limited.run();
 

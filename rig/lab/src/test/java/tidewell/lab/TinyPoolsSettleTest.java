@@ -3,12 +3,10 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 class TinyPoolsSettleTest {
     @Test
-    @ExpectedToFail("P35")
     void aLoneUnitIsNotToldToChargeAsItsTargetFallsToZero() {
         ManySeeds.upTo(20).allPass(seed -> {
             Hearing run = Hearing.of("units: 1, duration_s: 30, seed: " + seed, seconds -> seconds < 20 ? 0.8 : 0)

@@ -63,13 +63,18 @@ final class Sharing {
                 .filter(view -> view.isGivingUp() && table.hasLostAnHeir(view, nowMillis))
                 .forEach(ShardView::restartRamp);
         var shares = new HashMap<>(runningDown(nowMillis));
-        long restWatts = targetWatts - sum(shares);
+        long restWatts = restWatts(targetWatts, shares);
         int sign = Long.signum(restWatts);
         shares.putAll(ShareSplit.of(
                 restWatts,
                 inTouch(epoch, nowMillis).stream().map(view -> view.offer(sign)).toList()));
         wattsByShard = shares;
         drawnMillis = nowMillis;
+    }
+
+    /** What the lost shards leave to the others. Their power may end at any time, so no load is set against it. */
+    private static long restWatts(long targetWatts, Map<Integer, Long> lost) {
+        return Math.clamp(targetWatts - sum(lost), Math.min(0, targetWatts), Math.max(0, targetWatts));
     }
 
     /** A replica that started during a split cannot know how long load has been shifting, so it goes by who carries it. */
@@ -92,6 +97,7 @@ final class Sharing {
     /** Says whether the shares have changed. */
     boolean review(long epoch, long targetWatts, double bandWatts, long nowMillis) {
         var shares = new HashMap<>(runningDown(nowMillis));
+        long restWatts = restWatts(targetWatts, shares);
         List<ShardView> shards = inTouch(epoch, nowMillis);
         shards.forEach(view -> shares.put(view.number, wattsOf(view)));
         wattsByShard = shares;
@@ -103,7 +109,8 @@ final class Sharing {
             excessWatts += Math.max(0, overWatts);
             roomWatts += Math.max(0, -overWatts);
         }
-        long unplacedWatts = targetWatts - sum(shares);
+        long unplacedWatts =
+                restWatts - shards.stream().mapToLong(this::wattsOf).sum();
         double misplacedWatts =
                 Math.min(excessWatts, roomWatts) + Math.min(loadWatts(shards, 1), loadWatts(shards, -1));
         boolean stepDue = nowMillis >= drawnMillis + SHIFT_STEP_MILLIS

@@ -22,15 +22,14 @@ final class Lever {
     private final double effortWeight;
     private final double drift;
 
-    private Lever(
-            Tier tier, Answer answer, Answer abandoned, double bandWatts, double effortWeight, double drift, int side) {
+    private Lever(Tier tier, Answer answer, Answer abandoned, double bandWatts, double effortWeight, double drift) {
         this.tier = tier;
         this.answer = answer;
         this.abandoned = abandoned;
         this.bandWatts = bandWatts;
         this.effortWeight = effortWeight;
-        least = -roomWatts(tier, -1, side) / bandWatts;
-        most = Math.max(least, roomWatts(tier, 1, side) / bandWatts);
+        least = -tier.down.roomWatts / bandWatts;
+        most = Math.max(least, tier.up.roomWatts / bandWatts);
         this.drift = within(drift);
     }
 
@@ -43,12 +42,6 @@ final class Lever {
         this.least = least;
         this.most = most;
         drift = within(other.drift);
-    }
-
-    /** How far a tier can go in the direction of the sign. If it is kept to a side, it goes the other way only to zero. */
-    private static double roomWatts(Tier tier, int sign, int side) {
-        double roomWatts = tier.side(sign).roomWatts;
-        return sign == -side ? Math.min(roomWatts, Math.max(0, side * tier.levelWatts)) : roomWatts;
     }
 
     /** A lever for each of these tiers. In a round of renewals each also drifts toward where it should rest. */
@@ -69,7 +62,7 @@ final class Lever {
             Tier tier = tiers.get(i);
             var answer = new Answer(tier, course.moveSeconds(), bandWatts, Forecast.STEPS);
             var abandoned = new Answer(tier, firstMoveSeconds, bandWatts, Course.LAST_ABANDONED_STEP);
-            levers.add(new Lever(tier, answer, abandoned, bandWatts, EFFORT * pull / tier.pull(), drifts[i], 0));
+            levers.add(new Lever(tier, answer, abandoned, bandWatts, EFFORT * pull / tier.pull(), drifts[i]));
         }
         return levers;
     }
@@ -98,7 +91,9 @@ final class Lever {
 
     /** The same tier, if it may not work against a target of this sign any more than it does. */
     Lever keptTo(int sign) {
-        return new Lever(tier, answer, abandoned, bandWatts, effortWeight, drift, sign);
+        return sign > 0
+                ? new Lever(this, within(Math.min(0, toRest())), most)
+                : new Lever(this, least, within(Math.max(0, toRest())));
     }
 
     /** Whether a move would have it do that. */
@@ -109,6 +104,12 @@ final class Lever {
     /** The same tier, if it must give up all load against a target of this sign. */
     Lever oneWay(int sign) {
         return sign > 0 ? new Lever(this, within(toRest()), most) : new Lever(this, least, within(toRest()));
+    }
+
+    /** The same tier, if its net load must come to lie between these, as nearly as it can. */
+    Lever between(double lowWatts, double highWatts) {
+        double loadWatts = tier.loadWatts();
+        return new Lever(this, within((lowWatts - loadWatts) / bandWatts), within((highWatts - loadWatts) / bandWatts));
     }
 
     /** The move that leaves it with no net load. */

@@ -255,7 +255,7 @@ final class RowWriter {
         double excessWatts = Math.abs(setpointWatts) * table.value(unit.slot, UnitTable.GAIN) - usableWatts;
         double bearableShare =
                 unit.commands.gapSeconds() > Holds.ROUND_SECONDS ? Tuning.RATIONED_EXCESS_SHARE : OVERCOMMITTED;
-        double bearableWatts = unit.isOverrated() ? 1 : bearableShare * unit.nameplateWatts;
+        double bearableWatts = !unit.isActive() ? 0 : unit.isOverrated() ? 1 : bearableShare * unit.nameplateWatts;
         return excessWatts > bearableWatts && !table.is(unit.slot, UnitTable.EXAMINED)
                 ? Double.NEGATIVE_INFINITY
                 : Holds.renewBySeconds(unit.link, holdEndSeconds);

@@ -62,6 +62,7 @@ final class Tier {
     }
 
     final Kind kind;
+    private final int lagClass;
 
     /** Its units. Only these and the running sums change between surveys. */
     final BitSet slots = new BitSet();
@@ -131,8 +132,14 @@ final class Tier {
         }
     }
 
-    Tier(Kind kind) {
+    Tier(Kind kind, int lagClass) {
         this.kind = kind;
+        this.lagClass = lagClass;
+    }
+
+    /** Whether less is known of how its power would die away. */
+    boolean isDearerToStopThan(Tier other) {
+        return kind == other.kind ? lagClass > other.lagClass : kind.rank > other.kind.rank;
     }
 
     /** The highest that a unit with these flags of the {@link UnitTable} belongs in. */
@@ -307,6 +314,11 @@ final class Tier {
     double overshootWatts(double stepWatts) {
         double freeWatts = RINGING_RAMP_TAUS * tauSeconds() * rampWattsPerSecond;
         return overshootWeighted / swingWatts * Math.min(stepWatts, freeWatts);
+    }
+
+    /** The share of a small step by which it swings past. */
+    double overshootShare() {
+        return swingWatts > 0 ? overshootWeighted / swingWatts : 0;
     }
 
     double gain() {

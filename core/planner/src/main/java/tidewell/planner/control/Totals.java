@@ -62,7 +62,7 @@ final class Totals {
         paths = new Paths(table);
         for (Tier.Kind kind : Tier.Kind.values()) {
             for (int lagClass = 0; lagClass < Tier.CLASSES; lagClass++) {
-                tiers[kind.rank * Tier.CLASSES + lagClass] = new Tier(kind);
+                tiers[kind.rank * Tier.CLASSES + lagClass] = new Tier(kind, lagClass);
             }
         }
     }

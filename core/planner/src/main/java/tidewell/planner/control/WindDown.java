@@ -127,7 +127,7 @@ final class WindDown {
     private boolean staysIfReleased(double soldWatts) {
         double[] moves = tiers.stream().mapToDouble(tier -> -tier.loadWatts()).toArray();
         // A swing that is under way goes further than the forecast shows.
-        boolean rings = tiers.stream().anyMatch(tier -> tier.swingWatts() > 0 && tier.overshootWatts(soldWatts) > 0);
+        boolean rings = tiers.stream().anyMatch(tier -> tier.overshootShare() > 0);
         double slackWatts = RELEASED_SHARE * soldWatts / (rings ? Tuning.OVERSHOOT_MARGIN : 1)
                 - tiers.stream().mapToDouble(WindDown::swingPastWatts).sum();
         return slackWatts > 0

@@ -1,0 +1,55 @@
+# A bound on loads that no target asks for
+
+**Problem.** No planner can foresee that its majority will be lost, so any revision may be the last. Power can then stray by all the load that no target asks for, and nothing bounded that ([P34](../bugs/P34-opposed-loads-have-no-bound.md)).
+
+**The rule** is in `LoadBounds`, and [the planner's page](../../core/planner/README.md#loads-against-the-target) has its terms. It bounds the load in each direction, and so holds through zero too.
+Steering keeps each tier within its part, and the split keeps the units within the whole.
+
+**Why a bound of 5% failed the gate.** The score `overshoot` counts power that is still on its way down at a deadline. With less set against them, slow units' tails show in it. They are late, and not unasked.
+Also, that trial bounded only load against the target's sign. After a fall from -90% to +3%, the load that cancels the tail has the target's sign.
+
+| option | what it showed |
+| --- | --- |
+| 0.5% of the sold power, for all | Every deep fall is late by two or three targets, also with ideal units. Small real pools still strayed by 29%, since units with no command to spare kept their load. |
+| 4% for all | 800 real units delivered 88% of the targets in runs with one fall to zero, where they did 98%. |
+| 10, 20 or 35% for large logs | 89 to 91% there. The tail of homes with late meters cannot be cancelled to a band of 0.3%, so they must keep their load. |
+| The same share off every tier | Two points worse than leaving the slowest theirs. |
+| More for units that ring | Their worst overshoot rose from 72 to 100% of a small target. With less it is 61%. |
+| 2% to cancel tails, and not 3.5% | Twice as late in small pools, and no less stray power. |
+| Twice the target as overdrive | Slow units used their commands up before it was taken back: 4% past the target in one run of 200. |
+| **By the log's size and what its meters show** | Chosen. Reaching a target with no fault counts for more than stray power after the loss of two nodes. |
+
+| in the lab | before | with the bound |
+| --- | --- | --- |
+| Majority lost after a fall, 120 real units, 48 runs: mean and worst stray power, % of sold | 4.1, 25 | 1.4, 5.2 |
+| The same, 120 ideal units | 3.1, 12 | 0.9, 2.8 |
+| The same, 1,000 ideal units: it is still the fitted holds that bound this | 2.7, 4.3 | 2.4, 3.1 |
+| A fall to zero as commands turn late, 16 runs: worst unasked power | 22 | 0.0 |
+
+**Cost,** in targets delivered. Each row was measured as that rule was added.
+
+| rule | runs | before, % | after, % |
+| --- | --- | --- | --- |
+| The bound, with no share against a lost shard | the whole gate | 95.97 | 95.96 |
+| | 120 real units, one fall from 80 to 3% | 76.6 | 72.8 |
+| | 500 ideal units, one fall to zero | 100 | 99.6 |
+| | 800 real units, the same | 95.8 | 95.8 |
+| | 500 real units that split in two | 71.2 | 73.5 |
+| | two of five shards paused after a fall | 70.0 | 81.1 |
+| Overdrive of 1.6 times, and not twice | 120 slow units, a sharp signal | 81.6 | 81.8 |
+| All of it, with [P54](../bugs/P54-a-stopped-inverter-resumes.md) | the whole gate | 95.97 | 95.92 |
+| | `unasked-power` | 60.5 | 58.0 |
+| | `polled-cloud` | 98.8 | 97.0 |
+| | `real-losses-told` | 93.2 | 91.9 |
+| | `real-tiny-pools` | 95.1 | 96.9 |
+
+## What no planner can do
+
+Three tests asked for more than any bound gives, since their scores count power that a target did ask for.
+
+- **A fall while commands are late (P1).** 60% of the units hear of it 1.6 s late, and slow ones then take seconds. Told to stop at once, they still give about 5% of the sold power at the deadline.
+  Only a load against them takes that to the 0.6% that `overshoot` allowed, and its own end may come as late. [That is forbidden](harmless-as-the-last.md). By the whole score it still fails. The test now excuses power that only falls and is told of, and keeps its limit for all else.
+- **A last target that still stands (P3).** Its band is up to 3% of the sold power, and stray power counted from 1% beyond the target itself. No planner knows which target is the last, so it would have to deliver every one short.
+  Of 15 runs that were near or over the limit, 14 were inside their band. This test is as it was, and is still expected to fail.
+- **Shards that are paused after a fall (P3d).** The test allows 0.6% of the sold power from the deadline on. Homes with late meters have then made most of the fall unread, and the forecast is off by more than that.
+  The same pool misses the limit in about half of its runs with no pause. This test is as it was, and is still expected to fail. `butTheirPoolDoesNotPassZero` has the bound that holds.
