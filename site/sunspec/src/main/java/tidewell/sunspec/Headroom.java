@@ -86,6 +86,7 @@ final class Headroom {
         if (site.isEmpty() || loadWatts < (lowered ? 1 : 3) * stepWatts()) {
             free(nowMillis);
             doubtWatts = loadWatts;
+            needsARest = sunFell;
             return;
         }
         if (below && nowMillis - peaksSinceMillis > peakAgeMillis) {
@@ -114,7 +115,7 @@ final class Headroom {
         boolean passed = roomWatts < -stepWatts() / 2 && sunWatts < freeSunWatts + Curtailment.NOISE_WATTS;
         inDoubt = !below && (heldUp || ((inDoubt || wasBelow) && !passed));
         doubtWatts = inDoubt || (sunFell && !below) ? loadWatts : 0;
-        needsARest = heldUp && batteryWatts < markBatteryWatts - stepWatts() / 2;
+        needsARest = heldUp && (sunFell || batteryWatts < markBatteryWatts - stepWatts() / 2);
     }
 
     /** A site that imports is at no limit on feeding in. */
