@@ -7,6 +7,7 @@ Found by: node seed 107, once other fixes had shifted it.
 **Cause.** Notices are worded by the node's copy of the directory, which was still the disk's. [L19g](L19g-sign-on-an-old-disk.md) had mended that for targets alone.
 
 **Fix.** After a start, notices that are only read back wait until the catalog's leader has been heard, for at most 5 s. New ones go out at once, and the listener keeps its place meanwhile.
+At first those all had one id, so a listener that hung up got them again (audit run 13010). An id now has its place among the news and its place among the rest.
 
 **Test.** `NoticeRouteTest`.
 

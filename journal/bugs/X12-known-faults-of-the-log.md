@@ -47,7 +47,7 @@ Found by: a reader of the documents, the journal and the tests, and the testers 
 | --- | --- |
 | K14: "Too many open files" with a thousand pools | Not reproduced. Three nodes with 1,300 idle replicas each had about 112 files open. The drill itself needs ten cores, and was not run. |
 | K16: a takeover of many large logs can need 3 s | Open. It is a matter of speed: the successor holds targets until it is ready. |
-| K52: targets and setpoints refused away from faults | Not reproduced. Audit run 13012 had all 327 periods and 141 setpoints accepted, on four cores that it shared with another cluster. |
+| K52: targets and setpoints refused away from faults | Not reproduced. Audit run 13012 had all 327 periods and 141 setpoints accepted, on four cores that it shared with another cluster. So had run 13010 its 16 and 7. |
 | K70: a backup without the catalog can lack a move that is under way | Open. Such a backup exits with 1 and says so, as does its restore: `BackupTest.aBackupWithoutTheCatalog...`. |
 | [L21](L21-word-for-known-damage.md): a founder that starts empty takes a plain `vouch` | Not changed. That word is false by the command's own condition, and `status` does not advise it. |
 | [L20](L20-wrong-clock-at-a-start.md): an alarm of a node that has just started, and a restore's leap over HTTP with none given, go by the machine's clock | Not changed. An alarm cannot wait for the time, and `tidewell restore` always gives the leap. |
@@ -55,6 +55,8 @@ Found by: a reader of the documents, the journal and the tests, and the testers 
 | Two founders, of which the catalog's member loses its disk just after a change | Seed 86 of `GrowthSeedsTest` loses that change. That is half of the disks, and so beyond the promise. |
 
 The other leads are [L33](L33-ready-without-the-catalog.md), [L51](L51-one-exception-stopped-the-rest.md), [L54](L54-a-catalog-that-hangs.md), [L55](L55-a-directory-too-large-to-send.md), [N71](N71-flipped-bit-becomes-a-verdict.md) and [X11](X11-checks-kinder-than-the-promises.md). A wrong clock at a start was not run with TLS, a sale or a test, which take their time from the same `DeskTime`.
+
+Those two runs also broke `reached` (6 of 52 targets) and `3k` (1 of 13), as they had before.
 
 ## At the limits
 

@@ -13,7 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Placement;
 import tidewell.dispatch.notices.Repeats;
@@ -39,6 +39,7 @@ public final class NoticeRoute {
             "the node has just started, has not heard its peers, and cannot vouch for the pool";
 
     private static final Duration FRESH_LISTENER_GETS = Duration.ofSeconds(10);
+    private static final Pattern PLACE = Pattern.compile("(\\d{1,18})(?:\\.(\\d{1,18}))?");
     private static final Duration HEARTBEAT = Duration.ofMillis(500);
 
     private record Event(
@@ -81,9 +82,30 @@ public final class NoticeRoute {
 
     /** A bulletin, and what begins the ids of its events in this process. */
     private record Source(Bulletin bulletin, String idPrefix) {
-        long place(String lastEventId) {
-            String number = lastEventId.startsWith(idPrefix) ? lastEventId.substring(idPrefix.length()) : "";
-            return number.matches("\\d{1,18}") ? Math.min(Long.parseLong(number), bulletin.count()) : 0;
+        Place place(String lastEventId) {
+            var numbers =
+                    PLACE.matcher(lastEventId.startsWith(idPrefix) ? lastEventId.substring(idPrefix.length()) : "");
+            if (!numbers.matches()) {
+                return new Place(0, 0);
+            }
+            long news = Math.min(Long.parseLong(numbers.group(1)), bulletin.count());
+            return new Place(news, numbers.group(2) == null ? news : Math.min(news, Long.parseLong(numbers.group(2))));
+        }
+    }
+
+    /** The numbers up to which a listener has had the news, and what is read back. */
+    private static final class Place {
+        long news;
+        long all;
+
+        Place(long news, long all) {
+            this.news = news;
+            this.all = all;
+        }
+
+        @Override
+        public String toString() {
+            return news == all ? Long.toString(news) : news + "." + all;
         }
     }
 
@@ -100,35 +122,30 @@ public final class NoticeRoute {
 
     private void listen(Source source, Request request, OutputStream out) throws IOException, InterruptedException {
         Optional<String> resume = request.header("Last-Event-ID");
-        long seen = resume.map(source::place).orElseGet(() -> source.bulletin().numberBefore(FRESH_LISTENER_GETS));
+        Place place = resume.map(source::place).orElseGet(() -> {
+            long before = source.bulletin().numberBefore(FRESH_LISTENER_GETS);
+            return new Place(before, before);
+        });
         long fromMicros =
                 resume.isPresent() ? Long.MIN_VALUE : source.bulletin().microsBefore(FRESH_LISTENER_GETS);
         Predicate<Posted> wanted = posted -> request.identity().mayRead(posted.pool())
                 && (posted.isNews() || posted.notice().getRaisedUs() >= fromMicros);
         // An id with no data moves the listener's place, so that it has one before its first notice.
-        write(out, "retry: 250\nid: " + source.idPrefix() + seen + "\n\n");
-        long toldThrough = resume.isEmpty() ? seen : writeOnlyNewsAtFirst(source, wanted, seen, out);
-        Predicate<Posted> untold = wanted.and(posted -> !posted.isNews() || posted.number() > toldThrough);
+        write(out, "retry: 250\nid: " + source.idPrefix() + place + "\n\n");
+        // An alarm cannot wait for the pool's sign to be checked, and what is read back can.
+        for (long seen = place.all; resume.isPresent() && streams.goOn() && signsMayBeOld.getAsBoolean(); ) {
+            seen = writeAfter(seen, source, wanted, place, true, out);
+        }
         while (streams.goOn()) {
-            out.flush();
-            seen = writeNews(source, untold, Posted::number, seen, out);
+            writeAfter(place.all, source, wanted, place, false, out);
         }
     }
 
-    /** An alarm cannot wait for the pool's sign to be checked, and what is read back can. The listener keeps its place meanwhile. */
-    private long writeOnlyNewsAtFirst(Source source, Predicate<Posted> wanted, long place, OutputStream out)
+    /** Moves the place on, and gives the last number that it has looked at. */
+    private long writeAfter(
+            long seen, Source source, Predicate<Posted> wanted, Place place, boolean onlyNews, OutputStream out)
             throws IOException, InterruptedException {
-        long seen = place;
-        while (streams.goOn() && signsMayBeOld.getAsBoolean()) {
-            out.flush();
-            seen = writeNews(source, wanted.and(Posted::isNews), _ -> place, seen, out);
-        }
-        return seen;
-    }
-
-    private long writeNews(
-            Source source, Predicate<Posted> wanted, ToLongFunction<Posted> place, long seen, OutputStream out)
-            throws IOException, InterruptedException {
+        out.flush();
         List<Posted> news = source.bulletin().after(seen, HEARTBEAT);
         write(out, ":\n\n");
         if (news.isEmpty()) {
@@ -138,14 +155,20 @@ public final class NoticeRoute {
         if (missed > 0) {
             write(out, "event: gap\ndata: {\"missed\":" + missed + "}\n\n");
         }
+        boolean noneIsHeld = seen == place.all;
         for (Posted posted : news) {
-            if (wanted.test(posted)
+            boolean due = posted.isNews() ? posted.number() > place.news : !onlyNews;
+            noneIsHeld &= posted.isNews() || !onlyNews;
+            place.news = Math.max(place.news, posted.number());
+            place.all = noneIsHeld ? posted.number() : place.all;
+            if (due
+                    && wanted.test(posted)
                     && (informed.getAsBoolean()
                             || !NoticeKinds.isGoodNews(posted.notice().getKind()))) {
                 write(
                         out,
-                        "id: " + source.idPrefix() + place.applyAsLong(posted) + "\ndata: "
-                                + Json.MAPPER.writeValueAsString(event(posted)) + "\n\n");
+                        "id: " + source.idPrefix() + place + "\ndata: " + Json.MAPPER.writeValueAsString(event(posted))
+                                + "\n\n");
             }
         }
         return news.getLast().number();

@@ -8,8 +8,10 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -28,6 +30,8 @@ import tidewell.web.WebServer;
 @Timeout(60)
 class NoticeRouteTest {
     private final AtomicBoolean old = new AtomicBoolean(true);
+    private final Map<NoticeBoard, Router> routers = new HashMap<>();
+    private String lastId = "earlier-7";
 
     @Test
     void whatIsReadBackFromAnOldDiskWaitsForThePoolsSignAndNewsDoesNot() throws Exception {
@@ -41,6 +45,30 @@ class NoticeRouteTest {
             old.set(false);
             assertThat(events.next()).contains("\"epoch\":1", "\"kw\":-5");
         });
+    }
+
+    @Test
+    void aListenerThatHangsUpMeanwhileGetsEachOnce() throws Exception {
+        var board = new NoticeBoard(new VirtualTime(0), (_, _) -> {});
+        for (int epoch = 1; epoch <= 5; epoch++) {
+            board.post(
+                    "p",
+                    Notice.newBuilder()
+                            .setEpoch(epoch)
+                            .setReplayed(epoch % 2 == 0)
+                            .build());
+        }
+
+        for (int epoch : List.of(1, 3, 5, 2, 4, 6)) {
+            old.set(epoch % 2 == 1);
+            if (epoch == 6) {
+                board.post("p", Notice.newBuilder().setEpoch(epoch).build());
+            }
+            listen(
+                    board,
+                    request -> request.header("Last-Event-ID", lastId),
+                    events -> assertThat(events.next()).contains("\"epoch\":" + epoch));
+        }
     }
 
     @Test
@@ -67,9 +95,11 @@ class NoticeRouteTest {
 
     private void listen(NoticeBoard board, UnaryOperator<HttpRequest.Builder> headers, Consumer<Iterator<String>> check)
             throws Exception {
-        var router = new Router();
-        new NoticeRoute(board, this::pool, new EventStreams(() -> false), () -> true, old::get).mount(router);
-
+        Router router = routers.computeIfAbsent(board, _ -> {
+            var its = new Router();
+            new NoticeRoute(board, this::pool, new EventStreams(() -> false), () -> true, old::get).mount(its);
+            return its;
+        });
         try (var server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
                         .serve(router);
                 var http = HttpClient.newBuilder()
@@ -81,7 +111,9 @@ class NoticeRouteTest {
                                         .build(),
                                 HttpResponse.BodyHandlers.ofLines())
                         .body()) {
-            check.accept(lines.filter(line -> line.startsWith("data:")).iterator());
+            check.accept(lines.peek(line -> lastId = line.startsWith("id: ") ? line.substring("id: ".length()) : lastId)
+                    .filter(line -> line.startsWith("data:"))
+                    .iterator());
         }
     }
 
