@@ -1,4 +1,4 @@
-# P34: Opposed loads have no bound
+# P34: Opposed loads have no bound (partly open)
 
 Found by: a tester of power.
 
@@ -10,4 +10,5 @@ Found by: a tester of power.
 
 **Left.** A large log of homes with late meters may still have 60%. Its stray power is bounded by [its holds](P3d-holds-that-end-unevenly.md) alone.
 
-**Test.** `HarmlessAsTheLastTest.opposedLoadsHaveABoundWithProcessorToSpareToo`. It sums setpoints. True power against the target is up to 6.7%, since homes that were told to stop rest or swing on their way.
+**Test.** `HarmlessAsTheLastTest.opposedLoadsHaveABoundWithProcessorToSpareToo`. It sums setpoints. True power against the target is up to 6.7%, most likely since homes that were told to stop rest or swing on their way.
+So `soHasTruePowerAgainstTheTarget` is still expected to fail.

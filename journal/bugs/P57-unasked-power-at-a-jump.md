@@ -12,5 +12,6 @@ So do 10 of the gate's 870 runs, in six families, and the worst by 8.9%.
 **A pool's first target** is passed by up to 12% if every unit rests for 2 s before it turns, and by 3.5% with meters that are read once a second. Nothing is learned yet, so lagging units are asked for more, and then catch up at once.
 Staying short by 1.5 times the readings' errors, up to 35% of what is on its way and only in the first 10 s, took both under 2%. It is not in: it slowed every pool's first target, and cost `SubstitutionTest` one.
 Doing so only after errors of 8% of the sold power left 4%. Less overdrive changed nothing.
+On real processes, a tester of the fixes saw 24 such homes pass their first large reversal by 30%, and once a first target behind slow meters by 39%.
 
 **Tests.** `noJumpBringsUnaskedPower` and `aPoolsFirstTargetBringsNoUnaskedPower` in `OvershootWithoutFaultTest`, expected to fail.

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.Metronome;
 import tidewell.protocol.Shards;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** While the next revision is in doubt, none asks for power that only a later one would take back. */
@@ -91,6 +92,32 @@ class HarmlessAsTheLastTest {
                     .as("opposed share of what was sold")
                     .isLessThan(0.05);
         });
+    }
+
+    @Test
+    @ExpectedToFail("P34")
+    void soHasTruePowerAgainstTheTarget() {
+        ManySeeds.upTo(12).allPass(seed -> assertThat(trulyOpposedShare(seed)).isLessThan(0.05));
+    }
+
+    @Test
+    void whichIsLittleMore() {
+        ManySeeds.upTo(12).allPass(seed -> assertThat(trulyOpposedShare(seed)).isLessThan(0.08));
+    }
+
+    private static double trulyOpposedShare(int seed) {
+        Hearing run = Hearing.of(
+                "units: 120, hardware: real, duration_s: 26, seed: " + seed, seconds -> seconds < 20 ? 0.8 : 0.03);
+        var opposedWatts = new DoubleSummaryStatistics();
+        for (int millis = 20_000; millis < 26_000; millis += 250) {
+            run.at(
+                    millis,
+                    () -> opposedWatts.accept(IntStream.range(0, 120)
+                            .mapToDouble(slot -> Math.max(0, -run.trial.trueWatts(slot)))
+                            .sum()));
+        }
+        run.run();
+        return opposedWatts.getMax() / (double) run.pool.pool().soldWatts();
     }
 
     /** Statements take a wider window on the way to the units for a sign that all commands came late. */
