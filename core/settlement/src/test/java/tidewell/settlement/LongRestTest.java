@@ -195,6 +195,21 @@ class LongRestTest {
     }
 
     @Test
+    void anOlderExportsRampIsRoundedAsItWas() {
+        var settings = soldForAnHour(0).toBuilder().setScheduleRampMs(600_000);
+        settings.getScheduleBuilder().getEnergyBuilder().setWatts(0, 30_600);
+        var books = new Books(root, settings.build(), "Ada");
+        books.revise(Books.epoch(1, -400_000));
+        books.revise(Books.epoch(2, 400_000));
+
+        var rows = books.rows(Document.SERIES, Question.EVERYTHING, Edition.SEVENTH);
+        for (int second = 0; second < 600; second++) {
+            assertThat(Double.parseDouble(rows.get(100 + second).getOrDefault("schedule_kw", "")))
+                    .isEqualTo((double) Math.round((second * 1_000 + 500.0) / 600_000 * 30_600) / 1_000);
+        }
+    }
+
+    @Test
     void aFirstTradeThatWasCalledOffHasNoRamp() {
         var settings = soldForAnHour(0).toBuilder().setScheduleRampMs(600_000);
         var books = new Books(root, settings.build(), "Ada");
