@@ -35,6 +35,8 @@ These are seeds 2 to 17, with flapping links and then with overload, and no such
 
 Of 144 figures of later seeds, which had no part in that choice, none is outside, and the worst is 0.25% off.
 
+A change of the planner then left that same pool 0.62% short through trips, where the test allows 0.5. Ramps were sized by a unit's first setpoints, which may be small. By its rating it is 0.47%, so that case stays near its limit.
+
 Two guesses were wrong. Shifting each unit by its link's true delay left the error as it was. Nor did it help to add a unit's ramp to the time for which its step has a margin.
 
 **Test.** `CountedEnergyTest.anOwnerOfOneUnitOnRealHardwareWithItsLastFall` and `theBoundsHoldWhereOneUnitDecidesEachTurn`.
