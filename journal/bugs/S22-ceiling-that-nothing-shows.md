@@ -14,4 +14,8 @@ Sparing a hybrid that follows its house: a tester of this fix filled its battery
 
 **Cost.** A hybrid gives 50 W less, or 0.5% of its rating, under a steady discharge in the sun. Under a charge, one that does not follow its house rests whenever an exporting site's house draws 300 W less. With `--own-control none` and no site meter it proves nothing in the sun.
 
+A discharge that stands exactly at the limit is doubted and rested even under a cloud: such a lone unit reached 9 of 23 targets.
+
+**Left.** The 4 s in which a discharge makes a new peak are not doubted, since no rising target could then be proved. One test of that is expected to fail, and one holds the bound.
+
 **Test.** `FeedInLimitTest`, and the last two of `CurtailedSunTest`.

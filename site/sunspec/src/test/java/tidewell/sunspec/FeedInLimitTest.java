@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.testkit.ExpectedToFail;
 
 /** A 5 kW hybrid with a site meter. It turns its sun down at a limit on feeding in, which no register shows. */
 class FeedInLimitTest {
@@ -96,6 +97,27 @@ class FeedInLimitTest {
         keepTrue(bench, 2_000, 30);
 
         bench.assertTruthWithinDoubt(2_000);
+    }
+
+    @Test
+    @ExpectedToFail("S22")
+    void norWhileADischargeMakesItsPeakJustAtTheLimit() {
+        keepTrue(sunComingOutAtThePeak(), 1_500, 30);
+    }
+
+    @Test
+    void thatIsFoundWithinFourSeconds() {
+        Bench bench = sunComingOutAtThePeak();
+        bench.pass(3_000);
+
+        keepTrue(bench, 1_500, 30);
+    }
+
+    private Bench sunComingOutAtThePeak() {
+        Bench bench = under(2_500, 1_500, 500);
+        keepTrue(bench, 1_500, 1);
+        shiningWatts = 2_900;
+        return bench;
     }
 
     @Test
