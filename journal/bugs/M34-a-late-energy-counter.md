@@ -1,4 +1,4 @@
-# M34: Behind a late energy counter, a pool's energy lay above its bounds
+# M34: Behind a late energy counter, a pool's energy lay above its bounds (partly open)
 
 Found by: a tester of pay, once, and then in virtual time.
 
@@ -12,6 +12,6 @@ But the worst was 6.5% too low where it had been 3.3%, and two owners lost over 
 **Fix.** The agent finds such a counter in that way (`LateCounter`), but still goes by it. Each record states its difference from the readings as a doubt.
 All 16 figures of eight pools are within their bounds, and none of 960 sound units was taken for late.
 
-**Cost.** The figure itself is as before, up to 3.3% too low. If every counter is that late and the target jumps, the bounds are three to five times the energy.
+**Open.** The figure itself is as before, up to 3.3% too low. If every counter is that late and the target jumps, the bounds are three to seven times the energy.
 
-**Test.** `CountedEnergyTest.theBoundsHoldBehindAnEnergyCounterThatIsLate` .
+**Test.** `CountedEnergyTest.theBoundsHoldBehindAnEnergyCounterThatIsLate`. `andAreNoWiderThanTheFigure` is expected to fail.

@@ -1,4 +1,4 @@
-# P59: What trips lose can be over 0.5% of one direction's energy (open)
+# P59: One direction's energy was over 0.5% short through trips
 
 Found by: `CountedEnergyTest`, whose seed 8 passed before [the bound on loads](../decisions/a-bound-on-opposed-loads.md) changed its run.
 
@@ -6,6 +6,6 @@ Found by: `CountedEnergyTest`, whose seed 8 passed before [the bound on loads](.
 
 **Cause.** A unit that trips is paid up to its last note. In all eight runs, each direction is 10 to 42 Wh short. This one has a third of the usual energy.
 
-**Fix.** None has been tried. It would mean paying for energy that no record shows.
+**Fix.** Much of it was [the fit of its largest unit's ramp](M28b-long-falls.md), which is mended. It is now 0.47% short.
 
-**Test.** `andInADirectionWithLittleEnergy`, with that seed and limit, expected to fail.
+**Test.** `CountedEnergyTest.soItDoesForAnOwnerOfOneUnit`, which has that seed again.

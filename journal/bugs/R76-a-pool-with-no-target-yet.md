@@ -9,6 +9,7 @@ Found by: a tester of the operator's tools, on real processes.
 **Fix.** A pool whose log has another id than the saved one, and has not leapt, is another cluster's. A checkpoint of no segments holds for a pool that has none.
 
 A tester of the fix found that 0.6.0 saved no such id. So the pool is also kept if another's record shows another cluster, and none the folder's own.
+At first a node that died during that check counted too. Another tester found that, and only that tester's script tests it.
 Where no pool had a record, nothing tells such a folder's cluster from another.
 
 **Test.** `TodaysTablesTest.aPoolWithNoTargetYetVerifiesAndIsNotReplacedByOneThatIsMadeAnew` and `norInTheFolderOfAnEarlierRelease`.

@@ -165,8 +165,8 @@ class BoundsTest {
             books.replicas.sealAll();
         }
 
-        expectWithinBounds(books, CALIBRATED_JOULES);
-        expectWithinBounds(books, 28 * RECORD_JOULES);
+        int ownJoules = 25_000 + 3_600;
+        expectMargins(books, 10 * RECORD_JOULES - CALIBRATED_JOULES, 20 * RECORD_JOULES - ownJoules - 10);
         assertThat(books.sum(Document.ENERGY, "up_kwh_low")).isZero();
     }
 

@@ -299,6 +299,7 @@ paths:
         - $ref: "#/components/parameters/ignore"
         - $ref: "#/components/parameters/move"
         - $ref: "#/components/parameters/oddRatings"
+        - $ref: "#/components/parameters/overBackup"
       requestBody:
         required: true
         content:
@@ -571,6 +572,7 @@ paths:
         - $ref: "#/components/parameters/move"
         - $ref: "#/components/parameters/file"
         - $ref: "#/components/parameters/oddRatings"
+        - $ref: "#/components/parameters/overBackup"
         - $ref: "#/components/parameters/tableZone"
         - $ref: "#/components/parameters/ignore"
       requestBody:
@@ -1364,6 +1366,11 @@ components:
       name: move
       in: query
       description: Allows a unit to change its pool.
+      schema: {type: boolean}
+    overBackup:
+      name: over_backup
+      in: query
+      description: Set by `tidewell restore`. The table is newer than the backup, whose awards and planned sales give way to it.
       schema: {type: boolean}
     oddRatings:
       name: odd_ratings

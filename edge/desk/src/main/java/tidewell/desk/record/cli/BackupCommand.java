@@ -57,6 +57,9 @@ public final class BackupCommand extends ClusterCommand {
     /** Some pool's record goes on from the folder's. Until then, one that is down may be another cluster's of that name. */
     private boolean isFoldersCluster;
 
+    /** Some pool's does not. A node that gave no answer shows neither. */
+    private boolean hasAnotherHistory;
+
     @Override
     void run(NodeClient client) throws IOException {
         List<JsonNode> pools = pools(client);
@@ -163,7 +166,12 @@ public final class BackupCommand extends ClusterCommand {
         Backup before = backup.pool(remote.name());
         long held = before.entry().extent(remote.name()).segments();
         unchecked.add(remote.name());
-        backup.checkHistory(remote, checkpoint);
+        try {
+            backup.checkHistory(remote, checkpoint);
+        } catch (AuditFailure differs) {
+            hasAnotherHistory = true;
+            throw differs;
+        }
         unchecked.remove(remote.name());
         isFoldersCluster |= held > 0;
         Optional<SavedPool> inCatalog = fleet.map(all ->
@@ -195,7 +203,7 @@ public final class BackupCommand extends ClusterCommand {
     }
 
     private boolean showsAnotherCluster() {
-        return !isFoldersCluster && hadARecord.stream().anyMatch(unchecked::contains);
+        return !isFoldersCluster && hasAnotherHistory;
     }
 
     private boolean hasEverySlot(SavedPool fleet, Backup before, SortedMap<String, Extent> logs) throws IOException {
