@@ -6,8 +6,7 @@ Found by: `WindDownTest`, once the bound on opposed loads had changed its run. N
 
 **Cause.** A target that has run out is followed less what its units lacked. On a ramp, setpoints run ahead of slow units, which also counts as a lack. So each revision cut the ramp, and that made the next lack.
 
-**Fix.** Only the lack at the target's end counts.
+**Fix.** On a ramp, a lack counts only if it is more than the ramp falls in 4 s. What silent units are asked for counts as lacking there.
+A first fix counted none there. A tester of the fixes then had power rise from 10 to 130 kW, as units dropped out and returned.
 
-**Left.** A grid limit that is both lowered and raised within the ramp lets power come back up to that ramp.
-
-**Test.** `WindDownTest.andSoDoesAPoolThatIsBeingSplit`.
+**Tests.** `ReturnDuringARampTest`, `WindDownTest.andSoDoesAPoolThatIsBeingSplit`, and `WhatHasEndedStaysEndedTest.norDoUnitsThatDropOutDuringTheRampAndReturn`.

@@ -1,4 +1,4 @@
-# P81: A target that was held up through a stop was followed after the resume
+# P81: A target that was held up through a stop was followed after the resume (partly open)
 
 Found by: a reader of the manual (K67).
 
@@ -8,6 +8,8 @@ Found by: a reader of the manual (K67).
 
 **Fix.** The coordinator remembers the highest `seq` that it refused under the order. For two periods a lower one is refused too. By then the operator's next target has been accepted.
 
-**What no rule can tell.** If the operator has sent nothing newer for two periods, or the coordinator changed since, the request is byte for byte that of a fresh target. `age_ms` is the only way to tell them apart.
+**What no rule can tell.** If the operator has sent nothing newer for two periods, the request is byte for byte that of a fresh target. `age_ms` is the only way to tell them apart.
+
+**Left.** A successor does not know that `seq`. It could be sent to the followers. `ControlRoomTest.alsoByASuccessor` is expected to fail.
 
 **Test.** `ControlRoomTest.aTargetThatWasHeldUpThroughAStopIsRefusedThoughItStatesNoAge`.

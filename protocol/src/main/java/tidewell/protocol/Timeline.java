@@ -12,6 +12,7 @@ import tidewell.protocol.log.PoolSettings;
  */
 public final class Timeline {
     private static final int RAMP_STEP_MILLIS = 1_000;
+    private static final int SLOWEST_UNIT_MILLIS = 4_000;
 
     private Timeline() {}
 
@@ -46,14 +47,18 @@ public final class Timeline {
     /** What was followed of a revision's target, less what its units lacked the power or the leave for. It has no sign. */
     private static long givenWatts(Allocation revision) {
         long followedWatts = revision.getPhase().getFollowedW();
+        // What is asked of silent units may long have ended, and would come back with them.
+        long unsureWatts = revision.hasRunOut() ? revision.getHeldW() : 0;
+        long lackedWatts = Long.signum(followedWatts)
+                * (revision.getShortW() + unsureWatts - (revision.getTargetW() - followedWatts));
         // On a ramp the setpoints run ahead of slow units, which is no lack.
-        long lackedWatts = revision.hasRunOut()
-                ? 0
-                : Long.signum(followedWatts) * (revision.getShortW() - (revision.getTargetW() - followedWatts));
-        return Math.max(
-                0,
-                Math.abs(followedWatts)
-                        - ((double) lackedWatts > revision.getPhase().getBandW() ? lackedWatts : 0));
+        double aheadWatts = revision.hasRunOut()
+                ? Math.abs((double) revision.getTargetW())
+                        * SLOWEST_UNIT_MILLIS
+                        / Math.max(1, revision.getRunOut().getRampDownMs())
+                : 0;
+        boolean lacks = (double) lackedWatts > revision.getPhase().getBandW() + aheadWatts;
+        return Math.max(0, Math.abs(followedWatts) - (lacks ? lackedWatts : 0));
     }
 
     /** Makes an epoch the ramp of the last one's target. That counts from the target's own end, however late this is logged. */

@@ -15,6 +15,7 @@ import tidewell.protocol.log.Order;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
+import tidewell.testkit.ExpectedToFail;
 
 /** The control room's orders override the operator, until the pool is given back. */
 class ControlRoomTest {
@@ -71,6 +72,19 @@ class ControlRoomTest {
         assertRefused(bench.answer(1, 2, 90_000), Answer.Cause.OVERRIDDEN);
         assertThat(allocatedWatts()).isZero();
         assertThat(bench.answer(1, 4, 10_000)).isInstanceOf(Answer.Accepted.class);
+    }
+
+    @Test
+    @ExpectedToFail("P81")
+    void alsoByASuccessor() {
+        bench.answer(0, 1, 10_000);
+        give(order(Order.Kind.STOP));
+        assertRefused(bench.answer(0, 3, 10_000), Answer.Cause.OVERRIDDEN);
+        give(order(Order.Kind.RESUME));
+        bench.elect(1);
+        bench.run(2_000);
+
+        assertRefused(bench.answer(1, 2, 90_000), Answer.Cause.OVERRIDDEN);
     }
 
     @Test

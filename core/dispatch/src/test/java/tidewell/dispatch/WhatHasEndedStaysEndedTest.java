@@ -51,6 +51,23 @@ class WhatHasEndedStaysEndedTest {
     }
 
     @Test
+    void norDoUnitsThatDropOutDuringTheRampAndReturn() {
+        bench = new Bench(awarded(900, 5_000).toBuilder()
+                .setLimitToAward(false)
+                .setRampDownMs(60_000)
+                .build());
+        bench.answer(0, 1, 100_000);
+        bench.run(14_000);
+        bench.node(0).planner.shortWatts = 70_000;
+        bench.run(1_000);
+
+        bench.node(0).planner.shortWatts = 0;
+        bench.run(5_000);
+
+        assertThat(followedWatts().getLast()).isLessThan(30_000);
+    }
+
+    @Test
     void norDoesLiftingTheLimit() {
         PoolSettings pool = awarded(900, 0);
         bench = new Bench(pool);
