@@ -11,4 +11,8 @@ That is one seed of 40, and the next lowest has 88%. At 6b0ec3d9 it had 91%, and
 
 **Test.** `ShortSizeTest.soItDoesInEveryFleetWithShards`, on 98 seeds.
 
-**Still open.** `alsoWhereUnitsStateNearlyEnough` is expected to fail. Its seed 68 gets an `unconfirmed` in place of a `short`, since its target is too near to what its units state.
+**Still open.** Four of 600 seeds fail, and `alsoWhereUnitsStateNearlyEnough` is expected to.
+In 68, 207 and 235 the units state enough, or nearly, so nothing rules the target out in time. Each has an alarm by its deadline, with 83 to 177% of the lack, and its `short` after 7 s.
+Seed 261 states 74%, and comes right if units whose reversal was never seen count as not moving.
+
+**Tried for 261.** Counting such units as nothing stated up to 160% in other seeds. Counting them at four fifths gave 76%, and 122% in another. A rest of 1 or 2 s, or the wait for a unit's next command, gained a point at most.

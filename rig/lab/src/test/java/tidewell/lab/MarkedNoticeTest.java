@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Planner;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** When a standing target gets a notice that only awaits meters, which is no alarm. */
@@ -75,5 +76,17 @@ class MarkedNoticeTest {
                 .filteredOn(told -> told.isWarning() && told.atMillis() > 26_000)
                 .hasSizeGreaterThan(4)
                 .noneMatch(told -> told.notice().getAwaitingMeters());
+    }
+
+    @Test
+    @ExpectedToFail("N77")
+    void aTargetFarBeyondAllShardsGetsNone() {
+        Hearing run = Hearing.of(
+                        "seed: 261, units: 120, duration_s: 40, hardware: real, shards: 3",
+                        seconds -> seconds < 29.9 ? -1 : 3.5)
+                .run();
+
+        assertThat(run.told)
+                .noneMatch(told -> told.target() == 15 && told.notice().getAwaitingMeters());
     }
 }
