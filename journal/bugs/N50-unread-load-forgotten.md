@@ -8,10 +8,11 @@ Found by: a tester of the fix of N40.
 
 **Fix.** The leader logs those bounds within half a second (`UnreadBook`), and snapshots keep them. Any later load widens them in the log itself.
 A giving log answers for a unit until its heir owns it (`Custody`). The heir has the bounds with its lessons, and logs them before it takes over.
+A tester of this fix found that a prequalification test still wiped the bounds, with 17 of 17 targets falsely `met`. The test's planner now logs them for its units, and the pool's takes them back.
 
 **Cost.** A new kind of log entry. A restart no longer ends such an alarm.
 
 **Left.** A fault within half a second of the loss of all nodes is not logged. An heir whose parent has no leader throughout the handover gets no lessons.
 In both cases the unit is in doubt by its nameplate if it reports, and unknown if it never does again. A restore from a backup is the same. A silent unit's last reading is not logged if it is within 2% of its nameplate.
 
-**Tests.** `UnaskedPowerTest.anUnreadLoadIsKnownAfterARestartOfAllNodes` and `soItIsThroughASplit`, `UnreadUnitsTest`.
+**Tests.** `UnaskedPowerTest.anUnreadLoadIsKnownAfterARestartOfAllNodes`, `soItIsThroughASplit` and `andThroughAPrequalificationTest`, `UnreadUnitsTest`.

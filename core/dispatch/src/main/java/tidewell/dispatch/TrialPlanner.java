@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.shares.PoolPlanner;
@@ -123,6 +124,7 @@ final class TrialPlanner implements Planner {
             trialFromSecond = settings.getTrial().getFromS();
             run = new TrialRun(new Understudy(Planner::createForTrial, checkpoint, clock));
             run.enrol(settings, tested.stream().mapToObj(roster::unit).toList());
+            run.planner.loggedUnread(state.unread());
             if (poolHasPlanner) {
                 run.planner.learn(
                         0, tested.length(), pool.lessons(0, tested.length(), 1, clock.nowMillis()), clock.nowMillis());
@@ -252,6 +254,27 @@ final class TrialPlanner implements Planner {
         return joined.build();
     }
 
+    @Override
+    public void loggedUnread(Map<Integer, UnreadUnit> bySlot) {
+        both(planner -> planner.loggedUnread(bySlot));
+    }
+
+    @Override
+    public Optional<UnreadChanges> unreadChanges(long nowMillis) {
+        if (run == null) {
+            return pool.unreadChanges(nowMillis);
+        }
+        var changes = UnreadChanges.newBuilder();
+        pool.unreadChanges(nowMillis).ifPresent(its -> add(its, slot -> !tested.get(slot), changes));
+        run.planner.unreadChanges(nowMillis).ifPresent(its -> add(its, tested::get, changes));
+        return Optional.of(changes.build()).filter(all -> all.getUnitsCount() + all.getEndedSlotsCount() > 0);
+    }
+
+    private static void add(UnreadChanges from, IntPredicate wanted, UnreadChanges.Builder to) {
+        from.getUnitsList().stream().filter(unit -> wanted.test(unit.getSlot())).forEach(to::addUnits);
+        from.getEndedSlotsList().stream().filter(wanted::test).forEach(to::addEndedSlots);
+    }
+
     // ---- The rest concerns the pool alone ----
 
     @Override
@@ -267,16 +290,6 @@ final class TrialPlanner implements Planner {
     @Override
     public void learn(int fromSlot, int toSlot, ByteString lessons, long takenMillis) {
         pool.learn(fromSlot, toSlot, lessons, takenMillis);
-    }
-
-    @Override
-    public void loggedUnread(Map<Integer, UnreadUnit> bySlot) {
-        pool.loggedUnread(bySlot);
-    }
-
-    @Override
-    public Optional<UnreadChanges> unreadChanges(long nowMillis) {
-        return pool.unreadChanges(nowMillis);
     }
 
     @Override

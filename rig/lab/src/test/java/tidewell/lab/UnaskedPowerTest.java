@@ -10,11 +10,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Figures;
 import tidewell.planner.Planner;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Steps;
 import tidewell.testkit.ExpectedToFail;
 
 /** A unit may give more than it was told. */
 class UnaskedPowerTest {
+    /** Of UTC, as the lab's nodes start. */
+    private static final long START_SECOND = 1_800_000_000;
+
     private static final String LOST = "{at_s: 25, do: inverter_lost, units: {share: 0.1}}";
 
     private static Hearing run(String keys) {
@@ -126,6 +132,29 @@ class UnaskedPowerTest {
                 .with(Sharding.of(2, 3, 40));
 
         assertEachMissHasAnAlarm(new Hearing(pool, pool.settings(), Planner::create).run(), 32);
+    }
+
+    @Test
+    void andThroughAPrequalificationTest() {
+        String keys = "units: 200, duration_s: 150, events: [{at_s: 55, do: inverter_lost, units: {share: 0.1}}]";
+        PoolCase pool = Hearing.withTargets(Hearing.pool(keys), _ -> 0);
+        long fromSecond = START_SECOND + 50;
+        PoolSettings.Builder settings = pool.settings().toBuilder();
+        settings.getTrialBuilder()
+                .setGroup("half")
+                .addAllSlots(IntStream.range(0, 100).boxed().toList())
+                .setUnits(100)
+                .setFromS(fromSecond)
+                .setUntilS(fromSecond + 30)
+                .setSteps(Steps.newBuilder().addFromS(0).addWatts(300_000))
+                .addPartsBuilder()
+                .setShard(Shards.NONE)
+                .setUp(1)
+                .setDown(1);
+        Hearing run = new Hearing(pool, settings.build(), Planner::create).run();
+
+        assertThat(run.kw(120_000, 148_000)).allMatch(kw -> kw > 2 * run.bandKw(0));
+        assertThat(run.told).noneMatch(told -> told.is(Notice.Kind.MET) && told.target() >= 60);
     }
 
     @Test

@@ -34,6 +34,8 @@ public final class Unasked {
     /** This planner has had a reading itself, so it knows at least as much as the log. */
     private boolean readHere;
 
+    private boolean wasSteeredElsewhere;
+
     // What it may go on giving once all its holds have ended. Zero lies between them.
     private float leastWatts;
     private float mostWatts;
@@ -59,9 +61,11 @@ public final class Unasked {
     /**
      * A report shows nothing of its power. So the inverter may have stayed at its last reading, or at any order since.
      *
-     * @param ordersUnknown whether some of those orders may be unknown here
+     * @param mayLackOrders whether some of those orders may be unknown here
      */
-    void unread(ReportRow report, boolean ordersUnknown) {
+    void unread(ReportRow report, boolean mayLackOrders) {
+        boolean ordersUnknown = mayLackOrders || (wasSteeredElsewhere && !readHere);
+        wasSteeredElsewhere = false;
         unread = true;
         resting = false;
         double atSeconds = unit.link.reportSeconds();
@@ -240,6 +244,15 @@ public final class Unasked {
 
     boolean isInDoubt() {
         return unread || isAstray();
+    }
+
+    /** Another planner has steered it, so what this one has read is out of date. */
+    void returned() {
+        readHere = false;
+        wasSteeredElsewhere = true;
+        if (logged != null) {
+            logged(logged);
+        }
     }
 
     void logged(@Nullable UnreadUnit row) {

@@ -32,11 +32,12 @@ public final class UnreadBook {
         }
     }
 
+    /** The planner of a trial has only some of the log's slots. */
     public void logged(Map<Integer, UnreadUnit> bySlot, IntConsumer changed) {
         Map<Integer, UnreadUnit> former = logged;
         logged = bySlot;
         Stream.concat(former.keySet().stream(), bySlot.keySet().stream())
-                .filter(slot -> !Objects.equals(former.get(slot), bySlot.get(slot)))
+                .filter(slot -> slot < units.size() && !Objects.equals(former.get(slot), bySlot.get(slot)))
                 .forEach(slot -> {
                     remind(units.get(slot));
                     changed.accept(slot);
