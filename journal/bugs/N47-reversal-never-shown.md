@@ -6,11 +6,14 @@ Found by: a tester of the verdicts of 0.6.0.
 
 **Cause.** `Census` takes a unit's rest as 0 until one has been seen.
 
-**Fix.** A unit that would have to reverse counts as `untested` that way, until one of its kind has been seen to reverse within 6 s, or its rest is known.
+**Fix.** A unit that would have to reverse counts as `untested` that way, until one of its kind has been seen to reverse within 6 s.
+That holds for 40 s after it has stopped too, which a tester of this fix found missing.
 
 **Not chosen.** Trying reversals with small loads. A pool at rest must stay still (`ExamLoadsTest`), and the band of a small one has no room for a load beyond a house's own.
 
 **Cost.** A sound pool whose batteries work for their owners can be `untested`, and not covered, until targets have taken them both ways. Targets of zero do not settle that. A restart of all nodes forgets it.
 With 300 real units under the lab's calm signal it took under 15 s. Under a steady target of a fifth of what was sold, 0.9 of that stayed offered the other way.
 
-**Tests.** `OfferedPowerTest.aReversalThatNoUnitHasShownIsNotOfferedInTime` and `oneThatTheirLikeHaveShownIs`.
+**Left.** A unit that has had only a small trial load counts as rested at once. Otherwise a sound pool at rest would not be covered within half a minute.
+
+**Tests.** `OfferedPowerTest.aReversalThatNoUnitHasShownIsNotOfferedInTime`, `norJustAfterTheyHaveStopped` and `oneThatTheirLikeHaveShownIs`.

@@ -79,7 +79,7 @@ final class Census {
             double awakeWatts = reachedWatts(unit, watts);
             boolean sleeps = Leeway.isLong(unit.wakeSeconds(Double.POSITIVE_INFINITY));
             boolean untested = unit.maySleepUnseen(nowSeconds)
-                    || unit.mayRestUnseen(sign)
+                    || unit.mayRestUnseen(sign, nowSeconds)
                     || (sleeps && !unit.delivery.hasCarriedLoad());
             double reachedWatts = untested ? 0 : awakeWatts;
             untestedWatts += awakeWatts - reachedWatts;

@@ -58,6 +58,17 @@ class OfferedPowerTest {
     }
 
     @Test
+    void norJustAfterTheyHaveStopped() {
+        Hearing run = Hearing.of(
+                "units: 60, duration_s: 76, columns: {sim_house_kw: 0, sim_reverse_ms: 20000}",
+                seconds -> seconds < 60 ? 0.5 : seconds < 70 ? 0 : -3);
+        double offeredKw = (double) figuresAt(69_900, run).down().inTimeWatts() / 1e3;
+
+        assertThat(offeredKw)
+                .isLessThanOrEqualTo(2 * Math.abs(run.kw(70_000, 74_000).min().orElseThrow()));
+    }
+
+    @Test
     void oneThatTheirLikeHaveShownIs() {
         Hearing run = Hearing.of(
                 "units: 60, duration_s: 76, columns: {sim_house_kw: 0.5}",

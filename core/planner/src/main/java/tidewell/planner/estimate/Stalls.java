@@ -389,9 +389,14 @@ final class Stalls {
         return isUntried(atSeconds) && !kind.isAwake(atSeconds);
     }
 
-    /** It is not known to rest before a change of sign, but nor have its like shown that they do not. */
+    /** None of its like has shown that a change of sign takes little or no rest. */
     boolean mayRestUnseen() {
-        return restSeconds == 0 && rest.most() > QUICK_REVERSAL_SECONDS;
+        return rest.most() > QUICK_REVERSAL_SECONDS;
+    }
+
+    /** It has left the side of this sign for zero, and any rest that it needs may not be over. */
+    boolean hasLatelyLeft(int sign, double atSeconds) {
+        return heading == 0 && side == sign && atSeconds < zeroSeconds + LONGEST_PAUSE_SECONDS;
     }
 
     private boolean isUntried(double atSeconds) {
