@@ -1,4 +1,4 @@
-# N47: A reversal that no unit had shown counted as instant
+# N47: A reversal that no unit had shown counted as instant (partly open)
 
 Found by: a tester of the verdicts of 0.6.0.
 
@@ -14,6 +14,7 @@ That holds for 40 s after it has stopped too, which a tester of this fix found m
 **Cost.** A sound pool whose batteries work for their owners can be `untested`, and not covered, until targets have taken them both ways. Targets of zero do not settle that. A restart of all nodes forgets it.
 With 300 real units under the lab's calm signal it took under 15 s. Under a steady target of a fifth of what was sold, 0.9 of that stayed offered the other way.
 
-**Left.** A unit that has had only a small trial load counts as rested at once. Otherwise a sound pool at rest would not be covered within half a minute.
+**Left.** A unit that has never given a tenth of its nameplate, and 1.2 kW, counts as rested as soon as it stops. Otherwise its trial loads would keep a sound pool at rest from being covered within half a minute.
+So up to 136 kW were still offered, of which none came. `howeverLightTheirLoadsWere` is expected to fail.
 
 **Tests.** `OfferedPowerTest.aReversalThatNoUnitHasShownIsNotOfferedInTime`, `norJustAfterTheyHaveStopped` and `oneThatTheirLikeHaveShownIs`.

@@ -7,3 +7,5 @@ Found by: `UnalarmedMissTest`, which passed before [the bound on loads](../decis
 **Cause.** Not traced. **Fix.** None has been tried. The bound stays, since stray power of a quarter of what was sold is worse.
 
 **Test.** `itsFalseAlarmsStayUnderSixPercent`, with the former seeds and limit, expected to fail.
+
+About one point of that is [N30](N30-misses-with-no-alarm.md)'s second witness. With its limit at two bands these runs have 5.5%, but three of the eight misses that it caught would have no alarm. So it stays.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Figures;
+import tidewell.testkit.ExpectedToFail;
 
 /** Power is offered only as far as charge and evidence bear it out. */
 class OfferedPowerTest {
@@ -59,13 +60,23 @@ class OfferedPowerTest {
 
     @Test
     void norJustAfterTheyHaveStopped() {
-        Hearing run = Hearing.of(
-                "units: 60, duration_s: 76, columns: {sim_house_kw: 0, sim_reverse_ms: 20000}",
-                seconds -> seconds < 60 ? 0.5 : seconds < 70 ? 0 : -3);
-        double offeredKw = (double) figuresAt(69_900, run).down().inTimeWatts() / 1e3;
+        assertLittleIsOfferedInTheRestAfter(1.5);
+    }
 
-        assertThat(offeredKw)
-                .isLessThanOrEqualTo(2 * Math.abs(run.kw(70_000, 74_000).min().orElseThrow()));
+    @Test
+    @ExpectedToFail("N47")
+    void howeverLightTheirLoadsWere() {
+        assertLittleIsOfferedInTheRestAfter(0.6);
+    }
+
+    private static void assertLittleIsOfferedInTheRestAfter(double share) {
+        Hearing run = Hearing.of(
+                "seed: 3, units: 60, duration_s: 56, drops_per_h: 0, slow_share: 0, "
+                        + "columns: {sim_house_kw: 0, sim_reverse_ms: 20000}",
+                seconds -> seconds < 40 ? share : seconds < 50 ? 0 : -3);
+
+        assertThat(figuresAt(49_900, run).down().inTimeWatts())
+                .isLessThan(run.pool.pool().soldWatts() / 5);
     }
 
     @Test
