@@ -9,7 +9,7 @@ That is one seed of 40, and the next lowest has 88%. At 6b0ec3d9 it had 91%, and
 
 **Fix.** [A command is kept in reserve](../decisions/a-command-in-reserve.md). The lowest of 200 seeds now has 82%.
 
-**Test.** `ShortSizeTest.soItDoesInEveryFleetWithShards`, on 98 seeds.
+**Test.** `ShortSizeTest.soItDoesInEveryFleetWithShards`, on 596 seeds.
 
 **Still open.** Four of 600 seeds fail, and `alsoWhereUnitsStateNearlyEnough` is expected to.
 In 68, 207 and 235 the units state enough, or nearly, so nothing rules the target out in time. Each has an alarm by its deadline, with 83 to 177% of the lack, and its `short` after 7 s.
