@@ -9,7 +9,7 @@ Found by: testers of the record and of the desk's tools, and the author of [M22]
 | The first 19 s of each stop were neither scheduled nor off schedule. | The revisions that wind the pool down dispatch no schedule. | Their time counts as the rest of the stop does. | `theFirstSecondsOfAStopAreOffScheduleToo` |
 | The series had no schedule where the statement had one. | It read as 0.6.0 did, for that release's exports. A page also ends at the last revision that it knew. | Exports have an eighth edition, whose series reads as a statement does. A page's gaps are filled as it is read. | `anUnsettledSeriesLooksAsFarAsAStatementButInAnOlderExport` |
 
-A tester then found exports of 0.6.0 called altered by one watt, since the sum of a ramp had been rewritten. Older editions keep the old sum (`anOlderExportsRampIsRoundedAsItWas`).
+A tester then found exports of 0.6.0 called altered by one watt, since the sum of a ramp had been rewritten. The old sum is back (`anOlderExportsRampIsRoundedAsItWas`).
 
 `WeeksTest` holds all tables of 15 days against its own account.
 

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -322,7 +323,13 @@ class KilledBackupTest extends BackupFixture {
             // The backup keeps the rows that it had before retention took them.
             boolean kept = expected.equals(PAST_RETENTION)
                     && !(PAST_RETENTION.equals(answer) && disk().hasStubs(poolOf(question)));
-            assertThat(answer).as(question).isEqualTo(kept ? lastAnswers.get(question) : expected);
+            String wanted = kept ? lastAnswers.get(question) : expected;
+            if (kept && wanted != null && question.contains(Document.GROUNDS.path())) {
+                // They may have been read before the first revision after their day, which adds its row.
+                assertThat(answer).as(question).matches(Pattern.quote(wanted) + "(\\d+,\\d+,\\d+,\\p{XDigit}{16},\n)?");
+            } else {
+                assertThat(answer).as(question).isEqualTo(wanted);
+            }
         });
     }
 

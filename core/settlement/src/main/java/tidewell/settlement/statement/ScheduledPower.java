@@ -136,16 +136,10 @@ final class ScheduledPower {
         for (PoolSettings settings : newestFirst) {
             if (settings.getSchedule().getEnergy().getFromS(0) * 1_000
                     <= millis - EnergySchedule.rampMillis(settings) / 2) {
-                return asOnceRamped(settings, millis);
+                return EnergySchedule.wattsAt(settings, millis);
             }
         }
-        return asOnceRamped(newestFirst.getLast(), millis);
-    }
-
-    /** To the last bit, since half a watt may round either way. */
-    private static long asOnceRamped(PoolSettings settings, long millis) {
-        int halfMillis = Math.max(1, EnergySchedule.rampMillis(settings) / 2);
-        return Math.round(EnergySchedule.meanWatts(settings, millis - halfMillis, millis + halfMillis));
+        return EnergySchedule.wattsAt(newestFirst.getLast(), millis);
     }
 
     private int rampMillisAt(long millis, PoolSettings otherwise) {
