@@ -141,10 +141,7 @@ final class Acceptance {
                     .filter(share -> !isStarted(share, epoch))
                     .mapToLong(Share::getWatts)
                     .sum();
-            open.first
-                    .filter(_ -> coordinating || moved)
-                    .ifPresent(first -> warn(
-                            first, doubtfulWatts, "not every shard is known to have stored its setpoints in time"));
+            open.first.filter(_ -> coordinating || moved).ifPresent(first -> warn(first, doubtfulWatts, coordinating));
         }
         if (moved) {
             return release(epoch, open);
@@ -178,10 +175,18 @@ final class Acceptance {
         }
     }
 
-    private void warn(Allocation first, long watts, String cause) {
-        if (first.getKeptMs() == 0) {
-            notices.raise(notices.draft(first.getEpoch(), Notice.Kind.UNCONFIRMED, watts, cause)
-                    .setRepeat(Repeats.FINAL));
+    /** Only the coordinator raises the pool's alarm, or each replica would give it an id of its own. */
+    private void warn(Allocation first, long watts, boolean coordinating) {
+        if (first.getKeptMs() != 0) {
+            return;
+        }
+        String cause = "not every shard is known to have stored its setpoints in time";
+        var notice = notices.draft(first.getEpoch(), Notice.Kind.UNCONFIRMED, watts, cause)
+                .setRepeat(Repeats.FINAL);
+        if (coordinating) {
+            notices.raise(notice);
+        } else {
+            notices.tell(notice.build());
         }
     }
 

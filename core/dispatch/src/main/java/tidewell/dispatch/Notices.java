@@ -115,7 +115,7 @@ final class Notices {
     }
 
     /** False for a repeat. */
-    private boolean tell(Notice notice) {
+    boolean tell(Notice notice) {
         if (!outlet.tell(notice)) {
             return false;
         }
