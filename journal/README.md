@@ -570,13 +570,16 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 
 ### Decisions
 
+- [A bound on loads that no target asks for](decisions/a-bound-on-opposed-loads.md)
 - [The age of a segment](decisions/age-of-a-segment.md)
 - [A revision that may be the last](decisions/harmless-as-the-last.md)
 - [How the catalog knows that a log may have a record](decisions/log-ids.md)
 - [Nothing that a leader planned outlives its term](decisions/nothing-outlives-a-term.md)
 - [Rights are those of now, and fail closed](decisions/rights-of-now.md)
 - [What a log remembers of stored records](decisions/runs-of-records.md)
+- [Under overload, some pools are served in full](decisions/triage.md)
 - [A unit may give more than it was told](decisions/unasked-power.md)
+- [A hybrid is sure only of power that it has been seen to give](decisions/unseen-ceilings.md)
 
 ### The log, the catalog and the node
 
@@ -595,7 +598,16 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [L32: With a `noexec` temporary folder, a change that was given up undid a confirmed one](bugs/L32-no-epoll.md)
 - [L33: Disks that were replaced in turn lost the catalog](bugs/L33-ready-without-the-catalog.md)
 - [L34: A node on an old disk replayed a notice with the pool's former sign](bugs/L34-replayed-with-the-old-sign.md)
-- [L50: A shard's leader that reaches none of its pool's replicas never hands over (open)](bugs/L50-shard-leader-cut-from-its-pool.md)
+- [L50: A shard's leader that reached none of its pool's replicas never handed over](bugs/L50-shard-leader-cut-from-its-pool.md)
+- [L51: One exception could stop the work for all pools](bugs/L51-one-exception-stopped-the-rest.md)
+- [L52: A word for damage was refused, and took effect later](bugs/L52-a-word-that-came-late.md)
+- [L53: In a stuck split, `status` spoke of a restart and advised `vouch`](bugs/L53-a-word-for-a-new-log.md)
+- [L54: A catalog that hung on its disk was named nowhere](bugs/L54-a-catalog-that-hangs.md)
+- [L55: Schedules could make the directory too large to send](bugs/L55-a-directory-too-large-to-send.md)
+- [L56: The catalog stopped for good if its only voter lost its disk as it added the next](bugs/L56-only-voter-and-its-learner.md)
+- [L57: `nodes restart` gave up on a cluster of one or two, and left the node resting](bugs/L57-restart-of-a-small-cluster.md)
+- [L58: One slow disk of three delayed a target by up to 1.6 s](bugs/L58-hand-over-of-a-slow-disk.md)
+- [L59: Nodes that started together took each other for another release](bugs/L59-greeted-as-an-old-release.md)
 
 ### Verdicts, alarms and live figures
 
@@ -610,14 +622,15 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N44: Empty and full batteries were offered in full](bugs/N44-empty-battery-offered.md)
 - [N45: Cover ignored the energy that the owners use](bugs/N45-cover-ignores-baseline.md)
 - [N46: Units that followed nothing were offered the other way](bugs/N46-failed-units-the-other-way.md)
-- [N47: A reversal that no unit has shown counts as instant (open)](bugs/N47-reversal-never-shown.md)
-- [N48: Live delivery is too high after a fall (open)](bugs/N48-live-delivery-after-a-fall.md)
-- [N49: A target can be `met` before a unit's own power shows (open)](bugs/N49-unasked-power-not-yet-read.md)
-- [N50: A split or a restart of all nodes forgets an unread load (open)](bugs/N50-unread-load-forgotten.md)
+- [N47: A reversal that no unit had shown counted as instant (partly open)](bugs/N47-reversal-never-shown.md)
+- [N48: Live delivery was too high after a fall](bugs/N48-live-delivery-after-a-fall.md)
+- [N49: A target can be `met` before a unit's own power shows (partly open)](bugs/N49-unasked-power-not-yet-read.md)
+- [N50: A split or a restart of all nodes forgot an unread load](bugs/N50-unread-load-forgotten.md)
 - [N51: A silent unit's last draw was made up for with no end](bugs/N51-silent-draw-made-up-for.md)
 - [N52: A shortfall that readings could not prove was told too small](bugs/N52-size-of-an-unproved-shortfall.md)
-- [N53: A lasting lack of two bands may never be `short` (open)](bugs/N53-small-lack-is-not-short.md)
-- [N54: An inverter that is off can hold its pool in alarm (open)](bugs/N54-dead-inverter-holds-an-alarm.md)
+- [N53: A lasting lack of two bands got no `short`](bugs/N53-small-lack-is-not-short.md)
+- [N54: An inverter that is off held its pool in alarm after a restart](bugs/N54-dead-inverter-holds-an-alarm.md)
+- [N55: In a split, IEC 104 gives half of a pool's power with good quality](bugs/N55-a-split-halves-two-points.md)
 - [N60: An early mark kept the timers from raising an alarm](bugs/N60-an-early-mark.md)
 - [N61: The `short` of a dark pool counted on its silent units](bugs/N61-the-short-of-a-dark-pool.md)
 - [N62: A lost majority stayed a warning](bugs/N62-a-lost-majority-stayed-a-warning.md)
@@ -625,10 +638,14 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N64: Orders were told by term, and not by the log](bugs/N64-orders-were-told-by-term.md)
 - [N65: The bounds of a verdict missed a step just before the deadline](bugs/N65-a-step-just-before-the-deadline.md)
 - [N66: A restarted node's timer did not watch the targets on its disk](bugs/N66-a-restarted-timer.md)
-- [N70: After a cut of four hours, warnings are logged over and over (open)](bugs/N70-warnings-logged-over-and-over.md)
-- [N71: A flipped bit in a file of kept warnings puts a false `short` in the record (open)](bugs/N71-flipped-bit-becomes-a-verdict.md)
-- [N72: A void warning is recorded under another target's epoch (open)](bugs/N72-void-warning-is-recorded.md)
-- [N73: A successor judges an open target by the newest band (open)](bugs/N73-band-after-a-failover.md)
+- [N70: After a cut of four hours, warnings were logged over and over](bugs/N70-warnings-logged-over-and-over.md)
+- [N71: A flipped bit in a file of kept warnings put a false `short` in the record](bugs/N71-flipped-bit-becomes-a-verdict.md)
+- [N72: A void warning was recorded under another target's epoch](bugs/N72-void-warning-is-recorded.md)
+- [N73: A successor judges an open target by the newest band](bugs/N73-band-after-a-failover.md)
+- [N74: A few frozen meters cost a pool a third of its proofs](bugs/N74-frozen-meters-cost-proofs.md)
+- [N75: Firm power was too high in pools of few or large units](bugs/N75-firm-power-of-few-units.md)
+- [N76: A pool's first target could raise an alarm at once](bugs/N76-alarm-at-the-first-target.md)
+- [N77: The older known bugs of the planner's verdicts](bugs/N77-known-bugs-of-the-verdicts.md)
 
 ### Power that nobody asked for
 
@@ -639,14 +656,29 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P29: Starved nodes accepted targets, and sent them to nobody](bugs/P29-accepted-and-sent-to-nobody.md)
 - [P30: A shard took no part in a test after an idle split](bugs/P30-a-test-after-an-idle-split.md)
 - [P31: A test of a whole pool dropped a schedule's ramp](bugs/P31-a-test-in-a-schedules-ramp.md)
-- [P32: A longer ramp revives a trade (open)](bugs/P32-a-longer-ramp-revives-a-trade.md)
-- [P33: Targets have no priority under overload (open)](bugs/P33-targets-have-no-priority.md)
-- [P34: Opposed loads have no bound (open)](bugs/P34-opposed-loads-have-no-bound.md)
-- [P35: A lone unit is told to charge as its target falls to zero (open)](bugs/P35-a-lone-unit-dips-at-zero.md)
-- [P36: A tiny pool swings with no fault (open)](bugs/P36-a-tiny-pool-swings.md)
+- [P32: A longer ramp revives a trade](bugs/P32-a-longer-ramp-revives-a-trade.md)
+- [P33: Targets have no priority under overload](bugs/P33-targets-have-no-priority.md)
+- [P34: Opposed loads have no bound (partly open)](bugs/P34-opposed-loads-have-no-bound.md)
+- [P35: A lone unit is told to charge as its target falls to zero](bugs/P35-a-lone-unit-dips-at-zero.md)
+- [P36: A tiny pool swings with no fault](bugs/P36-a-tiny-pool-swings.md)
 - [P50: `limits apply` succeeded, and missed units that were about to move (fixed)](bugs/P50-limit-misses-moving-units.md)
 - [P51: A sound group failed its test by a figure that the records ruled out](bugs/P51-a-partial-figure-judged.md)
 - [P52: A pool that was short left weak units idle](bugs/P52-weak-units-never-readied.md)
+- [P53: A ramp down ran away](bugs/P53-a-ramp-that-ran-away.md)
+- [P54: An inverter that resumed came on top of its substitutes](bugs/P54-a-stopped-inverter-resumes.md)
+- [P55: A shard that was lost just after a failover was replaced at once](bugs/P55-a-new-leader-had-no-run-down.md)
+- [P56: A suspended unit was sent a small load](bugs/P56-load-for-a-dismissed-unit.md)
+- [P57: A jump can bring over 3% of unasked power (open)](bugs/P57-unasked-power-at-a-jump.md)
+- [P58: A dark pool of homes got its critical alarm too late](bugs/P58-a-late-critical-alarm.md)
+- [P59: One direction's energy was over 0.5% short through trips](bugs/P59-trips-in-a-small-direction.md)
+- [P60: A limit of zero that is loaded late is passed (open)](bugs/P60-a-late-limit-of-zero.md)
+- [P61: Where the known faults of steering stand](bugs/P61-known-faults-of-steering.md)
+- [P62: Tiny pools have more false alarms (open)](bugs/P62-false-alarms-of-tiny-pools.md)
+- [P80: A starved pool counted on a cut that was never sent](bugs/P80-a-lost-cut.md)
+- [P81: A target that was held up through a stop was followed after the resume (partly open)](bugs/P81-held-up-through-a-stop.md)
+- [P82: A whole pool's test and its market did not exclude each other](bugs/P82-a-test-and-a-market-at-once.md)
+- [P83: A raised grid limit revived a target that had run out](bugs/P83-a-limit-revives-a-target.md)
+- [P84: A starved pool moved load to quick units faster than slow ones gave it up](bugs/P84-quick-rises-and-slow-falls.md)
 
 ### Records and pay
 
@@ -658,11 +690,16 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M26: A moved unit kept its old labels in the pool that it had left](bugs/M26-labels-of-a-moved-unit.md)
 - [M27: In a pool with shards, moved units got no slot to hand their records in](bugs/M27-no-retired-slot-in-shards.md)
 - [M28: The truth lay outside the bounds of pay in five ways](bugs/M28-truth-outside-the-bounds.md)
-- [M28b: With links that flap, a pool's energy could lie above its bounds (partly open)](bugs/M28b-long-falls.md)
-- [M29: A very late doubt is not carried back far enough (open)](bugs/M29-a-very-late-doubt.md)
+- [M28b: With links that flap, a pool's energy could lie above its bounds](bugs/M28b-long-falls.md)
+- [M29: A very late doubt was not carried back far enough](bugs/M29-a-very-late-doubt.md)
 - [M30: A reversal was taken for a unit that does not follow](bugs/M30-a-reversal-taken-for-not-following.md)
 - [M31: Lost links were taken for slow ones, which widened the bounds of pay](bugs/M31-lost-links-taken-for-slow-ones.md)
-- [M32: A slow unit's pay lies outside its bounds while its link flaps (open)](bugs/M32-a-slow-unit-outside-its-bounds.md)
+- [M32: A slow unit's pay seemed to lie outside its bounds](bugs/M32-a-slow-unit-outside-its-bounds.md)
+- [M33: Most slow falls that no counter showed lay above their bounds](bugs/M33-slow-falls-that-no-counter-shows.md)
+- [M34: Behind a late energy counter, a pool's energy lay above its bounds (partly open)](bugs/M34-a-late-energy-counter.md)
+- [M35: A doubt could be lost before it was stored](bugs/M35-doubts-lost-on-the-way.md)
+- [M36: The schedule of a time without revisions was wrong in four ways](bugs/M36-the-schedule-of-a-rest.md)
+- [M37: What became of the known faults and leads of the record, pay and the desk](bugs/M37-leads-of-the-record.md)
 
 ### The record, and the desk's tools
 
@@ -690,9 +727,19 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [R66: A misspelt name read as "nothing delivered" (fixed)](bugs/R66-unknown-name-reads-as-nothing.md)
 - [R67: A new test dropped one that had not been judged (fixed)](bugs/R67-unjudged-test-is-lost.md)
 - [R68: A limit on an area with no unit was confirmed, and limited nothing (fixed)](bugs/R68-limit-of-an-emptied-area.md)
-- [R69: `restore` refuses a wrong table only midway (open)](bugs/R69-restore-refuses-a-table-midway.md)
+- [R69: `restore` refused a wrong table only midway](bugs/R69-restore-refuses-a-table-midway.md)
 - [R70: `restore --pools` failed if a pool with shards was founded before the table came (fixed)](bugs/R70-table-before-lost-shards.md)
 - [R71: A backup without the catalog saved one sale twice](bugs/R71-one-sale-saved-twice.md)
+- [R72: `verify` exited with 0 for what it could not vouch for](bugs/R72-unvouched-and-exit-0.md)
+- [R73: `backup` failed for a pool that had not started](bugs/R73-a-pool-that-has-not-started.md)
+- [R74: A correction took a day's trades back, or was barred for no reason](bugs/R74-corrections-that-took-trades-back.md)
+- [R75: A restore went wrong with today's tables in four ways](bugs/R75-todays-tables.md)
+- [R76: A pool with no target yet was replaced in a backup, or failed its `verify`](bugs/R76-a-pool-with-no-target-yet.md)
+- [R77: An export's series was `UNVOUCHED` by a checkpoint from after its period](bugs/R77-a-series-that-was-never-vouched-for.md)
+- [R78: A sound day was refused for its late records](bugs/R78-a-sound-day-over-the-budget.md)
+- [R79: Four small slips of the desk's commands](bugs/R79-small-slips-of-the-desk.md)
+- [R80: A sound unit's budget of records wore out](bugs/R80-a-budget-that-wore-out.md)
+- [R81: Past retention, a day's last minutes of availability read as none](bugs/R81-availability-past-retention.md)
 
 ### Agents and sites
 
@@ -706,10 +753,14 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [S19: Two ways in which an agent never linked](bugs/S19-agents-that-never-linked.md)
 - [S20: `conformance` passed an agent with no fence, or with the wrong sign](bugs/S20-conformance-never-charged.md)
 - [S21: A stalled journal kept a setpoint past its hold](bugs/S21-stalled-flash-kept-a-setpoint.md)
-- [S22: A ceiling that no reading under load shows (open)](bugs/S22-ceiling-that-nothing-shows.md)
-- [S23: A report during a late step of the battery states no doubt (open)](bugs/S23-report-during-a-late-step.md)
-- [S24: An oven ends a small load for as long as it runs (open)](bugs/S24-an-oven-ends-a-small-load.md)
-- [S25: A wrong reading as a load begins still reverses the battery (open)](bugs/S25-spike-as-a-load-begins.md)
+- [S22: A ceiling that no reading under load showed](bugs/S22-ceiling-that-nothing-shows.md)
+- [S23: A report during a late step of the battery stated no doubt](bugs/S23-report-during-a-late-step.md)
+- [S24: An oven ended a small load for as long as it ran](bugs/S24-an-oven-ends-a-small-load.md)
+- [S25: A wrong reading as a load began reversed the battery](bugs/S25-spike-as-a-load-begins.md)
+- [S26: `conformance` left rules half tried](bugs/S26-conformance-left-rules-half-tried.md)
+- [S27: An inverter with model 124 delivered to a grid that it had lost](bugs/S27-island-counted-as-delivery.md)
+- [S28: The example agent died if it started on a full disk](bugs/S28-example-agent-on-a-full-disk.md)
+- [S29: An inverter whose rates are of DC power passed its site's limit](bugs/S29-dc-rates-passed-a-limit.md)
 
 ### Clients and identities
 
@@ -726,10 +777,21 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [I42: Point 204 stayed off after a resume, in a pool that had had no target (fixed)](bugs/I42-resume-without-a-prompt.md)
 - [I43: A late repeat brought back a held setpoint that had run out (fixed)](bugs/I43-late-repeat-revives-a-setpoint.md)
 - [I44: The dashboard showed a manual target as the operator's (fixed)](bugs/I44-manual-target-as-the-operators.md)
-- [I45: The dashboard hides an order behind an alarm (open)](bugs/I45-order-out-of-view.md)
-- [I46: Some of the dashboard's words and figures mislead (open)](bugs/I46-dashboard-misleads.md)
-- [I47: An authority with a name like the cluster's own can make any identity (open)](bugs/I47-authority-known-by-its-name.md)
+- [I45: The dashboard hides an order behind an alarm](bugs/I45-order-out-of-view.md)
+- [I46: Some of the dashboard's words and figures misled](bugs/I46-dashboard-misleads.md)
+- [I47: An authority with a name like the cluster's own could make any identity](bugs/I47-authority-known-by-its-name.md)
+- [I48: Clients' limits added up to two heaps](bugs/I48-limits-added-up-to-two-heaps.md)
+- [I49: A lost `identities.csv` locked an operator out, with no finding](bugs/I49-lost-table-with-no-finding.md)
+- [I50: A listener that had never reconnected missed notices after a cut](bugs/I50-fresh-listener-missed-notices.md)
+- [I51: `availability.csv` showed a huge limit as negative](bugs/I51-huge-limit-shown-negative.md)
+- [I52: Known limits and leads of clients, identities and sites](bugs/I52-known-and-leads-of-the-edge.md)
+- [I70: A held setpoint ran out after the period was cut](bugs/I70-a-hold-by-the-old-period.md)
+- [I71: `no_coordinator` turned critical late](bugs/I71-critical-too-late.md)
+- [I72: A lost proposal gave the next target a false alarm](bugs/I72-a-lost-epoch-left-open.md)
+- [I73: Each replica gave one alarm an id of its own](bugs/I73-an-alarm-on-each-replica.md)
 
 ### Checks
 
 - [X11: Checks that were kinder than the promises (partly open)](bugs/X11-checks-kinder-than-the-promises.md)
+- [X12: What was known to be wrong with the log and the catalog](bugs/X12-known-faults-of-the-log.md)
+- [X20: What became of the known rows and leads on alarms, orders and overload](bugs/X20-known-rows-of-alarms-and-overload.md)
