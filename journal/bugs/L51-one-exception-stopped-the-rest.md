@@ -14,3 +14,5 @@ Found by: a reader of the design, who listed ten suspects. No input that throws 
 | Many pools that cut together each make their own segment. | Not changed. At worst each replica does once what all did before sealing was shared, with the same bytes, and sealing gives way under strain. | none |
 
 **Cost.** None.
+
+**Later.** Node seed 14 then failed. The world ends a process in the middle of a disk's job by throwing, and the sweep now caught that. It throws an `Error` instead, since a dead process runs no handler.

@@ -95,7 +95,12 @@ class EverySafeguardIsNeededTest {
                         Check.RECORDED),
                 commitBeforeSend(Check.RECORDED),
                 commitBeforeSend(Check.MINORITY_REFUSES),
-                inPool("notices", "dispatch.notices.Outlet", "stream.accept(notice);", "", Check.NEVER_SILENT),
+                inPool(
+                        "notices",
+                        "dispatch.notices.Outlet",
+                        "stream.accept(published(notice));",
+                        "",
+                        Check.NEVER_SILENT),
                 inPool(
                         "keeping records until their receipt",
                         "agent.Agent",

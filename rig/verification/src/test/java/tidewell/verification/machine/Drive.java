@@ -28,7 +28,7 @@ public final class Drive {
     private static final long USUAL_LATENCY_MICROS = 1_500;
 
     /** Ends a job in the middle, as the death of its process does. */
-    private static final class Interrupted extends RuntimeException {
+    private static final class Interrupted extends Error {
         private static final long serialVersionUID = 1;
     }
 
