@@ -24,7 +24,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -324,12 +323,20 @@ class KilledBackupTest extends BackupFixture {
             boolean kept = expected.equals(PAST_RETENTION)
                     && !(PAST_RETENTION.equals(answer) && disk().hasStubs(poolOf(question)));
             String wanted = kept ? lastAnswers.get(question) : expected;
-            if (kept && wanted != null && question.contains(Document.GROUNDS.path())) {
-                // They may have been read before the first revision after their day, which adds its row.
-                assertThat(answer).as(question).matches(Pattern.quote(wanted) + "(\\d+,\\d+,\\d+,\\p{XDigit}{16},\n)?");
-            } else {
-                assertThat(answer).as(question).isEqualTo(wanted);
+            if (kept
+                    && wanted != null
+                    && !wanted.equals(answer)
+                    && question.contains(Document.GROUNDS.path())
+                    && disk().hasStubs(poolOf(question))) {
+                // The backup may have only the link of the segment with the first revision after that day.
+                long endMicros = (LocalDate.parse(question.substring(question.indexOf('=') + 1))
+                                        .toEpochDay()
+                                + 1)
+                        * 86_400_000_000L;
+                String last = wanted.lines().toList().getLast();
+                wanted = Long.parseLong(last.split(",", -1)[2]) < endMicros ? wanted : wanted.replace(last + "\n", "");
             }
+            assertThat(answer).as(question).isEqualTo(wanted);
         });
     }
 
