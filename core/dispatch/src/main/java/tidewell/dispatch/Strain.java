@@ -54,14 +54,15 @@ public final class Strain {
         }
 
         /** Strain that comes back soon was only hidden, so the work is then shed for twice as long. */
-        void prolong(long nowMillis) {
+        void prolong(long nowMillis, long lateMillis) {
             if (nowMillis >= endsMillis) {
                 boolean back = nowMillis < endsMillis + FIRST_RELIEF_MILLIS;
                 lengthMillis = back
                         ? Math.min(2 * lengthMillis, LONGEST_RELIEF_MILLIS)
                         : work == Work.REVISIONS ? FIRST_DEEP_RELIEF_MILLIS : FIRST_RELIEF_MILLIS;
             }
-            endsMillis = nowMillis + lengthMillis;
+            // The next tick may be as late as this one, and nothing else would prolong it.
+            endsMillis = nowMillis + Math.max(lengthMillis, Math.min(2 * lateMillis, FIRST_RELIEF_MILLIS));
         }
     }
 
@@ -76,7 +77,11 @@ public final class Strain {
                 * NEWEST_ROUND_WEIGHT
                 / replicas;
         boolean behind = nowMillis - plannedMillis >= MOST_LATE_MILLIS;
-        behindMillis = behind ? behindMillis + Math.clamp(nowMillis - tickedMillis, 0, LONGEST_STEP_MILLIS) : 0;
+        // A tick that was planned after the last one ran did not wait in the same stall.
+        int stepMillis = behindMillis > 0 && plannedMillis > tickedMillis && nowMillis - plannedMillis > SWAMPED_MILLIS
+                ? SWAMPED_MILLIS / 2
+                : LONGEST_STEP_MILLIS;
+        behindMillis = behind ? behindMillis + Math.clamp(nowMillis - tickedMillis, 0, stepMillis) : 0;
         tickedMillis = nowMillis;
         if (behindMillis >= SWAMPED_MILLIS) {
             lateMillis = Math.max(lateMillis, Work.REVISIONS.lateMillis);
@@ -88,7 +93,7 @@ public final class Strain {
                 needed &= nowMillis - plannedMillis >= shed.work.lateMillis;
             }
             if (needed) {
-                shed.prolong(nowMillis);
+                shed.prolong(nowMillis, nowMillis - plannedMillis);
             }
         }
     }

@@ -36,6 +36,23 @@ class StrainTest {
     }
 
     @Test
+    void aNodeStaysStarvedBetweenTicksThatAreSecondsLate() {
+        for (; !strain.sheds(Work.REVISIONS, nowMillis); strain.ticked(nowMillis - 3_050, nowMillis, 1)) {
+            nowMillis += 3_450;
+        }
+        assertThat(strain.shed(nowMillis + 3_449)).containsExactly(Work.values());
+    }
+
+    @Test
+    void threeRoundsThatAreEachOverASecondLateShedAll() {
+        for (int round = 0; round < 3; round++) {
+            nowMillis += 1_600;
+            strain.ticked(nowMillis - 1_200, nowMillis, 2);
+        }
+        assertThat(strain.shed(nowMillis)).containsExactly(Work.values());
+    }
+
+    @Test
     void workGivesWayInAFixedOrder() {
         var seen = new ArrayList<List<Work>>();
         for (int lateMillis = 0; lateMillis < 80; lateMillis++) {
