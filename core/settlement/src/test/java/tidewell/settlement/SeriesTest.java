@@ -23,6 +23,7 @@ import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Second;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Shard;
+import tidewell.settlement.export.Edition;
 import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.query.LogRecord;
 import tidewell.settlement.query.PoolRecord;
@@ -67,6 +68,29 @@ class SeriesTest {
         assertThat(rows(Question.EVERYTHING.with("day", "2027-01-14")))
                 .hasSize(86_400)
                 .allMatch(row -> row.endsWith("Z,,,,,,,,,,unknown"));
+    }
+
+    @Test
+    void aTargetThatADisputedClockDatedIsMarkedThoughNoUnitWasHeard() throws IOException {
+        books.revise(Books.epoch(1, 0).setTargetW(4_000));
+        books.revise(Books.epoch(2, 2_000).setTargetW(5_000).setTimeInDoubt(true));
+        books.revise(Books.epoch(3, 4_000)
+                .setTargetW(6_000)
+                .setTimeInDoubt(true)
+                .addSeconds(Second.newBuilder().setAtS(second(3)).setAnswering(Second.Answering.NONE)));
+        books.revise(Books.epoch(4, 5_000).setTargetW(7_000));
+        books.revise(Books.epoch(5, 8_000));
+        books.replicas.sealAll();
+
+        assertThat(rows(period(1, 6)))
+                .map(row -> row.substring(row.lastIndexOf(',') + 1))
+                .containsExactly("unknown", "time_in_doubt", "time_in_doubt", "time_in_doubt", "unknown");
+        assertThat(rows(period(0, 8).with("step", 4))).hasSize(2).allMatch(row -> row.endsWith(",time_in_doubt"));
+        assertThat(books.rows(Document.SERIES, Question.EVERYTHING, Edition.SEVENTH))
+                .map(row -> row.get("quality"))
+                .containsOnly("unknown", "silent");
+        settleAt(1_080);
+        assertThat(rows(period(2, 5))).hasSize(3).allMatch(row -> row.endsWith(",time_in_doubt"));
     }
 
     @Test

@@ -28,6 +28,9 @@ final class Reckoning {
     /** The seconds for which the record shows the pool at work. Others may have been lost with a restore. */
     private final BitSet atWork = new BitSet();
 
+    /** The seconds at which the newest revision was dated by a disputed clock. */
+    private final BitSet disputed = new BitSet();
+
     private final Scanner scanner;
     private final int quarters;
     private final long fromMicros;
@@ -62,7 +65,7 @@ final class Reckoning {
                 scanner.scan(Selection.period(Math.min(period.fromMicros(), standingMicros), period.toMicros()));
         revisions.poolRevisions(revision -> {
             revised(revision.getAllocation().getProposedUs() / SECOND_MICROS);
-            take(revision.getAllocation(), Optional::of);
+            take(revision.getAllocation(), Optional::of, edition);
         });
         PoolSeconds stated = settled
                 ? PoolSeconds.settled(fromMicros, quarters, revisions, scanner.scan(period), threads)
@@ -73,19 +76,21 @@ final class Reckoning {
                 stretch.watts(Column.SCHEDULE)[t] = Math.rint(stated.scheduledWatts(t));
             }
         }
+        markDisputedTargets();
         return settled ? settle(stated) : stretch;
     }
 
     /** Of the units under test. */
-    Stretch ofTrials(boolean settled) throws IOException {
+    Stretch ofTrials(boolean settled, Edition edition) throws IOException {
         scanner.scan(period).poolRevisionsAndSettings((revision, settings) -> {
-            take(revision, second -> Optional.of(second.getTrial()).filter(_ -> second.hasTrial()));
+            take(revision, second -> Optional.of(second.getTrial()).filter(_ -> second.hasTrial()), edition);
             long second = revision.getProposedUs() / SECOND_MICROS;
             if (Trials.stageAt(settings.getTrial(), second) != Trials.Stage.OVER) {
                 asked(settings.getTrial(), second);
                 revised(second);
             }
         });
+        markDisputedTargets();
         return settled ? settle(PoolSeconds.tested(fromMicros, quarters, scanner.scan(period))) : stretch;
     }
 
@@ -121,24 +126,45 @@ final class Reckoning {
         lastRevisedSecond = second;
     }
 
-    private void take(Allocation revision, Function<Second, Optional<Second>> figures) {
+    /** A target also stands in seconds that have no live figures. */
+    private void markDisputedTargets() {
+        disputed.stream()
+                .filter(t -> !Double.isNaN(stretch.watts(Column.TARGET)[t]))
+                .forEach(t -> stretch.qualities[t] = Quality.TIME_IN_DOUBT);
+    }
+
+    private void dated(Allocation revision) {
+        long second = revision.getProposedUs() / SECOND_MICROS;
+        if (revision.getTimeInDoubt()) {
+            long dueSecond = revision.getRevision() == 0 ? revision.getDueUs() / SECOND_MICROS : second;
+            disputed.set(place(dueSecond), stretch.seconds);
+        } else {
+            disputed.clear(place(Math.ceilDiv(revision.getProposedUs(), SECOND_MICROS)), stretch.seconds);
+        }
+    }
+
+    private void take(Allocation revision, Function<Second, Optional<Second>> figures, Edition edition) {
+        boolean doubtComesFirst = edition.includes(Edition.EIGHTH);
+        if (doubtComesFirst) {
+            dated(revision);
+        }
         for (Second second : revision.getSecondsList()) {
             int t = place(second.getAtS());
             // Two coordinators' clocks may both have had this second.
             if (second.getAtS() >= stretch.fromSecond
                     && t < stretch.seconds
                     && stretch.qualities[t] == Quality.UNKNOWN) {
-                figures.apply(second).ifPresent(shown -> take(t, shown, revision.getTimeInDoubt()));
+                figures.apply(second).ifPresent(shown -> take(t, shown, revision.getTimeInDoubt(), doubtComesFirst));
             }
         }
     }
 
-    private void take(int t, Second shown, boolean timeInDoubt) {
+    private void take(int t, Second shown, boolean timeInDoubt, boolean doubtComesFirst) {
         atWork.set(t);
         stretch.watts(Column.AVAILABLE_UP)[t] = (double) shown.getAvailableUpW();
         stretch.watts(Column.AVAILABLE_DOWN)[t] = (double) shown.getAvailableDownW();
         if (shown.getAnswering() == Second.Answering.NONE) {
-            stretch.qualities[t] = Quality.SILENT;
+            stretch.qualities[t] = timeInDoubt && doubtComesFirst ? Quality.TIME_IN_DOUBT : Quality.SILENT;
             return;
         }
         stretch.watts(Column.BASELINE)[t] = (double) shown.getBaselineW();

@@ -132,7 +132,7 @@ public final class Series {
         }
         var reckoning = new Reckoning(scanner, fromSecond, seconds / Quarters.SECONDS);
         return tested
-                ? reckoning.ofTrials(readsRows == ReadsRows.ALWAYS)
+                ? reckoning.ofTrials(readsRows == ReadsRows.ALWAYS, edition)
                 : reckoning.ofPool(source == Source.ROWS, edition);
     }
 

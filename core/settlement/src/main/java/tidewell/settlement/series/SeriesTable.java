@@ -49,6 +49,10 @@ final class SeriesTable {
     private Quality worst(Quality[] qualities, int from) {
         Quality worst = Quality.GOOD;
         for (int t = from; t < from + stepSeconds; t++) {
+            // Empty cells show a silent or unknown second, but nothing else shows this.
+            if (qualities[t] == Quality.TIME_IN_DOUBT) {
+                return Quality.TIME_IN_DOUBT;
+            }
             worst = qualities[t].getNumber() > worst.getNumber() ? qualities[t] : worst;
         }
         return worst;

@@ -368,6 +368,7 @@ final class Faults {
             town.did("stepped clocks", "the clock of node " + node + " steps by " + millis + " ms");
             Computer computer = nodes.computer(node);
             computer.setClockError(millis);
+            town.clockSteps.put(timeline.nowMicros(), millis * 1_000);
             forAWhile("the clock of node " + node + " is right", () -> {
                 computer.setClockError(0);
                 clockIsWrong = false;

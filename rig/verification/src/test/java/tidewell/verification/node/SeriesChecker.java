@@ -87,16 +87,32 @@ record SeriesChecker(Town town, Books books) {
         }
     }
 
-    private void checkTarget(Row row, long fromMicros, long toMicros, boolean calm) {
-        Optional<Asked> standing = books.targets.reversed().stream()
-                .filter(target -> target.acceptedMicros < fromMicros && !books.mayBeLost(target.acceptedMicros))
+    private Optional<Asked> standingAt(long micros) {
+        return books.targets.reversed().stream()
+                .filter(target -> target.acceptedMicros < micros && !books.mayBeLost(target.acceptedMicros))
                 .findFirst();
+    }
+
+    private boolean stood(Row row, long fromMicros, long toMicros) {
+        return books.targets.stream()
+                .skip(standingAt(fromMicros).map(target -> target.seq).orElse(0L))
+                .anyMatch(target -> target.dueMicros <= toMicros && target.watts == row.watts("target_kw"));
+    }
+
+    /** Of two clocks that disagree from their start, the record may go by the wrong one. It must then say so. */
+    private boolean stoodByAWrongClock(Row row, long fromMicros, long toMicros) {
+        return row.text("quality").equals("time_in_doubt")
+                && town.clockSteps.entrySet().stream()
+                        .anyMatch(step -> step.getKey() <= toMicros - step.getValue()
+                                && stood(row, fromMicros - step.getValue(), toMicros - step.getValue()));
+    }
+
+    private void checkTarget(Row row, long fromMicros, long toMicros, boolean calm) {
+        Optional<Asked> standing = standingAt(fromMicros);
         if (!row.text("target_kw").isEmpty()) {
             town.count("seconds with a target");
             require(
-                    books.targets.stream()
-                            .skip(standing.map(target -> target.seq).orElse(0L))
-                            .anyMatch(target -> target.dueMicros <= toMicros && target.watts == row.watts("target_kw")),
+                    stood(row, fromMicros, toMicros) || stoodByAWrongClock(row, fromMicros, toMicros),
                     "no such target stood",
                     row);
         }
@@ -105,7 +121,9 @@ record SeriesChecker(Town town, Books books) {
                         .isPresent()
                 && books.hasItsFirstUnits(toMicros + TROUBLE_MICROS)) {
             require(
-                    !row.text("target_kw").isEmpty() && !row.text("quality").equals("unknown"),
+                    !row.text("target_kw").isEmpty()
+                            && !row.text("quality").equals("unknown")
+                            && !row.text("available_up_kw").isEmpty(),
                     "a target stood in a calm",
                     row);
         }

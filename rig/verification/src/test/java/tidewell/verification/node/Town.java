@@ -25,6 +25,9 @@ final class Town {
     /** When nodes had faults, or may have had. */
     final List<Spell> troubles = new ArrayList<>();
 
+    /** By how much a clock was set wrong, by when that was. Both are in microseconds. */
+    final Map<Long, Long> clockSteps = new TreeMap<>();
+
     /** From when the desk asked for a grid limit to be raised until that was confirmed, by its direction. */
     private final Map<Integer, List<Spell>> raisedLimits = Map.of(1, new ArrayList<>(), -1, new ArrayList<>());
 
