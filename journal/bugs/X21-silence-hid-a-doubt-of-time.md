@@ -1,6 +1,6 @@
 # X21: The series had targets at a wrong time, and did not say so
 
-Found by: node seed 74 on cbb50da3, once the checkers judged runs in which a node starts beside a wrong clock.
+Found by: node seed 74, once the checkers judged runs in which a node starts beside a wrong clock.
 
 **Showed.** Two targets stood 5 s too early, with the quality `silent`.
 

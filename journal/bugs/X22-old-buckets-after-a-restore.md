@@ -1,6 +1,6 @@
 # X22: A unit that missed a split stayed unheard after a restore
 
-Found by: `WholeNodeTest`, seed 17 at cbb50da3, which breaks `RECOVERS`.
+Found by: `WholeNodeTest`, seed 17, which breaks `RECOVERS`.
 
 **How it showed.** A unit was cut off while its pool split from two shards into four. The cluster was lost and restored. Five minutes later the unit was still silent.
 
@@ -9,4 +9,6 @@ So it went on reporting slot 3 in bucket 1 of its old two. `Switchboard` routes 
 
 Not confirmed: that `ScannedReports.scan` drops the other shard's slot before `SlotTrust` can refuse it. Nor has it been tried on real nodes, which may refuse a link to a pool that they lack (`Uplink.has`). The world's `Link` never asks that.
 
-**Left.** It has no fix and no direct test, and no fix was tried. A log that gets another shard's slot could have that client told the layout and its slot.
+**Fix.** A link that was greeted with no layout gets it with its first report after the node has one.
+
+**Test.** That seed, which fails without it.

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -36,6 +37,8 @@ public final class Switchboard implements Uplink {
     private final SlotFinder finder;
     private final Tally tally;
     private final Map<String, Routes> routesByPool = new ConcurrentHashMap<>();
+    /** Those that said Hello before this node knew their pool. They may report by buckets that have been split since. */
+    private final Set<ClientLink> undirected = ConcurrentHashMap.newKeySet();
 
     public Switchboard(HostedPools pools, Supplier<Directory> directory, Calls calls, Machine machine, Tally tally) {
         largeHellos = new Inbox(
@@ -57,6 +60,9 @@ public final class Switchboard implements Uplink {
     public void hello(ClientLink link, ByteString payload) {
         Routes routes = routes(link.pool());
         var greeted = new Inbox.Greeted(link, payload);
+        if (routes.equals(Routes.UNKNOWN)) {
+            undirected.add(link);
+        }
         if (!routes.sharded()) {
             if (!pass(link.pool(), greeted)) {
                 send(link, routes.directions());
@@ -137,6 +143,9 @@ public final class Switchboard implements Uplink {
             return;
         }
         Routes routes = routes(link.pool());
+        if (routes.sharded() && undirected.remove(link)) {
+            send(link, routes.directions());
+        }
         link.shortcut(routes.version(), routes.sharded() ? null : inboxOf(link.pool()));
         String group = routes.sharded() ? routes.groupOfReports(payload) : link.pool();
         if (!pass(group, new Inbox.Reported(link.toward(group), payload, readMillis))) {
@@ -146,6 +155,7 @@ public final class Switchboard implements Uplink {
 
     @Override
     public void closed(ClientLink link) {
+        undirected.remove(link);
         pass(link.pool(), new Inbox.Closed(link));
         link.branches().forEach((group, branch) -> pass(group, new Inbox.Closed(branch)));
     }
