@@ -7,7 +7,7 @@ Found by: `WholeNodeTest`, seed 17, which breaks `RECOVERS`.
 **Cause.** It said Hello to the empty nodes before the pool was back, and each sent an empty Welcome. It kept those links, and got no Welcome again.
 So it went on reporting slot 3 in bucket 1 of its old two. `Switchboard` routes by that bucket, to a shard that does not own the slot. Nobody closes the link or tells it the layout.
 
-Not confirmed: that `ScannedReports.scan` drops the other shard's slot before `SlotTrust` can refuse it. Nor has it been tried on real nodes, which may refuse a link to a pool that they lack (`Uplink.has`). The world's `Link` never asks that.
+It was not tried on real nodes. By reading, they keep such a link too.
 
 **Fix.** A link that was greeted with no layout gets it with its first report after the node has one.
 
