@@ -679,6 +679,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P82: A whole pool's test and its market did not exclude each other](bugs/P82-a-test-and-a-market-at-once.md)
 - [P83: A raised grid limit revived a target that had run out](bugs/P83-a-limit-revives-a-target.md)
 - [P84: A starved pool moved load to quick units faster than slow ones gave it up](bugs/P84-quick-rises-and-slow-falls.md)
+- [P85: A node whose ticks were seconds late did not know that it was starved](bugs/P85-not-starved-between-ticks.md)
 
 ### Records and pay
 
@@ -795,3 +796,5 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [X11: Checks that were kinder than the promises (partly open)](bugs/X11-checks-kinder-than-the-promises.md)
 - [X12: What was known to be wrong with the log and the catalog](bugs/X12-known-faults-of-the-log.md)
 - [X20: What became of the known rows and leads on alarms, orders and overload](bugs/X20-known-rows-of-alarms-and-overload.md)
+- [X21: The series had targets at a wrong time, and did not say so](bugs/X21-silence-hid-a-doubt-of-time.md)
+- [X22: A unit that missed a split stayed unheard after a restore](bugs/X22-old-buckets-after-a-restore.md)

@@ -14,6 +14,9 @@ The lateness of ticks alone would not do: large pools at half their processor ti
 
 A pool that is set aside is treated as one whose reports were missed. Its units count as silent, no `short` is said of them, and its open targets end as `unproved`.
 
+With 60 real pools and 0.21 cores for each node, 28% of the asked power came, where 13% did without it. Fewer targets were accepted, 21% for 29%, but they were followed. That is one run each, on a busy machine.
+The first 12 s of an overload still bring almost nothing.
+
 ## What went wrong on the way
 
 - The first version halved the subset in each round, and counted late commits as taken. The old backlog then cut it to three pools of 60.

@@ -88,6 +88,17 @@ class ControlRoomTest {
     }
 
     @Test
+    @ExpectedToFail("I74")
+    void aStoppedPoolWhoseUnitsGoOnKeepsItsAlarm() {
+        bench.answer(0, 1, 60_000);
+        give(order(Order.Kind.STOP));
+        bench.nodes.forEach(node -> node.planner.lapse = new Outlook.Unconfirmed(-60_000, "the units go on"));
+        bench.run(90_000);
+
+        assertThat(bench.node(1).status().alarm()).isPresent();
+    }
+
+    @Test
     void noManualTargetIsTakenWhileAllUnitsAreUnderTest() {
         long nowSecond = bench.node(0).wallSeconds();
         var tested = Bench.POOL.toBuilder();
