@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import tidewell.verification.machine.Replaces;
 
 /** What a {@link WebServer} does with a connection, without the socket. It is here since that is private to this package. */
 public final class VirtualServer {
@@ -29,6 +30,12 @@ public final class VirtualServer {
 
     public VirtualServer(Router router) {
         this.router = router;
+    }
+
+    /** The product counts for a whole JVM, which here has the nodes of many runs. One that is killed gives nothing back. */
+    @Replaces(ClientHeap.class)
+    public static boolean hasRoom(ClientHeap heap, ClientHeap.Kind kind, long bytes) {
+        return true;
     }
 
     /** Blocks until the one request of a new connection is answered. */
