@@ -1,4 +1,4 @@
-# P81: A target that was held up through a stop was followed after the resume (partly open)
+# P81: A target that was held up through a stop was followed after the resume
 
 Found by: a reader of the manual (K67).
 
@@ -6,10 +6,12 @@ Found by: a reader of the manual (K67).
 
 **Cause.** Targets that are refused under an order take no `seq`, so nothing showed that newer ones had come.
 
-**Fix.** The coordinator remembers the highest `seq` that it refused under the order. For two periods a lower one is refused too. By then the operator's next target has been accepted.
+**Fix.** The coordinator logs the highest `seq` that it refuses under the order, so a successor knows it. Lower ones are refused too, until a target is accepted, or for two periods from the first of them, since that `seq` may be a mistake.
 
-**What no rule can tell.** If the operator has sent nothing newer for two periods, the request is byte for byte that of a fresh target. `age_ms` is the only way to tell them apart.
+**What no rule can tell.** If no newer target reached a coordinator that lived to log it, the request is byte for byte that of a fresh target. `age_ms` is the only way to tell them apart.
 
-**Left.** A successor does not know that `seq`. It could be sent to the followers. `ControlRoomTest.alsoByASuccessor` is expected to fail.
+**Not chosen.** The `seq` in the resume's own entry is lost by a failover just before it, and one in the replicas' summaries by a restart of all.
 
-**Test.** `ControlRoomTest.aTargetThatWasHeldUpThroughAStopIsRefusedThoughItStatesNoAge`.
+**Cost.** An entry of a few bytes for each target that is refused under an order. It is not sealed.
+
+**Test.** `ControlRoomTest.aTargetThatWasHeldUpThroughAStopIsRefusedThoughItStatesNoAge`, and the two after it.

@@ -1,5 +1,6 @@
 package tidewell.node;
 
+import tidewell.protocol.log.Unit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -306,6 +307,36 @@ class BackupTest extends BackupFixture {
         assertThat(back.getSinceUsMap())
                 .containsOnlyKeys("offtake_positive")
                 .containsValue(saved.getSinceUsOrThrow("offtake_positive"));
+    }
+
+    @Test
+    void aMoveThatOnlyThePoolsLogKnowsIsFinished() throws Exception {
+        Path catalog = NodeConfig.read(cluster.config(0)).data().resolve("catalog");
+        cluster.stop(0);
+        copy(catalog, folder.resolve("old"));
+        cluster.start(0);
+        apply("units?move=true", "unit,pool,owner,standing\na-1,b,Cy,active\na-2,b,,suspended\na-3,b,,active\n");
+        apply("units", "unit,standing\na-3,retired\n");
+        cluster.stop(0);
+        Folders.delete(catalog);
+        copy(folder.resolve("old"), catalog);
+        cluster.start(0);
+        Eventually.holds(
+                "it is noticed", () -> cluster.get(0, "/v1/fleet").body().contains("the catalog has lost"));
+
+        assertThat(fail(new BackupCommand(), backup())).contains("own roster is saved");
+        loseEverything();
+        succeed(new RestoreCommand(), backup());
+
+        SavedPool back = fleet().getPools(0);
+        var sold = UnitRow.parseFrom(back.getSlots(1)).getTransfer();
+        assertThat(sold.getPool()).isEqualTo("b");
+        assertThat(sold.getUnit().getOwner()).isEqualTo("Cy");
+        assertThat(sold.getUnit().getStanding()).isEqualTo(Unit.Standing.ACTIVE);
+        assertThat(UnitRow.parseFrom(back.getSlots(2)).getTransfer().getUnit().getStanding())
+                .isEqualTo(Unit.Standing.SUSPENDED);
+        Eventually.holds("it is in its new pool", () -> read("/v1/pools/b/roster.csv").contains("a-1,b,"));
+        assertThat(read("/v1/pools/b/roster.csv")).doesNotContain("a-3,");
     }
 
     private static void copy(Path from, Path to) throws IOException {

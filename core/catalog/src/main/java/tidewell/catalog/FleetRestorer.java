@@ -1,5 +1,6 @@
 package tidewell.catalog;
 
+import java.util.Comparator;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,9 +47,14 @@ final class FleetRestorer {
     }
 
     /** @param labelled the saved row that has its labels. One that was made from a roster has none, but the unit's former may */
-    private record Slot(String pool, int number, Claim claim, Optional<ByteString> labelled) {
+    private record Slot(String pool, int number, Claim claim, int moves, Optional<ByteString> labelled) {
+        /** Moves were not always counted, so no count takes a unit out of service. */
+        static final Comparator<Slot> WEAKEST_FIRST = Comparator.comparing((Slot slot) -> slot.claim == Claim.SERVING)
+                .thenComparingInt(Slot::moves)
+                .thenComparing(Slot::claim);
+
         Slot over(Slot weaker) {
-            return new Slot(pool, number, claim, labelled.or(weaker::labelled));
+            return new Slot(pool, number, claim, moves, labelled.or(weaker::labelled));
         }
     }
 
@@ -270,7 +276,7 @@ final class FleetRestorer {
                     row.clearSale();
                 }
                 if (holder == null || !holder.pool().equals(name(pool)) || holder.number() != number) {
-                    row.clearTransfer().setSuperseded(true).getUnitBuilder().setStanding(Unit.Standing.RETIRED);
+                    row = UnitRows.superseded(row.build());
                 } else if (row.hasTransfer()
                         && defined.poolRow(row.getTransfer().getPool()).isEmpty()) {
                     tally.warn("unit %s stays retired: it was moving to pool %s, which is not restored"
@@ -280,9 +286,7 @@ final class FleetRestorer {
                     row.getTransferBuilder().setVersion(draft.version());
                 }
                 if (holder != null && !row.getSuperseded() && row.getLabelsCount() == 0) {
-                    holder.labelled()
-                            .ifPresent(former -> row.putAllLabels(
-                                    Codec.decode(UnitRow.parser(), former).getLabelsMap()));
+holder.labelled().map(former -> Codec.decode(UnitRow.parser(), former).getLabelsMap()).ifPresent(row::putAllLabels);
                 }
                 draft.enrol(name(pool), unit);
                 draft.rewrite(name(pool), row.build());
@@ -305,10 +309,10 @@ final class FleetRestorer {
                             new Slot(
                                     name(pool),
                                     number,
-                                    Claim.of(row),
+                                    Claim.of(row), UnitRows.moves(row),
                                     Optional.of(pool.getSlots(number)).filter(_ -> row.getLabelsCount() > 0)),
                             (first, later) ->
-                                    first.claim().compareTo(later.claim()) > 0 ? first.over(later) : later.over(first));
+                                    Slot.WEAKEST_FIRST.compare(first, later) > 0 ? first.over(later) : later.over(first));
                 }
             }
         }

@@ -63,7 +63,7 @@ final class Transfers {
     private static void complete(
             Draft draft, String oldPool, UnitRow row, Map<String, Map<String, Integer>> retiredSlots) {
         draft.rewrite(
-                oldPool, row.toBuilder().clearTransfer().setSuperseded(true).build());
+                oldPool, UnitRows.superseded(row).build());
         String pool = row.getTransfer().getPool();
         var unit = row.getTransfer().getUnit().toBuilder().clearFormerSlot();
         Optional.ofNullable(retiredSlots

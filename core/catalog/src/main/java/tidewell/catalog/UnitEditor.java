@@ -365,7 +365,7 @@ final class UnitEditor {
                 .setTransfer(Transfer.newBuilder()
                         .setVersion(version)
                         .setPool(wanted)
-                        .setUnit(unit))
+                        .setUnit(unit.toBuilder().setMoves(row.getUnit().getMoves() + 1)))
                 .build();
     }
 

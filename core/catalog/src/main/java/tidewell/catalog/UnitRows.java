@@ -21,6 +21,26 @@ public final class UnitRows {
         return labels;
     }
 
+    /** The unit as its pool's log is to have it. */
+    static Unit logged(UnitRow row) {
+        return row.hasTransfer() || row.hasLatest()
+                ? row.getUnit().toBuilder().setTransfer(row.getTransfer().toByteString()).build()
+                : row.getUnit();
+    }
+
+    /** The log goes on saying where the unit went, since the new pool's may be slow to have it, or be lost. */
+    static UnitRow.Builder superseded(UnitRow row) {
+        return row.toBuilder()
+                .setUnit(logged(row).toBuilder().setStanding(Unit.Standing.RETIRED))
+                .clearTransfer()
+                .setSuperseded(true);
+    }
+
+    /** With the one that is under way. */
+    static int moves(UnitRow row) {
+        return (row.hasTransfer() ? row.getTransfer().getUnit() : row.getUnit()).getMoves();
+    }
+
     /** The unit as the desk has last described it. */
     public static Unit latest(UnitRow row) {
         if (row.hasTransfer()) {

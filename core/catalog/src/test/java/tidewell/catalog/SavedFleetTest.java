@@ -1,5 +1,6 @@
 package tidewell.catalog;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -247,6 +248,35 @@ class SavedFleetTest {
                 .filteredOn(slot -> slot.getUnit().getName().equals(unit.getName()) && !slot.getSuperseded())
                 .extracting(slot -> slot.getUnit().getStanding())
                 .containsExactly(since);
+    }
+
+    /** No log knows which of its retired slots are superseded, and the last one here is yet to hear of the arrival. */
+    @ParameterizedTest
+    @CsvSource({"1, p1", "2, p0", "3, p1"})
+    void thePoolsLogsAloneTellWhereAUnitWentLast(int moves, String last) throws InterruptedException {
+        for (int move = 1; move <= moves; move++) {
+            cluster.insist(0, Edits.units(Stream.of(Edits.unit("u0", "p" + move % 2))));
+            cluster.run(2 * Transfers.QUIET_AFTER_MILLIS);
+        }
+        var fleet = save(() -> {}).toBuilder();
+        for (SavedPool.Builder pool : fleet.getPoolsBuilderList()) {
+            List<Unit> logged = Objects.requireNonNull(cluster.node(0).units.get(pool.getSettings().getName()));
+            pool.clearSlots();
+            logged.stream()
+                    .limit(logged.size() - (pool.getSettings().getName().equals(last) ? 1L : 0L))
+                    .map(unit -> SavedSlot.newBuilder().setUnit(unit.toBuilder().clearTransfer()).setTransfer(unit.getTransfer()))
+                    .forEach(slot -> pool.addSlots(slot.build().toByteString()));
+        }
+
+        restore(fleet.build());
+        cluster.run(2 * Transfers.QUIET_AFTER_MILLIS);
+
+        assertThat(save(() -> {}).getPoolsList())
+                .filteredOn(pool -> slots(SavedFleet.newBuilder().addPools(pool).build()).stream()
+                        .map(SavedSlot::getUnit)
+                        .anyMatch(unit -> unit.getName().equals("u0") && unit.getStanding() == Unit.Standing.ACTIVE))
+                .map(pool -> pool.getSettings().getName())
+                .containsExactly(last);
     }
 
     /** A folder keeps a pool that the cluster no longer has. */

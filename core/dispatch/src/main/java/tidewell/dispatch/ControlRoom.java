@@ -1,5 +1,6 @@
 package tidewell.dispatch;
 
+import tidewell.protocol.log.Entry;
 import java.time.Duration;
 import java.util.Optional;
 import tidewell.protocol.Orders;
@@ -19,15 +20,19 @@ final class ControlRoom {
 
     private final Parts parts;
     private final PoolState state;
+    private final Proposer proposer;
     private long toldNumber;
-    /** The operator's newest under an order, and until when it shows a lower one to be old. */
-    private long refusedSeq = -1;
+    /** The operator's newest under an order, and since when lower ones have been refused for it. */
+    private long refusedSeq;
 
-    private long refusedSeqEndsMillis = Long.MIN_VALUE;
+    private long doubtedMillis = Long.MAX_VALUE;
+    private boolean refusedSeqIsUnlogged;
 
-    ControlRoom(Parts parts) {
+    ControlRoom(Parts parts, Proposer proposer) {
         this.parts = parts;
+        this.proposer = proposer;
         state = parts.state();
+        refusedSeq = state.refusedSeq();
     }
 
     /** The newest. A restored log has its backup's, until its first epoch repeats that. */
@@ -51,12 +56,13 @@ final class ControlRoom {
     boolean admits(Attempt target) {
         Order order = order(parts);
         long nowMillis = parts.world().nowMillis();
-        boolean overtaken = target.seq() < refusedSeq && nowMillis < refusedSeqEndsMillis && !target.isSetpoint();
+        boolean overtaken = isOvertaken(target, nowMillis);
         if (Orders.overrides(order)) {
-            if (!overtaken) {
+            if (!overtaken && !target.isSetpoint() && target.seq() != refusedSeq) {
                 refusedSeq = target.seq();
-                refusedSeqEndsMillis = nowMillis
-                        + (long) REFUSED_SEQ_PERIODS * state.settings().getPeriodMs();
+                doubtedMillis = Long.MAX_VALUE;
+                refusedSeqIsUnlogged = true;
+                logRefusedSeq();
             }
             target.refuse(
                     Answer.Cause.OVERRIDDEN, cause(order) + ": keep sending, and targets are followed once it resumes");
@@ -70,6 +76,21 @@ final class ControlRoom {
             return false;
         }
         return true;
+    }
+
+    private boolean isOvertaken(Attempt target, long nowMillis) {
+        if (target.isSetpoint() || target.seq() >= refusedSeq) {
+            return false;
+        }
+        doubtedMillis = Math.min(doubtedMillis, nowMillis);
+        return nowMillis - doubtedMillis < (long) REFUSED_SEQ_PERIODS * state.settings().getPeriodMs();
+    }
+
+    /** For a successor, which would otherwise follow a target that was held up through the order. */
+    void logRefusedSeq() {
+        if (refusedSeqIsUnlogged && proposer.idle(Entry.KindCase.REFUSED_SEQ)) {
+            refusedSeqIsUnlogged = !proposer.propose(Entry.newBuilder().setRefusedSeq(refusedSeq));
+        }
     }
 
     /** Answers any other. Only an order that names the last one was sent after it, however long it has been on its way. */
@@ -180,6 +201,9 @@ final class ControlRoom {
     /** Tells the operator of each order once. The log knows what a predecessor has told. */
     void committed(Allocation revision) {
         Order order = revision.getOrder();
+        if (!revision.hasOrder()) {
+            refusedSeq = 0;
+        }
         if (revision.hasOrder() && order.getNumber() != toldNumber && state.isOrderUntold()) {
             toldNumber = order.getNumber();
             Notices notices = parts.notices();

@@ -59,6 +59,7 @@ final class PoolState {
     private Allocation last = Allocation.getDefaultInstance();
     private Order order = Order.getDefaultInstance();
     private boolean orderIsUntold;
+    private long refusedSeq;
     /** Where the target ran out, until a notice of that follows. No snapshot has it, since the notice is only a commit behind. */
     private long untoldEndEpoch;
 
@@ -75,6 +76,7 @@ final class PoolState {
             case DELIVERIES -> apply(entry.getDeliveries());
             case NOTICE -> apply(entry.getNotice());
             case UNREAD -> unread.apply(entry.getUnread());
+            case REFUSED_SEQ -> refusedSeq = entry.getRefusedSeq();
             case LEDGER -> {}
             case KIND_NOT_SET -> throw new IllegalStateException("the log has an entry of a newer release: upgrade");
         }
@@ -138,6 +140,7 @@ final class PoolState {
         }
         largestFenceMillis = Math.max(largestFenceMillis, allocation.getFenceMs());
         if (newTarget) {
+            refusedSeq = 0;
             remember(AcceptedTarget.newBuilder()
                     .setSeq(allocation.getSeq())
                     .setEpoch(allocation.getEpoch())
@@ -312,6 +315,11 @@ final class PoolState {
         return hasHadTarget() && last.getSeq() <= MAX_SEQ ? OptionalLong.of(last.getSeq()) : OptionalLong.empty();
     }
 
+    /** The operator's newest that was refused under an order. It is 0 once a target has been accepted since. */
+    long refusedSeq() {
+        return refusedSeq;
+    }
+
     /** No notice in the log tells of the newest order. */
     boolean isOrderUntold() {
         return orderIsUntold;
@@ -449,6 +457,7 @@ final class PoolState {
                 .setStoredRuns(records.snapshot())
                 .setIssued(issued.snapshot())
                 .addAllUnread(unread().values())
+                .setRefusedSeq(refusedSeq)
                 .setLargestFenceMs(largestFenceMillis);
         if (order.getNumber() > 0) {
             head.setOrder(order).setOrderIsUntold(orderIsUntold);
@@ -475,6 +484,7 @@ final class PoolState {
         last = Timeline.complete(head.getLast(), settings(), Allocation.getDefaultInstance());
         untoldEndEpoch = 0;
         order = head.getOrder();
+        refusedSeq = head.getRefusedSeq();
         orderIsUntold = head.getOrderIsUntold();
         formerMakers.restore(head.getFormerMakersList(), head.getNamedMarksList());
         reenrolments.restore(head.getReenrolmentsList());

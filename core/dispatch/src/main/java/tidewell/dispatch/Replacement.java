@@ -83,9 +83,14 @@ final class Replacement {
     /** The operator has a newer target than this, which the pool is too slow to take. */
     boolean isKnown(AllocationOrBuilder revision, long nowMillis) {
         return !revision.hasOrder()
+                && !followsOnlyItsSchedule(revision)
                 && offeredSeq > revision.getSeq()
                 && nowMillis < offeredMillis + REPLACED_FOR_MILLIS
                 && starved.test(nowMillis);
+    }
+
+    private static boolean followsOnlyItsSchedule(AllocationOrBuilder revision) {
+        return revision.getScheduledW() != 0 && revision.hasRunOut() && revision.getPhase().getFollowedW() == 0;
     }
 
     /** The next target is due, and may lie unread. */

@@ -75,7 +75,6 @@ class ControlRoomTest {
     }
 
     @Test
-    @ExpectedToFail("P81")
     void alsoByASuccessor() {
         bench.answer(0, 1, 10_000);
         give(order(Order.Kind.STOP));
@@ -85,6 +84,21 @@ class ControlRoomTest {
         bench.run(2_000);
 
         assertRefused(bench.answer(1, 2, 90_000), Answer.Cause.OVERRIDDEN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoAfterARestartOfAllUnderTheStopButNotForEver(boolean fromSnapshots) {
+        bench.answer(0, 1, 10_000);
+        give(order(Order.Kind.STOP));
+        assertRefused(bench.answer(0, 900, 10_000), Answer.Cause.OVERRIDDEN);
+        bench.run(100);
+        restartAll(fromSnapshots);
+        give(order(Order.Kind.RESUME));
+
+        assertRefused(bench.answer(1, 2, 90_000), Answer.Cause.OVERRIDDEN);
+        bench.run(4_000);
+        assertThat(bench.answer(1, 4, 10_000)).isInstanceOf(Answer.Accepted.class);
     }
 
     @Test

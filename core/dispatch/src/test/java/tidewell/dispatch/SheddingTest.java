@@ -15,8 +15,8 @@ import tidewell.protocol.unit.Report;
 class SheddingTest {
     private static final int STARVED_MILLIS = 200;
 
-    private final Bench bench = new Bench();
-    private final Bench.Node leader = bench.node(0);
+    private Bench bench = new Bench();
+    private Bench.Node leader = bench.node(0);
 
     private void strain(int node, int lateMillis) {
         var metronome = new Metronome();
@@ -207,6 +207,28 @@ class SheddingTest {
         assertThat(IntStream.range(1, heard.size()))
                 .allMatch(i -> heard.get(i).getClockMs() - heard.get(i - 1).getClockMs() <= 4_000);
         assertThat(bench.log()).anyMatch(entry -> entry.getDeliveries().getSlotsCount() == 1);
+    }
+
+    @Test
+    void aScheduleIsFollowedThoughAStarvedNodeRefusesEveryTarget() {
+        var trading = Bench.POOL.toBuilder().setScheduleRampMs(0);
+        trading.getScheduleBuilder().getEnergyBuilder().addFromS(0).addWatts(-30_000);
+        bench = new Bench(trading.build());
+        leader = bench.node(0);
+        strain(0, STARVED_MILLIS);
+        accept(1);
+        bench.run(2_000);
+
+        for (int seq = 2; seq < 10; seq++) {
+            leader.replica.turnedAway(seq);
+            int before = bench.allocations().size();
+            bench.run(4_000);
+
+            assertThat(bench.allocations().stream().skip(before))
+                    .flatMap(revision -> revision.getSetpoints().getWattsList())
+                    .containsOnly(-30_000);
+        }
+        assertThat(bench.heard).extracting(Notice::getKind).doesNotContain(Notice.Kind.OPERATOR_SILENT);
     }
 
     @Test

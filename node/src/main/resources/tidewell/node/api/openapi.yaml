@@ -1087,6 +1087,21 @@ paths:
           content: {text/csv: {}}
         "307": {$ref: "#/components/responses/Elsewhere"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/moves.bin:
+    get:
+      operationId: moves
+      tags: [record]
+      x-access: read
+      summary: The units of the pool's own log that have moved or are moving, for `tidewell backup`
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/seal"
+      responses:
+        "200":
+          description: By slot, each a `Unit` of log.proto behind its length.
+          content: {application/octet-stream: {}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/pools/{pool}/checkpoint.txt:
     get:
       operationId: checkpoint

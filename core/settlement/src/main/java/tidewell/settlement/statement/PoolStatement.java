@@ -28,7 +28,7 @@ public final class PoolStatement {
             + Bounds.header("delivered_up_kwh", "delivered_down_kwh", "in_band_s", "shortfall_kwh")
             + Bounds.header("pjm_accuracy", "pjm_delay", "pjm_precision", "pjm_score", "de_in_channel_s")
             + Bounds.header("de_accepted_up_kwh", "de_accepted_down_kwh", "de_lacking_up_kwh", "de_lacking_down_kwh")
-            + Bounds.header("off_schedule_kwh") + ",stopped_s,manual_s";
+            + Bounds.header("off_schedule_kwh") + ",stopped_s,manual_s" + UnmatchedEnergy.HEADER;
 
     private final String pool;
     private final PoolDay day;
@@ -77,7 +77,7 @@ public final class PoolStatement {
     }
 
     public static void write(Scanner scanner, Quarters quarters, OutputStream out) throws IOException {
-        new PoolStatement(scanner, quarters).write(quarters, TableWriter.to(out, HEADER));
+        new PoolStatement(scanner, quarters).write(quarters, new UnmatchedEnergy(scanner, quarters), TableWriter.to(out, HEADER));
     }
 
     /** Quarters count as in {@link PoolDay}. */
@@ -122,7 +122,7 @@ public final class PoolStatement {
         });
     }
 
-    private void write(Quarters quarters, TableWriter table) {
+    private void write(Quarters quarters, UnmatchedEnergy unmatched, TableWriter table) {
         var scores = new MarketScores(quarters, targetWatts, envelope);
         for (int ofDay = 0; ofDay < quarters.count(); ofDay++) {
             int quarter = ofDay + PoolDay.MARGIN_QUARTERS;
@@ -168,6 +168,7 @@ public final class PoolStatement {
             long fromMicros = day.fromMicros + quarter * Quarters.MICROS;
             table.number(overrides.seconds(Order.Kind.STOP, fromMicros))
                     .number(overrides.seconds(Order.Kind.MANUAL, fromMicros));
+            unmatched.ofPool(ofDay).write(table);
             table.endRow();
         }
         table.flush();

@@ -1,5 +1,7 @@
 package tidewell.desk.record.cli;
 
+import com.google.protobuf.ByteString;
+import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -229,8 +231,14 @@ public final class BackupCommand extends ClusterCommand {
         PoolSettings logged = saved.isPresent() && logs.equals(before.entry().logs())
                 ? saved.get().getSettings()
                 : FleetTables.logged(before.folder(), segments);
+        var moves = new AtomicReference<>(ByteString.EMPTY);
         // A pool has no roster in the middle of a split. The units that were saved before may do for its record.
-        SavedPool fleet = attempts.of(remote.name(), () -> roster(remote, listed, logged))
+        SavedPool fleet = attempts.of(remote.name(), () -> {
+                    SavedPool roster = roster(remote, listed, logged);
+                    // A log forgets no move, so a later reading has one for each slot that the roster shows to be left.
+                    moves.set(remote.read("moves.bin"));
+                    return roster;
+                })
                 // The listing is of a catalog that may be old. Only a pool with no sealed settings has nothing better.
                 .map(pool -> segments == 0 || logged.getSoldW() == 0
                         ? pool
@@ -240,7 +248,7 @@ public final class BackupCommand extends ClusterCommand {
                 .orElseThrow(() -> new InputException("it has no roster"));
         after.checkSlots(fleet);
         backup.putFleet(
-                saved.isPresent() ? RosterOverlay.of(fleet, saved.get()) : fleet,
+                RosterOverlay.withMoves(saved.isPresent() ? RosterOverlay.of(fleet, saved.get()) : fleet, moves.get().newInput()),
                 before.entry().savedUs(),
                 WITHOUT_CATALOG);
     }
@@ -271,9 +279,7 @@ public final class BackupCommand extends ClusterCommand {
     }
 
     private static SavedPool roster(RemotePool remote, JsonNode listed, PoolSettings logged) throws IOException {
-        var roster = new ByteArrayOutputStream();
-        remote.copy("roster.csv", Question.EVERYTHING, roster);
-        return FleetTables.read(listed, new StringReader(roster.toString(UTF_8)), logged);
+        return FleetTables.read(listed, new StringReader(remote.read("roster.csv").toStringUtf8()), logged);
     }
 
     private static String name(JsonNode pool) {

@@ -1,5 +1,6 @@
 package tidewell.desk.record.cli;
 
+import com.google.protobuf.ByteString;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -45,6 +46,12 @@ record RemotePool(NodeClient client, String name) {
     void copy(String below, Question question, OutputStream out) throws IOException {
         try (InputStream in = open(below, question)) {
             in.transferTo(out);
+        }
+    }
+
+    ByteString read(String below) throws IOException {
+        try (InputStream in = open(below, Question.EVERYTHING)) {
+            return ByteString.readFrom(in);
         }
     }
 

@@ -1,5 +1,6 @@
 package tidewell.desk.record.cli;
 
+import java.io.InputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,22 @@ final class RosterOverlay {
                     saved.getUnit().getStanding() == Unit.Standing.RETIRED
                             ? earlier.getSlots(number)
                             : updated(saved, listed).toByteString());
+        }
+        return pool.build();
+    }
+
+    /** @param moves the log's units that have moved or are moving. Any that are newer than the roster are passed over */
+    static SavedPool withMoves(SavedPool saved, InputStream moves) throws IOException {
+        var pool = saved.toBuilder();
+        for (Unit moved = Unit.parseDelimitedFrom(moves);
+                moved != null && moved.getSlot() < saved.getSlotsCount();
+                moved = Unit.parseDelimitedFrom(moves)) {
+            var slot = SavedSlot.parseFrom(saved.getSlots(moved.getSlot())).toBuilder();
+            slot.getUnitBuilder().setMoves(moved.getMoves());
+            if (moved.hasTransfer() && slot.getUnit().getStanding() == Unit.Standing.RETIRED && !slot.getSuperseded()) {
+                slot.setTransfer(moved.getTransfer());
+            }
+            pool.setSlots(moved.getSlot(), slot.build().toByteString());
         }
         return pool.build();
     }

@@ -1,5 +1,6 @@
 package tidewell.desk.record.http;
 
+import tidewell.protocol.log.Unit;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -88,6 +89,14 @@ public final class SettlementRoutes {
         routes.get("roster.csv", Response.CSV, "", (asked, out) -> {
             asked.needOwners("the roster");
             CsvExport.units(asked.record().pool(), asked.record().units(), out);
+        });
+        routes.get("moves.bin", "application/octet-stream", "", (asked, out) -> {
+            asked.needOwners("the list of moves");
+            for (Unit unit : asked.record().units()) {
+                if (unit.getMoves() > 0 || !unit.getTransfer().isEmpty()) {
+                    unit.writeDelimitedTo(out);
+                }
+            }
         });
         new LogRoutes(router, logs).mount();
         new RestoreRoutes(logs).mount(router);
