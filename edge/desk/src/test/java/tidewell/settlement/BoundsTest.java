@@ -230,7 +230,7 @@ class BoundsTest {
 
             assertThat(day.resolve("correction-1")).doesNotExist();
             assertThat(Files.readAllLines(month.resolve("statement/owners.csv")).getLast())
-                    .endsWith("0,,,,");
+                    .endsWith("0,,,,,,");
         }
         books.report(0, 12, 9_000, 2_000, false, new Counted(CUT_SHORT, 40_000, RECORD_JOULES, 0, 0, 0));
         try (var desk = new Desk(books.replicas)) {
@@ -239,7 +239,7 @@ class BoundsTest {
 
         assertThat(day.resolve("correction-1/owners.csv")).content().contains("delivered_up_kwh_high");
         assertThat(Files.readAllLines(month.resolve("correction-1/owners.csv")).getLast())
-                .matches(".*,0\\.05\\d+,0\\.05\\d+,0,0(\\.\\d+)?");
+                .matches(".*,0\\.05\\d+,0\\.05\\d+,0,0(\\.\\d+)?,0,0");
     }
 
     private static void asIssuedByRelease050(Path issue) throws IOException {

@@ -38,6 +38,28 @@ class StatementTest {
     @TempDir
     Path root;
 
+    /** Epochs 2 to 4 were lost in a restore. The last record is beyond its unit's ratings. */
+    @Test
+    void deliveriesUnderLostCommandsAreStatedApartWhereTheRecordGoesOn(@TempDir Path restored) {
+        var record = new Books(restored, Books.POOL, "Ash", "Birch");
+        record.command(1, 0, 10_000, 9_000, 9_000);
+        record.replicas.sealAll();
+        record.command(1_000, 2L * Books.QUARTER_MILLIS, 10_000, 0);
+        record.report(0, 2, 9_000, 2_000);
+        record.report(1, 3, -7_200, 10_000);
+        record.report(1, 4, 900_000, 2_000);
+
+        for (int seals = 0; seals < 2; seals++) {
+            for (Document table : List.of(Document.STATEMENT, Document.OWNERS)) {
+                assertThat(record.sum(table, "unmatched_up_kwh", "quarter", Books.FIRST_QUARTER + 2)).isEqualTo(0.005);
+                assertThat(record.sum(table, "unmatched_down_kwh")).isEqualTo(0.02);
+                assertThat(record.sum(table, "delivered_down_kwh")).isZero();
+            }
+            assertThat(record.sum(Document.OWNERS, "unmatched_down_kwh", "owner", "Birch")).isEqualTo(0.02);
+            record.replicas.sealAll();
+        }
+    }
+
     @Test
     void duckDbReadsTheParquetExportAndItsSumsEqualTheStatements() throws IOException, SQLException {
         var replicas = new Replicas(root, CutRule.DEFAULT);
@@ -412,7 +434,7 @@ class StatementTest {
         assertThat(Files.readAllLines(issued.resolve("owners.csv")).get(1))
                 .isEqualTo(
                         "p01," + first + "," + before
-                                + ",\"'=HYPERLINK(\"\"x\"\")\",25,0,24.166667,0,900,600,0.583333,450,0,0,0,0,0,24.166667,0,0,0,0,24.166667,0,24.1425,24.190834,0,0");
+                                + ",\"'=HYPERLINK(\"\"x\"\")\",25,0,24.166667,0,900,600,0.583333,450,0,0,0,0,0,24.166667,0,0,0,0,24.166667,0,24.1425,24.190834,0,0,0,0");
     }
 
     @Test
@@ -437,7 +459,7 @@ class StatementTest {
             report(replicas, 1, 90_000);
             assertThat(desk.run(issue).text()).contains("correction-1");
 
-            assertThat(first).endsWith(",u0,0,0,0,0,0,0,0,1,1,0,0,0,0,0,0,0,0,0,0,0,0,0.291667,0,0\n");
+            assertThat(first).endsWith(",u0,0,0,0,0,0,0,0,1,1,0,0,0,0,0,0,0,0,0,0,0,0,0.291667,0,0,0,0\n");
             assertThat(issues.resolve("statement/owners.csv")).hasContent(first);
             assertThat(issues.resolve("correction-1/owners.csv")).content().contains(",u0,0.055556,0,0.05,0,2,0,");
             String asOf =

@@ -1,5 +1,6 @@
 package tidewell.settlement.export;
 
+import tidewell.settlement.query.Unmatched;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -171,7 +172,7 @@ public final class CsvExport {
 
     public static void unmatched(Scan scan, OutputStream out) throws IOException {
         var table = TableWriter.to(out, "pool,epoch,revision,unit,delivered_w,in_force_ms,owner");
-        scan.unmatched(row -> {
+        scan.unmatched(Unmatched.Kind.ALL, row -> {
             table.text(scan.pool()).whole(Stamp.epoch(row.stamp())).whole(Stamp.revision(row.stamp()));
             table.text(row.unit()).whole(row.deliveredWatts()).whole(row.inForceMillis());
             table.text(row.owner()).endRow();

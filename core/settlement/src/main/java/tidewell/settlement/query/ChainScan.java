@@ -373,8 +373,8 @@ public final class ChainScan {
     }
 
     /** The records that stand beside no command. */
-    void unmatched(Visitor<Unmatched.Row> visitor) throws IOException {
-        var unmatched = new Unmatched(selection);
+    void unmatched(Unmatched.Kind kind, Visitor<Unmatched.Row> visitor) throws IOException {
+        var unmatched = new Unmatched(selection, kind);
         for (long number : selected()) {
             Link link = chain.link(number);
             unmatched.searchIn(link.afterStamp(), link.throughStamp(), () -> open(number));

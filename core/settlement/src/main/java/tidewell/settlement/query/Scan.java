@@ -182,9 +182,9 @@ public final class Scan {
     }
 
     /** The records that stand beside no command. */
-    public void unmatched(Visitor<Unmatched.Row> visitor) throws IOException {
+    public void unmatched(Unmatched.Kind kind, Visitor<Unmatched.Row> visitor) throws IOException {
         for (String log : record.logs()) {
-            scanOf(log).unmatched(visitor);
+            scanOf(log).unmatched(kind, visitor);
         }
     }
 

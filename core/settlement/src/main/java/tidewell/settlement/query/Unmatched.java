@@ -1,5 +1,8 @@
 package tidewell.settlement.query;
 
+import tidewell.protocol.Commanding;
+import tidewell.settlement.segment.Spans;
+import tidewell.settlement.segment.RecordLimits;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -20,8 +23,27 @@ import tidewell.settlement.wire.Names;
  * period selects them by that of the first revision from their stamp on.
  */
 public final class Unmatched {
-    /** What a unit reported. */
-    public record Row(long stamp, String unit, String owner, int deliveredWatts, int inForceMillis) {}
+    /**
+     * What a unit reported.
+     *
+     * @param placedMicros the time by which a period selects it
+     * @param spanWatts as in {@link RecordLimits#check}
+     */
+    public record Row(long stamp, long placedMicros, String unit, String owner, int spanWatts, int deliveredWatts, int inForceMillis) {
+        /** Nothing, if no command can have led to it. */
+        public long possibleWattMillis() {
+            return RecordLimits.check(spanWatts, 0, Commanding.LONGEST_HOLD_MILLIS, deliveredWatts, inForceMillis).isEmpty()
+                    ? (long) deliveredWatts * inForceMillis
+                    : 0;
+        }
+    }
+
+    /** Which of them to find. */
+    public enum Kind {
+        ALL,
+        /** The log lacks their whole revision, so no block of commands need be read. */
+        OF_LOST_REVISIONS
+    }
 
     /** Gives a segment when it is needed, since few may be open at once. */
     interface Opener {
@@ -32,9 +54,11 @@ public final class Unmatched {
     private record Stretch(long afterStamp, Opener commands) {}
 
     private final Selection selection;
+    private final Kind kind;
     private final NavigableMap<Long, Stretch> byThroughStamp = new TreeMap<>();
 
-    Unmatched(Selection selection) {
+    Unmatched(Selection selection, Kind kind) {
+        this.kind = kind;
         this.selection = selection;
     }
 
@@ -47,6 +71,8 @@ public final class Unmatched {
     /** A record that is not beside its command in a block is always in some segment's evidence. */
     void visit(Segment segment, Scan.Visitor<Row> visitor) throws IOException {
         Deliveries records = segment.lateRecords();
+        Spans spans = Spans.of(segment.contents());
+        boolean withOwners = selection.withOwners() && !segment.withholdsOwners();
         Map<Long, List<Integer>> byStretch = IntStream.range(0, records.getSlotsCount())
                 .filter(i -> isSearched(records.getStamps(i)))
                 .boxed()
@@ -59,12 +85,18 @@ public final class Unmatched {
             int block = -1;
             for (int i : part.getValue()) {
                 int slot = records.getSlots(i);
-                if (commands.lack(slot, records.getStamps(i))) {
+                long stamp = records.getStamps(i);
+                if (commands.lack(slot, stamp)) {
                     if (slot / Block.MAX_UNITS != block) {
                         block = slot / Block.MAX_UNITS;
                         names = segment.names(block);
                     }
-                    list(records, i, names, selection.withOwners() && !segment.withholdsOwners(), visitor);
+                    String unit = names.getUnits(slot % Block.MAX_UNITS);
+                    if (selection.containsUnit(unit)) {
+                        String owner = withOwners ? names.getOwners(slot % Block.MAX_UNITS) : "";
+                        visitor.visit(new Row(stamp, commands.placedMicros(stamp), unit, withOwners && owner.isEmpty() ? unit : owner,
+                            spans.largestWatts(slot), records.getDeliveredW(i), records.getInForceMs(i)));
+                    }
                 }
             }
         }
@@ -73,18 +105,6 @@ public final class Unmatched {
     private boolean isSearched(long stamp) {
         var stretch = byThroughStamp.ceilingEntry(stamp);
         return stretch != null && stamp > stretch.getValue().afterStamp() && selection.containsStamp(stamp);
-    }
-
-    private void list(Deliveries records, int i, Names names, boolean withOwner, Scan.Visitor<Row> visitor)
-            throws IOException {
-        int place = records.getSlots(i) % Block.MAX_UNITS;
-        String unit = names.getUnits(place);
-        if (selection.containsUnit(unit)) {
-            String owner = withOwner ? names.getOwners(place) : "";
-            owner = withOwner && owner.isEmpty() ? unit : owner;
-            visitor.visit(
-                    new Row(records.getStamps(i), unit, owner, records.getDeliveredW(i), records.getInForceMs(i)));
-        }
     }
 
     /** One segment's, asked for by rising slot. */
@@ -99,11 +119,15 @@ public final class Unmatched {
             revisions = segment.revisions();
         }
 
+        long placedMicros(long stamp) {
+            int found = Arrays.binarySearch(revisions.stamps(), stamp);
+            return revisions.proposedMicros()[Math.min(found < 0 ? -found - 1 : found, revisions.size() - 1)];
+        }
+
         /** False outside the period too. */
         boolean lack(int slot, long stamp) throws IOException {
             int found = Arrays.binarySearch(revisions.stamps(), stamp);
-            int next = Math.min(found < 0 ? -found - 1 : found, revisions.size() - 1);
-            if (next < 0 || !selection.containsTime(revisions.proposedMicros()[next])) {
+            if (revisions.size() == 0 || (found >= 0 && kind == Kind.OF_LOST_REVISIONS) || !selection.containsTime(placedMicros(stamp))) {
                 return false;
             }
             if (found < 0 || slot / Block.MAX_UNITS >= segment.blocks()) {

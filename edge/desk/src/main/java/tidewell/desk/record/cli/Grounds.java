@@ -59,15 +59,16 @@ final class Grounds {
         return grounds;
     }
 
-    private static List<String> withoutBounds(List<String> columns) {
+    /** The others were added with no change to availability. */
+    private static List<String> telling(List<String> columns) {
         return columns.stream()
-                .filter(name -> !name.endsWith("_low") && !name.endsWith("_high"))
+                .filter(name -> !name.endsWith("_low") && !name.endsWith("_high") && !name.startsWith("unmatched_"))
                 .toList();
     }
 
     private boolean cover(Grounds other, BiPredicate<Counts, Counts> suffices) {
         // A release with other columns may have reckoned availability otherwise.
-        boolean comparable = counts.isEmpty() || withoutBounds(columns).equals(withoutBounds(other.columns));
+        boolean comparable = counts.isEmpty() || telling(columns).equals(telling(other.columns));
         return other.counts.entrySet().stream().allMatch(entry -> {
             Counts ours = counts.getOrDefault(entry.getKey(), Counts.NONE);
             Counts theirs = entry.getValue();
