@@ -1,5 +1,6 @@
 package tidewell.dispatch;
 
+import tidewell.protocol.Pools;
 import java.util.Arrays;
 
 /**
@@ -20,8 +21,17 @@ public final class ClockPairs {
 
     private static final int RECENT = 4;
 
-    /** One more is kept: the best of all earlier pairs, for when the recent ones were all held up on their way. */
-    private static final int PAIRS = RECENT + 1;
+    /** The place of the best of all earlier pairs, for when the recent ones were all held up on their way. */
+    private static final int BEST = RECENT;
+
+    /** Those two wait in turn, so that one is older than any echo that still counts, however often the unit reports. */
+    private static final int AGEING = RECENT + 1;
+
+    private static final int AGED = RECENT + 2;
+    private static final int PAIRS = RECENT + 3;
+
+    /** The widest window, and what slow links add to it. */
+    private static final int AGED_MILLIS = 2 * Pools.WIDEST_FENCE_MILLIS;
 
     /** Readings are whole milliseconds, on both clocks. */
     private static final int ROUNDING_MILLIS = 2;
@@ -47,16 +57,31 @@ public final class ClockPairs {
             count = 0;
         }
         int at = pair(slot, count % RECENT);
-        int kept = pair(slot, RECENT);
-        if (count == RECENT || (count > RECENT && isBetter(at, kept))) {
-            rows[kept] = rows[at];
-            rows[kept + 1] = rows[at + 1];
+        if (count >= RECENT) {
+            retire(slot, at, count == RECENT, ourMillis);
         }
         rows[at] = theirMillis;
         rows[at + 1] = ourMillis;
         rows[row + BOOT_ID] = bootId;
         // Once every place is filled, the count only circles to point at the oldest recent pair.
         rows[row + COUNT] = count + 1 == 3 * RECENT ? 2 * RECENT : count + 1;
+    }
+
+    private void retire(int slot, int oldest, boolean first, long nowMillis) {
+        int best = pair(slot, BEST);
+        int ageing = pair(slot, AGEING);
+        if (first || isBetter(oldest, best)) {
+            copy(oldest, best);
+        }
+        if (first || nowMillis - rows[ageing + 1] >= AGED_MILLIS) {
+            copy(first ? best : ageing, pair(slot, AGED));
+            copy(best, ageing);
+        }
+    }
+
+    private void copy(int from, int to) {
+        rows[to] = rows[from];
+        rows[to + 1] = rows[from + 1];
     }
 
     private static int pair(int slot, int place) {
@@ -83,7 +108,8 @@ public final class ClockPairs {
      */
     public long applyByMillis(int slot, long echoMillis, int fenceMillis) {
         long best = EXPIRED;
-        for (int i = 0; i < Math.min(rows[slot * COLUMNS + COUNT], PAIRS); i++) {
+        long count = rows[slot * COLUMNS + COUNT];
+        for (int i = 0; i < (count > RECENT ? PAIRS : count); i++) {
             int at = pair(slot, i);
             if (rows[at + 1] < echoMillis) {
                 long leftMillis = (long) ((echoMillis + fenceMillis - rows[at + 1]) * (1 - DRIFT));

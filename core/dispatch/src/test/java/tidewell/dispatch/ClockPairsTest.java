@@ -1,5 +1,7 @@
 package tidewell.dispatch;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
@@ -22,6 +24,18 @@ class ClockPairsTest {
     void aUnitWhoseReportsAreHeldUpCanStillBeCommanded() {
         long lifeMillis = pairs.applyByMillis(0, 22_000, 1_500) - AHEAD_MILLIS - 22_000;
         assertThat(lifeMillis).isBetween(1_400L, 1_450L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 250, 500})
+    void soCanOneThatReportsOftenWhileACommitIsSlow(int periodMillis) {
+        for (long nowMillis = 30_000; nowMillis < 90_000; nowMillis += periodMillis) {
+            pairs.add(0, 8, nowMillis - 50, nowMillis);
+            long echoMillis = nowMillis - 2_800;
+            if (echoMillis > 30_000) {
+                assertThat(pairs.applyByMillis(0, echoMillis, 3_000) - echoMillis).isBetween(2_900L, 2_950L);
+            }
+        }
     }
 
     @Test
