@@ -9,6 +9,8 @@ Found by: node seed 107, once other fixes had shifted it.
 **Fix.** After a start, notices that are only read back wait until the catalog's leader has been heard, for at most 5 s. New ones go out at once, and the listener keeps its place meanwhile.
 At first those all had one id, so a listener that hung up got them again (audit run 13010). An id now has its place among the news and its place among the rest.
 
-**Test.** `NoticeRouteTest`.
+A node that reaches no other cannot learn of the change at all. With TLS its warnings were bare already. Now, until any other node has answered it or a person has vouched for its disk, its notices have no size, and nothing is read back to a resuming listener. A change of sign needs every node, so any sound one will do.
 
-**Cost.** That wait. A node on such a disk that reaches no node with the change still words notices the old way: alarms must not wait, and nothing on it knows of the change.
+**Test.** `NoticeRouteTest`, `FollowingTest.aNodeThatStartsAlone...`.
+
+**Cost.** That wait. A node that starts alone warns with a `kw` of 0, also on a sound disk. Two old disks that reach only each other still agree on the old sign, as in [K7](X12-known-faults-of-the-log.md#no-fix-is-possible).

@@ -62,17 +62,20 @@ public final class NoticeRoute {
     private final EventStreams streams;
     private final BooleanSupplier informed;
     private final BooleanSupplier signsMayBeOld;
+    private final BooleanSupplier signsAreKnown;
 
     /**
      * @param informed whether the node knows yet which identities are revoked
      * @param signsMayBeOld the directory is still the disk's, and about to be checked
+     * @param signsAreKnown another node has checked it. A change of sign needs every node, so any one will do
      */
     public NoticeRoute(
             NoticeBoard board,
             Function<String, Optional<Placement>> directory,
             EventStreams streams,
             BooleanSupplier informed,
-            BooleanSupplier signsMayBeOld) {
+            BooleanSupplier signsMayBeOld, BooleanSupplier signsAreKnown) {
+        this.signsAreKnown = signsAreKnown;
         this.signsMayBeOld = signsMayBeOld;
         this.informed = informed;
         this.streams = streams;
@@ -133,7 +136,7 @@ public final class NoticeRoute {
         // An id with no data moves the listener's place, so that it has one before its first notice.
         write(out, "retry: 250\nid: " + source.idPrefix() + place + "\n\n");
         // An alarm cannot wait for the pool's sign to be checked, and what is read back can.
-        for (long seen = place.all; resume.isPresent() && streams.goOn() && signsMayBeOld.getAsBoolean(); ) {
+        for (long seen = place.all; resume.isPresent() && streams.goOn() && (signsMayBeOld.getAsBoolean() || !signsAreKnown.getAsBoolean()); ) {
             seen = writeAfter(seen, source, wanted, place, true, out);
         }
         while (streams.goOn()) {
@@ -190,6 +193,9 @@ public final class NoticeRoute {
 
     private Event event(Posted posted) {
         Notice notice = informed.getAsBoolean() ? posted.notice() : bare(posted.notice());
+        if (!signsAreKnown.getAsBoolean()) {
+            notice = notice.toBuilder().clearWatts().clearLeastW().clearMostW().clearAsOfUs().build();
+        }
         OperatorSign sign = directory
                 .apply(posted.pool())
                 .map(placement -> OperatorSign.of(placement.settings()))

@@ -30,6 +30,7 @@ import tidewell.web.WebServer;
 @Timeout(60)
 class NoticeRouteTest {
     private final AtomicBoolean old = new AtomicBoolean(true);
+    private final AtomicBoolean known = new AtomicBoolean(true);
     private final Map<NoticeBoard, Router> routers = new HashMap<>();
     private String lastId = "earlier-7";
 
@@ -43,6 +44,22 @@ class NoticeRouteTest {
         listen(board, request -> request.header("Last-Event-ID", "earlier-7"), events -> {
             assertThat(events.next()).contains("\"epoch\":2");
             old.set(false);
+            assertThat(events.next()).contains("\"epoch\":1", "\"kw\":-5");
+        });
+    }
+
+    @Test
+    void aNodeThatHasReachedNoOtherWarnsWithNoSizeAndReadsNothingBack() throws Exception {
+        var board = new NoticeBoard(new VirtualTime(0), (_, _) -> {});
+        var doubt = Notice.newBuilder().setKind(Notice.Kind.UNCONFIRMED).setWatts(5_000);
+        board.post("p", doubt.setEpoch(1).setReplayed(true).build());
+        board.post("p", doubt.setEpoch(2).setReplayed(false).build());
+        old.set(false);
+        known.set(false);
+
+        listen(board, request -> request.header("Last-Event-ID", "earlier-7"), events -> {
+            assertThat(events.next()).contains("\"epoch\":2", "\"kw\":0");
+            known.set(true);
             assertThat(events.next()).contains("\"epoch\":1", "\"kw\":-5");
         });
     }
@@ -97,7 +114,7 @@ class NoticeRouteTest {
             throws Exception {
         Router router = routers.computeIfAbsent(board, _ -> {
             var its = new Router();
-            new NoticeRoute(board, this::pool, new EventStreams(() -> false), () -> true, old::get).mount(its);
+            new NoticeRoute(board, this::pool, new EventStreams(() -> false), () -> true, old::get, known::get).mount(its);
             return its;
         });
         try (var server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
