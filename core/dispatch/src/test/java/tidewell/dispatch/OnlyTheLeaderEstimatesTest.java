@@ -1,5 +1,7 @@
 package tidewell.dispatch;
 
+import java.util.ArrayList;
+import tidewell.testkit.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -74,6 +76,37 @@ class OnlyTheLeaderEstimatesTest {
         assertThat(heardAtOnce).isBetween(1, 3);
         assertThat(follower.planner.heard.getLast().getDeliveredW()).isEqualTo(77);
         assertThat(answers).singleElement().isInstanceOf(Answer.Accepted.class);
+    }
+
+    @Test
+    void oneThatNeedsOverThreeSecondsAnswersInTimeAndTakesTheNextTarget() {
+        List<Answer> answers = offerToASuccessorThatNeedsOverThreeSeconds();
+
+        assertThat(answers).singleElement().isInstanceOf(Answer.Unknown.class);
+        assertThat(bench.allocations().getLast().getSeq()).isOne();
+        assertThat(bench.answer(2, 3, SETPOINT_WATTS)).isInstanceOf(Answer.Accepted.class);
+    }
+
+    @Test
+    @ExpectedToFail("K16")
+    void andItTakesTheTargetThatCameFirstToo() {
+        assertThat(offerToASuccessorThatNeedsOverThreeSeconds()).singleElement().isInstanceOf(Answer.Accepted.class);
+    }
+
+    /** Gives the answers of the first 3 s. */
+    private List<Answer> offerToASuccessorThatNeedsOverThreeSeconds() {
+        offerAndRun(0);
+        for (int i = 0; i < 200; i++) {
+            link.send(Report.newBuilder().setSetpointW(SETPOINT_WATTS).setDeliveredW(SETPOINT_WATTS));
+            bench.run(100);
+        }
+        follower.planner.whileHearing = () -> bench.time.skip(45);
+        bench.elect(2);
+        List<Answer> answers = follower.offer(2, SETPOINT_WATTS, 0);
+        var inTime = new ArrayList<Answer>();
+        bench.time.schedule(() -> inTime.addAll(answers), 3_000);
+        bench.run(500);
+        return inTime;
     }
 
     @Test
