@@ -14,6 +14,7 @@ Found by: a reader of the documents, the journal and the tests, and the testers 
 | K18 | A unit that was suspended since the backup got load in a restore. | [R75](R75-todays-tables.md) |
 | K27 | Sound nodes streamed a void warning. | [N72](N72-void-warning-is-recorded.md) |
 | K53 | One slow disk delayed a target. | [L58](L58-hand-over-of-a-slow-disk.md) |
+| K70 | A backup without the catalog lost a move. After a restore, some deliveries were in no statement. | [L60](L60-move-lost-without-the-catalog.md), [L61](L61-deliveries-in-no-statement.md) |
 | K73 | A flipped byte barred a file of notices for good. | [N71](N71-flipped-bit-becomes-a-verdict.md) |
 
 ## Faults of the checks
@@ -37,7 +38,6 @@ Found by: a reader of the documents, the journal and the tests, and the testers 
 | K63 | A sale that gets 503 can be stored. | One of two logs has it first, and the link can fail between. | The answer says so, and it is listed as pending: `ConfirmedChangeTest.aSaleIsPending...`. |
 | K69 | Most clocks are wrong together, or the only one is. | A true step and a false one look alike, and there is no other source of time. | A step is marked and never followed at once, and a restart of all takes it: `AgreedClockTest`. An only node forgets nothing by its clock: `WrongClockAtAStartTest`. |
 | K73 | A notice is lost if its node crashes within a second, or is cut off and never returns. | An alarm must not wait for a disk or a majority, whose failure may be its cause. | `WarningsComeToRestTest.aWarningIsOnTheDiskWithinASecond` |
-| [L34](L34-replayed-with-the-old-sign.md) | A node on an old disk that reaches no other words notices by the old sign. | Nothing that it reads or hears shows the change, and an alarm cannot wait. | Any one node that has the change will do, with no catalog: `FollowingTest.anOldDisk...`. |
 | [L31](L31-full-disk-at-a-start.md) | A full disk whose log differs from the others' before their ends needs a `vouch`. | Only a leader may replace entries, and that one cannot write a term. | `status` names it: `FullDiskAtAStartTest`. |
 
 ## Open, or not reproduced
@@ -45,10 +45,8 @@ Found by: a reader of the documents, the journal and the tests, and the testers 
 | row | what was tried |
 | --- | --- |
 | K14: "Too many open files" with a thousand pools | Not reproduced. Three nodes with 1,300 idle replicas each had about 112 files open. The drill itself needs ten cores, and was not run. |
-| K16: a takeover of many large logs can need 3 s | Open. It is a matter of speed: the successor holds targets until it is ready. |
+| K16: a takeover of many large logs can need 3 s | Open: [L62](L62-slow-takeover.md). |
 | K52: targets and setpoints refused away from faults | Not reproduced. Audit run 13012 had all 327 periods and 141 setpoints accepted, on four cores that it shared with another cluster. So had run 13010 its 16 and 7. |
-| K70: after a restore, records whose commands were lost are in no statement | Open, and no fix was tried. A record has no time of its own, so one would need a new field from the units. They are in `query unmatched` and in exports. |
-| K70: a backup without the catalog can lack a move that is under way | Open. Such a backup exits with 1 and says so, as does its restore: `BackupTest.aBackupWithoutTheCatalog...`. |
 | [L21](L21-word-for-known-damage.md): a founder that starts empty takes a plain `vouch` | Not changed. That word is false by the command's own condition, and `status` does not advise it. |
 | [L20](L20-wrong-clock-at-a-start.md): an alarm of a node that has just started, and a restore's leap over HTTP with none given, go by the machine's clock | Not changed. An alarm cannot wait for the time, and `tidewell restore` always gives the leap. |
 | A snapshot's install does not write again the entries behind it | Not reached, in the log's seeds or at 150 moments of a disk that was taken away and put back. |

@@ -160,7 +160,8 @@ public final class NodeCore implements AutoCloseable {
                         pool -> catalog.directory().pool(pool),
                         streams,
                         informed,
-                        catalog::awaitsFirstWord, catalog::hasComparedCopies)
+                        catalog::awaitsFirstWord,
+                        catalog::hasComparedCopies)
                 .mount(router);
         Lookout.of(premises, () -> isRemoved() ? List.of() : catalog.directory().pools(), pools, calls)
                 .keepLooking(loop("looking for unwatched pools"));

@@ -1,6 +1,5 @@
 package tidewell.node;
 
-import tidewell.protocol.log.Unit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +21,7 @@ import tidewell.desk.record.cli.RestoreCommand;
 import tidewell.desk.record.cli.VerifyCommand;
 import tidewell.input.Folders;
 import tidewell.protocol.log.Shard;
+import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.settlement.proof.Checkpoint;
 
@@ -335,7 +335,8 @@ class BackupTest extends BackupFixture {
         assertThat(sold.getUnit().getStanding()).isEqualTo(Unit.Standing.ACTIVE);
         assertThat(UnitRow.parseFrom(back.getSlots(2)).getTransfer().getUnit().getStanding())
                 .isEqualTo(Unit.Standing.SUSPENDED);
-        Eventually.holds("it is in its new pool", () -> read("/v1/pools/b/roster.csv").contains("a-1,b,"));
+        Eventually.holds(
+                "it is in its new pool", () -> read("/v1/pools/b/roster.csv").contains("a-1,b,"));
         assertThat(read("/v1/pools/b/roster.csv")).doesNotContain("a-3,");
     }
 

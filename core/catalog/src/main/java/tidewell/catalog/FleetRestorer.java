@@ -1,8 +1,8 @@
 package tidewell.catalog;
 
-import java.util.Comparator;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -286,7 +286,10 @@ final class FleetRestorer {
                     row.getTransferBuilder().setVersion(draft.version());
                 }
                 if (holder != null && !row.getSuperseded() && row.getLabelsCount() == 0) {
-holder.labelled().map(former -> Codec.decode(UnitRow.parser(), former).getLabelsMap()).ifPresent(row::putAllLabels);
+                    holder.labelled()
+                            .map(former ->
+                                    Codec.decode(UnitRow.parser(), former).getLabelsMap())
+                            .ifPresent(row::putAllLabels);
                 }
                 draft.enrol(name(pool), unit);
                 draft.rewrite(name(pool), row.build());
@@ -309,10 +312,12 @@ holder.labelled().map(former -> Codec.decode(UnitRow.parser(), former).getLabels
                             new Slot(
                                     name(pool),
                                     number,
-                                    Claim.of(row), UnitRows.moves(row),
+                                    Claim.of(row),
+                                    UnitRows.moves(row),
                                     Optional.of(pool.getSlots(number)).filter(_ -> row.getLabelsCount() > 0)),
-                            (first, later) ->
-                                    Slot.WEAKEST_FIRST.compare(first, later) > 0 ? first.over(later) : later.over(first));
+                            (first, later) -> Slot.WEAKEST_FIRST.compare(first, later) > 0
+                                    ? first.over(later)
+                                    : later.over(first));
                 }
             }
         }

@@ -62,8 +62,7 @@ final class Transfers {
 
     private static void complete(
             Draft draft, String oldPool, UnitRow row, Map<String, Map<String, Integer>> retiredSlots) {
-        draft.rewrite(
-                oldPool, UnitRows.superseded(row).build());
+        draft.rewrite(oldPool, UnitRows.superseded(row).build());
         String pool = row.getTransfer().getPool();
         var unit = row.getTransfer().getUnit().toBuilder().clearFormerSlot();
         Optional.ofNullable(retiredSlots

@@ -24,7 +24,9 @@ public final class UnitRows {
     /** The unit as its pool's log is to have it. */
     static Unit logged(UnitRow row) {
         return row.hasTransfer() || row.hasLatest()
-                ? row.getUnit().toBuilder().setTransfer(row.getTransfer().toByteString()).build()
+                ? row.getUnit().toBuilder()
+                        .setTransfer(row.getTransfer().toByteString())
+                        .build()
                 : row.getUnit();
     }
 

@@ -1,11 +1,11 @@
 package tidewell.catalog;
 
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -260,11 +260,14 @@ class SavedFleetTest {
         }
         var fleet = save(() -> {}).toBuilder();
         for (SavedPool.Builder pool : fleet.getPoolsBuilderList()) {
-            List<Unit> logged = Objects.requireNonNull(cluster.node(0).units.get(pool.getSettings().getName()));
+            List<Unit> logged = Objects.requireNonNull(
+                    cluster.node(0).units.get(pool.getSettings().getName()));
             pool.clearSlots();
             logged.stream()
                     .limit(logged.size() - (pool.getSettings().getName().equals(last) ? 1L : 0L))
-                    .map(unit -> SavedSlot.newBuilder().setUnit(unit.toBuilder().clearTransfer()).setTransfer(unit.getTransfer()))
+                    .map(unit -> SavedSlot.newBuilder()
+                            .setUnit(unit.toBuilder().clearTransfer())
+                            .setTransfer(unit.getTransfer()))
                     .forEach(slot -> pool.addSlots(slot.build().toByteString()));
         }
 

@@ -81,6 +81,14 @@ final class Attempt {
         return offer.reading();
     }
 
+    int lifeMillis() {
+        return offer.lifeMillis();
+    }
+
+    boolean hasExpired(long nowMillis) {
+        return lifeMillis() > 0 && nowMillis - dueMillis() >= lifeMillis();
+    }
+
     boolean wasMisread(PoolSettings current) {
         return offer.wasMisread(current);
     }

@@ -29,7 +29,7 @@ final class Beat {
             PoolSettings pool, Attempt attempt, int behindMillis, boolean overtaken, long nowMillis) {
         int doubtMillis = overtaken ? behindMillis : Math.min(behindMillis, pool.getDeadlineMs() / 2);
         long ageMillis = Math.max(nowMillis - attempt.dueMillis(), attempt.ageOnArrivalMillis() + doubtMillis);
-        boolean runOut = nowMillis - attempt.dueMillis() >= pool.getKeepTargetMs();
+        boolean runOut = nowMillis - attempt.dueMillis() >= pool.getKeepTargetMs() || attempt.hasExpired(nowMillis);
         return runOut || ageMillis > pool.getDeadlineMs() * 3L / 4 ? OptionalLong.of(ageMillis) : OptionalLong.empty();
     }
 

@@ -1,7 +1,7 @@
 package tidewell.dispatch;
 
-import tidewell.protocol.Pools;
 import java.util.Arrays;
+import tidewell.protocol.Pools;
 
 /**
  * The holder's half of the fence: turns a deadline on this process's clock into one on a unit's clock.

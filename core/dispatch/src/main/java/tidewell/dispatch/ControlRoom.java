@@ -1,12 +1,12 @@
 package tidewell.dispatch;
 
-import tidewell.protocol.log.Entry;
 import java.time.Duration;
 import java.util.Optional;
 import tidewell.protocol.Orders;
 import tidewell.protocol.Timeline;
 import tidewell.protocol.Trials;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Order;
 import tidewell.protocol.log.PoolSettings;
@@ -83,7 +83,8 @@ final class ControlRoom {
             return false;
         }
         doubtedMillis = Math.min(doubtedMillis, nowMillis);
-        return nowMillis - doubtedMillis < (long) REFUSED_SEQ_PERIODS * state.settings().getPeriodMs();
+        return nowMillis - doubtedMillis
+                < (long) REFUSED_SEQ_PERIODS * state.settings().getPeriodMs();
     }
 
     /** For a successor, which would otherwise follow a target that was held up through the order. */

@@ -49,6 +49,7 @@ final class Forwarder {
                 .setSeq(attempt.seq())
                 .setTargetW(attempt.targetWatts())
                 .setReading(attempt.reading())
+                .setLifeMs(attempt.lifeMillis())
                 .setSetpointId(attempt.setpointId())
                 .setAgeMs(clock.getClockMs() - attempt.dueMillis());
         echo.ifPresent(forward::setEcho);
@@ -76,7 +77,8 @@ final class Forwarder {
                         forward.getAgeMs(),
                         forward.getSetpointId(),
                         forward.getSlackMs(),
-                        forward.getReading())
+                        forward.getReading(),
+                        forward.getLifeMs())
                 .afterWayOfAtMost(
                         transitMillis, forward.getSentUs(), world.clock().wallMicros());
         return Optional.of(new Attempt(offer, nowMillis, Math.max(0, transitMillis), reply));

@@ -11,8 +11,10 @@ import tidewell.protocol.log.PoolSettings;
  * @param setpointId tells one IEC 104 setpoint from another with the same seq and value. It is above 0, or one of the constants
  * @param slackMillis how much later it was most likely due than its deadline assumes. Only the record uses that
  * @param reading which of the pool's signs and addresses it was read by, counted from 1, or 0 if that is not known
+ * @param lifeMillis from this age on its sender counts on its not being taken, whatever the pool's deadline is by then. 0 if none
  */
-public record Offer(long seq, long targetWatts, long ageMillis, long setpointId, long slackMillis, long reading) {
+public record Offer(
+        long seq, long targetWatts, long ageMillis, long setpointId, long slackMillis, long reading, int lifeMillis) {
     /** Only in the log: an epoch that follows no target, or a target that 0.4.0 stored, whichever way it came. */
     public static final long UNKNOWN_ORIGIN = 0;
 
@@ -27,12 +29,16 @@ public record Offer(long seq, long targetWatts, long ageMillis, long setpointId,
     }
 
     public Offer(long seq, long targetWatts, long ageMillis, long setpointId) {
-        this(seq, targetWatts, ageMillis, setpointId, 0, 0);
+        this(seq, targetWatts, ageMillis, setpointId, 0, 0, 0);
     }
 
     /** Its sign, and for IEC 104 its pool, were worked out from this node's copy of the settings, which may be older or newer than the log's. */
     public Offer readBy(PoolSettings pool) {
-        return new Offer(seq, targetWatts, ageMillis, setpointId, slackMillis, readingOf(pool));
+        return new Offer(seq, targetWatts, ageMillis, setpointId, slackMillis, readingOf(pool), lifeMillis);
+    }
+
+    public Offer livingFor(int millis) {
+        return new Offer(seq, targetWatts, ageMillis, setpointId, slackMillis, reading, millis);
     }
 
     boolean wasMisread(PoolSettings current) {
@@ -61,16 +67,16 @@ public record Offer(long seq, long targetWatts, long ageMillis, long setpointId,
     }
 
     Offer withSeq(long other) {
-        return new Offer(other, targetWatts, ageMillis, setpointId, slackMillis, reading);
+        return new Offer(other, targetWatts, ageMillis, setpointId, slackMillis, reading, lifeMillis);
     }
 
     public Offer olderBy(long millis) {
-        return new Offer(seq, targetWatts, ageMillis + millis, setpointId, slackMillis, reading);
+        return new Offer(seq, targetWatts, ageMillis + millis, setpointId, slackMillis, reading, lifeMillis);
     }
 
     /** It has come from another node, whose wall clock is believed only within the longest that the way can have taken. */
     public Offer afterWayOfAtMost(long mostMillis, long sentMicros, long nowMicros) {
         long doubtMillis = Math.clamp(mostMillis - (nowMicros - sentMicros) / 1_000, 0, Math.max(0, mostMillis));
-        return new Offer(seq, targetWatts, ageMillis, setpointId, slackMillis + doubtMillis, reading);
+        return new Offer(seq, targetWatts, ageMillis, setpointId, slackMillis + doubtMillis, reading, lifeMillis);
     }
 }

@@ -90,7 +90,9 @@ final class Replacement {
     }
 
     private static boolean followsOnlyItsSchedule(AllocationOrBuilder revision) {
-        return revision.getScheduledW() != 0 && revision.hasRunOut() && revision.getPhase().getFollowedW() == 0;
+        return revision.getScheduledW() != 0
+                && revision.hasRunOut()
+                && revision.getPhase().getFollowedW() == 0;
     }
 
     /** The next target is due, and may lie unread. */

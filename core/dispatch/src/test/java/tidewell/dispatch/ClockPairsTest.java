@@ -1,11 +1,11 @@
 package tidewell.dispatch;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClockPairsTest {
     private static final long AHEAD_MILLIS = 1_000_000;
@@ -33,7 +33,8 @@ class ClockPairsTest {
             pairs.add(0, 8, nowMillis - 50, nowMillis);
             long echoMillis = nowMillis - 2_800;
             if (echoMillis > 30_000) {
-                assertThat(pairs.applyByMillis(0, echoMillis, 3_000) - echoMillis).isBetween(2_900L, 2_950L);
+                assertThat(pairs.applyByMillis(0, echoMillis, 3_000) - echoMillis)
+                        .isBetween(2_900L, 2_950L);
             }
         }
     }

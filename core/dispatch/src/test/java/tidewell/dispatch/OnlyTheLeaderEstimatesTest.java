@@ -1,15 +1,15 @@
 package tidewell.dispatch;
 
-import java.util.ArrayList;
-import tidewell.testkit.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Figures;
 import tidewell.planner.Outlook;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.unit.Report;
+import tidewell.testkit.ExpectedToFail;
 
 class OnlyTheLeaderEstimatesTest {
     private static final int PERIOD_MILLIS = 500;

@@ -24,6 +24,17 @@ class OutdatedSettingsTest {
         assertThat(answer(node, new Offer(1, -5_000, 0).readBy(changed))).isInstanceOf(Answer.Accepted.class);
     }
 
+    /** Its station has told the master by then that it never takes effect. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aSetpointThatIsPastItsStationsDeadlineIsRefusedThoughTheDeadlineHasBeenRaised(int node) {
+        define(Bench.POOL.toBuilder().setDeadlineMs(20_000).build());
+
+        assertThat(answer(node, new Offer(1, 5_000, 4_000, 7).livingFor(4_000))).isInstanceOf(Answer.Refused.class);
+        assertThat(bench.allocations()).isEmpty();
+        assertThat(answer(node, new Offer(1, 5_000, 3_500, 8).livingFor(4_000))).isInstanceOf(Answer.Accepted.class);
+    }
+
     @Test
     void soIsOneThatWasReadByASignThatTheLogHasYetToTake() {
         PoolSettings changed = Bench.POOL.toBuilder().setReadingChanges(1).build();

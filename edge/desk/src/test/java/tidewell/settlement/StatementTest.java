@@ -51,11 +51,13 @@ class StatementTest {
 
         for (int seals = 0; seals < 2; seals++) {
             for (Document table : List.of(Document.STATEMENT, Document.OWNERS)) {
-                assertThat(record.sum(table, "unmatched_up_kwh", "quarter", Books.FIRST_QUARTER + 2)).isEqualTo(0.005);
+                assertThat(record.sum(table, "unmatched_up_kwh", "quarter", Books.FIRST_QUARTER + 2))
+                        .isEqualTo(0.005);
                 assertThat(record.sum(table, "unmatched_down_kwh")).isEqualTo(0.02);
                 assertThat(record.sum(table, "delivered_down_kwh")).isZero();
             }
-            assertThat(record.sum(Document.OWNERS, "unmatched_down_kwh", "owner", "Birch")).isEqualTo(0.02);
+            assertThat(record.sum(Document.OWNERS, "unmatched_down_kwh", "owner", "Birch"))
+                    .isEqualTo(0.02);
             record.replicas.sealAll();
         }
     }

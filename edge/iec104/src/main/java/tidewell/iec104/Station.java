@@ -28,6 +28,9 @@ public final class Station {
 
     private static final long TICK_MILLIS = 50;
 
+    /** Twice what two ticks take. */
+    private static final long HELD_UP_MILLIS = 4 * TICK_MILLIS;
+
     /** Bytes that a master has not read. The windows allow far fewer, so only a flood of test frames gets here. */
     private static final long MAX_UNREAD_BYTES = 1 << 20;
 
@@ -56,18 +59,14 @@ public final class Station {
     private final class Connection extends ByteToMessageDecoder implements Loop {
         private final Channel channel;
         private final Session session;
+        private long tickedMillis = clock.nowMillis();
+        /** The socket is read between any two ticks, so nothing that came before this is still in it. */
+        private long emptiedMillis = tickedMillis;
 
         Connection(Channel channel, Supplier<Optional<Identity>> master) {
             this.channel = channel;
             session = new Session(
-                    new Session.Means(
-                            plant,
-                            points,
-                            clock,
-                            this,
-                            master,
-                            () -> Transport.millisSinceData(channel),
-                            this::complain),
+                    new Session.Means(plant, points, clock, this, master, this::unreadMillis, this::complain),
                     this::write);
         }
 
@@ -111,7 +110,15 @@ public final class Station {
             var _ = channel.eventLoop().schedule(() -> guarded(task), delayMillis, TimeUnit.MILLISECONDS);
         }
 
+        /** The kernel dates only the last bytes. If this thread was held up, a frame before them may have lain all that time. */
+        private long unreadMillis() {
+            long unwatchedMillis = clock.nowMillis() - emptiedMillis;
+            return Math.max(Transport.millisSinceData(channel), unwatchedMillis > HELD_UP_MILLIS ? unwatchedMillis : 0);
+        }
+
         private void tick() {
+            emptiedMillis = tickedMillis;
+            tickedMillis = clock.nowMillis();
             schedule(this::tick, TICK_MILLIS);
             session.tick();
         }

@@ -216,6 +216,23 @@ class SetpointTest {
         assertThat(paused.causes(Asdu.SETPOINT)).containsExactly(REFUSED);
     }
 
+    /** The kernel shows it as new if any frame came behind it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatMayHaveLainThroughAPauseIsRefusedThoughNoOtherCame(boolean ticksFirst) {
+        var paused = Bench.started(plant);
+        paused.run(1_000);
+        paused.stall(9_000);
+        paused.run(ticksFirst ? 10 : 0);
+        paused.send(Bench.setpoint(1, 100));
+        paused.run(200);
+        assertThat(paused.causes(Asdu.SETPOINT)).containsExactly(REFUSED);
+
+        paused.send(Bench.setpoint(1, 100));
+        paused.run(200);
+        assertThat(paused.causes(Asdu.SETPOINT)).contains(Asdu.CONFIRMATION);
+    }
+
     /** A master need not wait for STARTDT to be confirmed, and the kernel accepts connections for a paused process. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

@@ -74,7 +74,8 @@ public final class NoticeRoute {
             Function<String, Optional<Placement>> directory,
             EventStreams streams,
             BooleanSupplier informed,
-            BooleanSupplier signsMayBeOld, BooleanSupplier signsAreKnown) {
+            BooleanSupplier signsMayBeOld,
+            BooleanSupplier signsAreKnown) {
         this.signsAreKnown = signsAreKnown;
         this.signsMayBeOld = signsMayBeOld;
         this.informed = informed;
@@ -136,7 +137,10 @@ public final class NoticeRoute {
         // An id with no data moves the listener's place, so that it has one before its first notice.
         write(out, "retry: 250\nid: " + source.idPrefix() + place + "\n\n");
         // An alarm cannot wait for the pool's sign to be checked, and what is read back can.
-        for (long seen = place.all; resume.isPresent() && streams.goOn() && (signsMayBeOld.getAsBoolean() || !signsAreKnown.getAsBoolean()); ) {
+        for (long seen = place.all;
+                resume.isPresent()
+                        && streams.goOn()
+                        && (signsMayBeOld.getAsBoolean() || !signsAreKnown.getAsBoolean()); ) {
             seen = writeAfter(seen, source, wanted, place, true, out);
         }
         while (streams.goOn()) {
@@ -194,7 +198,12 @@ public final class NoticeRoute {
     private Event event(Posted posted) {
         Notice notice = informed.getAsBoolean() ? posted.notice() : bare(posted.notice());
         if (!signsAreKnown.getAsBoolean()) {
-            notice = notice.toBuilder().clearWatts().clearLeastW().clearMostW().clearAsOfUs().build();
+            notice = notice.toBuilder()
+                    .clearWatts()
+                    .clearLeastW()
+                    .clearMostW()
+                    .clearAsOfUs()
+                    .build();
         }
         OperatorSign sign = directory
                 .apply(posted.pool())

@@ -52,7 +52,8 @@ public final class Targets {
             ReplicaClocks.Reading due,
             long ageMillis,
             long sentMicros,
-            long reading) {}
+            long reading,
+            int lifeMillis) {}
 
     /** Half the longest round trip between nodes, for a target whose receiver's clock is not known yet. */
     private static final long LONGEST_WAY_MILLIS = 500;
@@ -167,7 +168,8 @@ public final class Targets {
                                         ageMillis.getAsLong(),
                                         target.setpointId(),
                                         0,
-                                        target.reading())
+                                        target.reading(),
+                                        target.lifeMillis())
                                 .afterWayOfAtMost(
                                         ageMillis.getAsLong() - target.ageMillis(),
                                         target.sentMicros(),
@@ -218,7 +220,8 @@ public final class Targets {
                                 due,
                                 offer.ageMillis() + waitedMillis,
                                 clock.wallMicros(),
-                                offer.reading()),
+                                offer.reading(),
+                                offer.lifeMillis()),
                         patience))
                 .orElseGet(() -> calls.ask(node, FORWARD, undated, patience))
                 .thenApply(Reply::toAnswer)

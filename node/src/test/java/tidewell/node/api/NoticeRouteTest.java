@@ -114,7 +114,8 @@ class NoticeRouteTest {
             throws Exception {
         Router router = routers.computeIfAbsent(board, _ -> {
             var its = new Router();
-            new NoticeRoute(board, this::pool, new EventStreams(() -> false), () -> true, old::get, known::get).mount(its);
+            new NoticeRoute(board, this::pool, new EventStreams(() -> false), () -> true, old::get, known::get)
+                    .mount(its);
             return its;
         });
         try (var server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)

@@ -1,6 +1,5 @@
 package tidewell.settlement.export;
 
-import tidewell.settlement.query.Unmatched;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -19,6 +18,7 @@ import tidewell.settlement.query.Outcome;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Slice;
 import tidewell.settlement.query.Times;
+import tidewell.settlement.query.Unmatched;
 import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.RecordLimits;
 import tidewell.settlement.wire.Revision;

@@ -1,8 +1,5 @@
 package tidewell.settlement.query;
 
-import tidewell.protocol.Commanding;
-import tidewell.settlement.segment.Spans;
-import tidewell.settlement.segment.RecordLimits;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -12,10 +9,13 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import tidewell.protocol.Commanding;
 import tidewell.protocol.log.Deliveries;
 import tidewell.settlement.segment.Block;
+import tidewell.settlement.segment.RecordLimits;
 import tidewell.settlement.segment.Revisions;
 import tidewell.settlement.segment.Segment;
+import tidewell.settlement.segment.Spans;
 import tidewell.settlement.wire.Names;
 
 /**
@@ -29,10 +29,18 @@ public final class Unmatched {
      * @param placedMicros the time by which a period selects it
      * @param spanWatts as in {@link RecordLimits#check}
      */
-    public record Row(long stamp, long placedMicros, String unit, String owner, int spanWatts, int deliveredWatts, int inForceMillis) {
+    public record Row(
+            long stamp,
+            long placedMicros,
+            String unit,
+            String owner,
+            int spanWatts,
+            int deliveredWatts,
+            int inForceMillis) {
         /** Nothing, if no command can have led to it. */
         public long possibleWattMillis() {
-            return RecordLimits.check(spanWatts, 0, Commanding.LONGEST_HOLD_MILLIS, deliveredWatts, inForceMillis).isEmpty()
+            return RecordLimits.check(spanWatts, 0, Commanding.LONGEST_HOLD_MILLIS, deliveredWatts, inForceMillis)
+                            .isEmpty()
                     ? (long) deliveredWatts * inForceMillis
                     : 0;
         }
@@ -94,8 +102,14 @@ public final class Unmatched {
                     String unit = names.getUnits(slot % Block.MAX_UNITS);
                     if (selection.containsUnit(unit)) {
                         String owner = withOwners ? names.getOwners(slot % Block.MAX_UNITS) : "";
-                        visitor.visit(new Row(stamp, commands.placedMicros(stamp), unit, withOwners && owner.isEmpty() ? unit : owner,
-                            spans.largestWatts(slot), records.getDeliveredW(i), records.getInForceMs(i)));
+                        visitor.visit(new Row(
+                                stamp,
+                                commands.placedMicros(stamp),
+                                unit,
+                                withOwners && owner.isEmpty() ? unit : owner,
+                                spans.largestWatts(slot),
+                                records.getDeliveredW(i),
+                                records.getInForceMs(i)));
                     }
                 }
             }
@@ -127,7 +141,9 @@ public final class Unmatched {
         /** False outside the period too. */
         boolean lack(int slot, long stamp) throws IOException {
             int found = Arrays.binarySearch(revisions.stamps(), stamp);
-            if (revisions.size() == 0 || (found >= 0 && kind == Kind.OF_LOST_REVISIONS) || !selection.containsTime(placedMicros(stamp))) {
+            if (revisions.size() == 0
+                    || (found >= 0 && kind == Kind.OF_LOST_REVISIONS)
+                    || !selection.containsTime(placedMicros(stamp))) {
                 return false;
             }
             if (found < 0 || slot / Block.MAX_UNITS >= segment.blocks()) {

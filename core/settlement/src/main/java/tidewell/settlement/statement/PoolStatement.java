@@ -77,7 +77,8 @@ public final class PoolStatement {
     }
 
     public static void write(Scanner scanner, Quarters quarters, OutputStream out) throws IOException {
-        new PoolStatement(scanner, quarters).write(quarters, new UnmatchedEnergy(scanner, quarters), TableWriter.to(out, HEADER));
+        new PoolStatement(scanner, quarters)
+                .write(quarters, new UnmatchedEnergy(scanner, quarters), TableWriter.to(out, HEADER));
     }
 
     /** Quarters count as in {@link PoolDay}. */

@@ -19,10 +19,14 @@ final class UnmatchedEnergy {
     UnmatchedEnergy(Scanner scanner, Quarters day) throws IOException {
         long fromMicros = day.fromMicros();
         scanner.scan(Selection.period(fromMicros, day.toMicros()))
-                .unmatched(Unmatched.Kind.OF_LOST_REVISIONS, row -> byQuarter
-                        .computeIfAbsent((int) ((row.placedMicros() - fromMicros) / Quarters.MICROS), _ -> new HashMap<>())
-                        .computeIfAbsent(row.owner(), _ -> new Energy())
-                        .add(row.possibleWattMillis()));
+                .unmatched(
+                        Unmatched.Kind.OF_LOST_REVISIONS,
+                        row -> byQuarter
+                                .computeIfAbsent(
+                                        (int) ((row.placedMicros() - fromMicros) / Quarters.MICROS),
+                                        _ -> new HashMap<>())
+                                .computeIfAbsent(row.owner(), _ -> new Energy())
+                                .add(row.possibleWattMillis()));
     }
 
     /** Quarter 0 is the day's first. */

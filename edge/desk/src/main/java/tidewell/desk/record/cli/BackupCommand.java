@@ -1,10 +1,6 @@
 package tidewell.desk.record.cli;
 
 import com.google.protobuf.ByteString;
-import java.util.concurrent.atomic.AtomicReference;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -16,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -26,7 +23,6 @@ import tidewell.protocol.LogIds;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
-import tidewell.settlement.Question;
 import tidewell.settlement.proof.AuditFailure;
 import tidewell.settlement.proof.Checkpoint;
 import tidewell.settlement.proof.Extent;
@@ -248,7 +244,9 @@ public final class BackupCommand extends ClusterCommand {
                 .orElseThrow(() -> new InputException("it has no roster"));
         after.checkSlots(fleet);
         backup.putFleet(
-                RosterOverlay.withMoves(saved.isPresent() ? RosterOverlay.of(fleet, saved.get()) : fleet, moves.get().newInput()),
+                RosterOverlay.withMoves(
+                        saved.isPresent() ? RosterOverlay.of(fleet, saved.get()) : fleet,
+                        moves.get().newInput()),
                 before.entry().savedUs(),
                 WITHOUT_CATALOG);
     }
@@ -279,7 +277,8 @@ public final class BackupCommand extends ClusterCommand {
     }
 
     private static SavedPool roster(RemotePool remote, JsonNode listed, PoolSettings logged) throws IOException {
-        return FleetTables.read(listed, new StringReader(remote.read("roster.csv").toStringUtf8()), logged);
+        return FleetTables.read(
+                listed, new StringReader(remote.read("roster.csv").toStringUtf8()), logged);
     }
 
     private static String name(JsonNode pool) {

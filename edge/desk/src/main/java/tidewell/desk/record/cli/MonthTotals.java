@@ -38,7 +38,9 @@ final class MonthTotals {
             "delivered_up_kwh_low",
             "delivered_up_kwh_high",
             "delivered_down_kwh_low",
-            "delivered_down_kwh_high", "unmatched_up_kwh", "unmatched_down_kwh");
+            "delivered_down_kwh_high",
+            "unmatched_up_kwh",
+            "unmatched_down_kwh");
     private static final int FIRST_BOUND = SUMMED.indexOf("delivered_up_kwh_low");
     private static final int AVAILABLE = SUMMED.indexOf("available_kw_h");
     private static final int DELIVERED_UP = SUMMED.indexOf("delivered_up_kwh");

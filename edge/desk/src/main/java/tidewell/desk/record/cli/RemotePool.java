@@ -1,8 +1,8 @@
 package tidewell.desk.record.cli;
 
-import com.google.protobuf.ByteString;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

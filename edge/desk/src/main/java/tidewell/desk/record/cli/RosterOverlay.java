@@ -1,7 +1,7 @@
 package tidewell.desk.record.cli;
 
-import java.io.InputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import tidewell.catalog.wire.DatedChange;

@@ -1,6 +1,5 @@
 package tidewell.desk.record.http;
 
-import tidewell.protocol.log.Unit;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.TreeMap;
 import tidewell.input.InputException;
 import tidewell.input.Labels;
 import tidewell.protocol.Shards;
+import tidewell.protocol.log.Unit;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
 import tidewell.settlement.export.CsvExport;
