@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -227,12 +226,12 @@ public final class BackupCommand extends ClusterCommand {
         PoolSettings logged = saved.isPresent() && logs.equals(before.entry().logs())
                 ? saved.get().getSettings()
                 : FleetTables.logged(before.folder(), segments);
-        var moves = new AtomicReference<>(ByteString.EMPTY);
+        var moves = ByteString.newOutput();
         // A pool has no roster in the middle of a split. The units that were saved before may do for its record.
         SavedPool fleet = attempts.of(remote.name(), () -> {
                     SavedPool roster = roster(remote, listed, logged);
                     // A log forgets no move, so a later reading has one for each slot that the roster shows to be left.
-                    moves.set(remote.read("moves.bin"));
+                    remote.read("moves.bin").writeTo(moves);
                     return roster;
                 })
                 // The listing is of a catalog that may be old. Only a pool with no sealed settings has nothing better.
@@ -246,7 +245,7 @@ public final class BackupCommand extends ClusterCommand {
         backup.putFleet(
                 RosterOverlay.withMoves(
                         saved.isPresent() ? RosterOverlay.of(fleet, saved.get()) : fleet,
-                        moves.get().newInput()),
+                        moves.toByteString().newInput()),
                 before.entry().savedUs(),
                 WITHOUT_CATALOG);
     }
