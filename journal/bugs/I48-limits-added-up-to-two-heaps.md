@@ -13,4 +13,4 @@ With the cluster's own authority alone the same load left 151 MB, and the other 
 
 **Cost.** Beside such an authority, 100,000 links need 3.6 GB of heap. On a node whose links fill their places, large uploads and third queries get 503.
 
-**Test.** `EveryLimitTest`, on a real node, and `ClientHeapTest`. Queries of a large record are only in the second.
+**Test.** `EveryLimitTest`, on a real node, `ClientHeapTest` and `LargeHellosTest`. Queries of a large record are only in the second.

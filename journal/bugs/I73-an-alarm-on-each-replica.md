@@ -8,4 +8,4 @@ Found by: seed 1000000058 of the overloaded nodes.
 
 **Fix.** A follower only tells the notice.
 
-**Test.** `OverloadedNodesTest`. That seed failed without the fix, and passes with it.
+**Test.** `ShardInDoubtTest`, and that seed. Both fail without the fix.

@@ -7,8 +7,6 @@ Found by: `WholeNodeTest`, seed 17, which breaks `RECOVERS`.
 **Cause.** It said Hello to the empty nodes before the pool was back, and each sent an empty Welcome. It kept those links, and got no Welcome again.
 So it went on reporting slot 3 in bucket 1 of its old two. `Switchboard` routes by that bucket, to a shard that does not own the slot. Nobody closes the link or tells it the layout.
 
-It was not tried on real nodes. By reading, they keep such a link too.
-
 **Fix.** A link that was greeted with no layout gets it with its first report after the node has one.
 
-**Test.** That seed, which fails without it.
+**Test.** `EarlyHelloTest`, on a real node, and that seed. Both fail without it.

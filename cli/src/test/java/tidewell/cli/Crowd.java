@@ -14,6 +14,7 @@ import io.netty.handler.codec.mqtt.MqttVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -72,6 +73,20 @@ final class Crowd implements AutoCloseable {
     /** All but the last byte of the largest TLS record. */
     void beginAHandshake() throws IOException {
         wrote(dial(mqttPort, null), Arrays.copyOf(HexFormat.of().parseHex("160301400001007f00"), 4 + (16 << 10)));
+    }
+
+    /** Of those on which the node has nothing to say. */
+    int silentAndOpen() {
+        int open = 0;
+        for (Socket wire : wires) {
+            try {
+                wire.setSoTimeout(1);
+                var _ = wire.getInputStream().read();
+            } catch (IOException unread) {
+                open += unread instanceof SocketTimeoutException ? 1 : 0;
+            }
+        }
+        return open;
     }
 
     void beginARequest(Credentials client, String start) throws IOException {

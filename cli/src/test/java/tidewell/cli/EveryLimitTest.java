@@ -66,6 +66,28 @@ class EveryLimitTest extends RealAgents {
         }
     }
 
+    @Test
+    void unfinishedHandshakesGetASixteenthOfTheHeap() throws Exception {
+        var pki = Authority.create(folder.resolve("pki"));
+        Process node = startNode(pki.issue(Identity.node(0), List.of("127.0.0.1")));
+        Credentials unit = credentials(pki, Role.UNIT, "garage");
+        int most = HEAP_MB * 1_024 / 384;
+        try (var strangers = new Crowd(httpPort, mqttPort);
+                var known = new Crowd(httpPort, mqttPort)) {
+            await(node, () -> known.link(unit, List.of(), new byte[0]));
+            for (int stranger = 0; stranger < 2 * most; stranger++) {
+                strangers.beginAHandshake();
+            }
+
+            assertThat(known.link(unit, List.of(), new byte[0]))
+                    .as("let in after all of them")
+                    .isTrue();
+            assertThat(strangers.silentAndOpen()).isLessThanOrEqualTo(most);
+        } finally {
+            node.destroyForcibly().waitFor();
+        }
+    }
+
     private static void fillTheLinks(Crowd crowd, Authority pki) throws IOException {
         Credentials maker = credentials(pki, Role.MAKER, "greedy");
         byte[] hello = Hello.newBuilder()

@@ -10,13 +10,19 @@ import tidewell.web.identity.Identity;
 /** Links for the tests of other packages, which lead nowhere. */
 public final class Links implements Outlet, Uplink {
     private final Identity client;
+    private Runnable onSend = () -> {};
 
     private Links(Identity client) {
         this.client = client;
     }
 
     public static ClientLink of(Identity client) {
+        return of(client, () -> {});
+    }
+
+    public static ClientLink of(Identity client, Runnable onSend) {
         var nowhere = new Links(client);
+        nowhere.onSend = onSend;
         return new ClientLink(nowhere, nowhere, new Tally(), new FairShare(Long.MAX_VALUE));
     }
 
@@ -51,6 +57,7 @@ public final class Links implements Outlet, Uplink {
 
     @Override
     public boolean send(Downlink message) {
+        onSend.run();
         return false;
     }
 
