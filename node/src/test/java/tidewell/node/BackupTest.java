@@ -387,6 +387,10 @@ class BackupTest extends BackupFixture {
         assertThat(cluster.get(0, "/v1/pools/s/settlement.csv").statusCode()).isEqualTo(503);
 
         assertThat(fail(new RestoreCommand(), backup())).contains("4 units").doesNotContain("FAILED pool s");
+        assertThat(fail(new RestoreCommand(), backup()))
+                .as("again, as when the answer was lost")
+                .contains("4 units")
+                .doesNotContain("FAILED pool s");
 
         target("s");
         succeed(new BackupCommand(), backup());

@@ -134,7 +134,10 @@ final class PoolRestore {
         if (own.blank() || restoredEmpty || own.restoredFrom().equals(saved.head())) {
             return;
         }
-        if (states.values().stream().noneMatch(LogState::lost)) {
+        // An earlier run may have restored a shard that was lost alone, and not have heard the answer.
+        boolean hasItsShard = own.segments() >= saved.segments() && states.tailMap(0).entrySet().stream()
+                .anyMatch(shard -> shard.getValue().restoredFrom().equals(extent(shard.getKey()).head()));
+        if (!hasItsShard && states.values().stream().noneMatch(LogState::lost)) {
             throw new InputException("it has a record of its own on this cluster, and is left as it is");
         }
         if (saved.segments() > 0
