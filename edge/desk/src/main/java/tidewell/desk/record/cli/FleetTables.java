@@ -1,5 +1,8 @@
 package tidewell.desk.record.cli;
 
+import java.io.UncheckedIOException;
+import java.util.function.Function;
+import java.util.AbstractList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.ByteArrayOutputStream;
@@ -159,26 +162,37 @@ final class FleetTables {
         row.values().forEach(cell -> table.text(cell.toString()));
         table.endRow();
         table.flush();
-        List<SavedSlot> slots = slots(pool);
+        List<Boolean> superseded = eachSlot(pool, SavedSlot::getSuperseded);
         var unitsTable = new ByteArrayOutputStream();
         CsvExport.units(
                 settings.getName(),
-                slots.stream().map(SavedSlot::getUnit).toList(),
-                unit -> slots.get(unit.getSlot()).getSuperseded(),
+                eachSlot(pool, SavedSlot::getUnit),
+                unit -> superseded.get(unit.getSlot()),
                 unitsTable);
         return Map.of(SETTINGS, settingsTable.toByteArray(), UNITS, unitsTable.toByteArray());
     }
 
-    static List<SavedSlot> slots(SavedPool pool) throws IOException {
-        var slots = new ArrayList<SavedSlot>();
-        for (ByteString slot : pool.getSlotsList()) {
-            slots.add(SavedSlot.parseFrom(slot));
-        }
-        return slots;
+    /** Each is decoded as it is read. All of a large pool at once would take a gigabyte. */
+    private static <T> List<T> eachSlot(SavedPool pool, Function<SavedSlot, T> part) {
+        return new AbstractList<>() {
+            @Override
+            public T get(int slot) {
+                try {
+                    return part.apply(SavedSlot.parseFrom(pool.getSlots(slot)));
+                } catch (IOException unreadable) {
+                    throw new UncheckedIOException(unreadable);
+                }
+            }
+
+            @Override
+            public int size() {
+                return pool.getSlotsCount();
+            }
+        };
     }
 
     /** By slot. */
-    static List<String> names(SavedPool pool) throws IOException {
-        return slots(pool).stream().map(slot -> slot.getUnit().getName()).toList();
+    static List<String> names(SavedPool pool) {
+        return eachSlot(pool, slot -> slot.getUnit().getName());
     }
 }
