@@ -8,6 +8,8 @@ Found by: a reader of the code.
 
 **Fix.** Under a schedule the old target is given up at once, and the pool goes on with the schedule alone.
 
-**Cost.** Such a pool makes revisions on a starved node. Its old target counts as requested only until then, and not until the end of its keep.
+**Cost.** Such a pool makes revisions on a starved node.
+
+**Wrong at first.** The schedule's epoch cleared the target's value, though one that is given up is still asked for until its keep ends. The series then showed a target of 0 (node seed 1000515351). A target that was given up for a full record had the same fault.
 
 **Test.** `SheddingTest.aScheduleIsFollowedThoughAStarvedNodeRefusesEveryTarget`.

@@ -229,6 +229,12 @@ class SheddingTest {
                     .containsOnly(-30_000);
         }
         assertThat(bench.heard).extracting(Notice::getKind).doesNotContain(Notice.Kind.OPERATOR_SILENT);
+        assertThat(bench.allocations())
+                .as("while the target is still asked for")
+                .filteredOn(revision ->
+                        revision.getSeq() == 1 && revision.getPhase().getUntilUs() > revision.getDueUs())
+                .extracting(Allocation::getTargetW)
+                .containsOnly(5_000L);
     }
 
     @Test

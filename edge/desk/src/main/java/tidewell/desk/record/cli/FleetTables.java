@@ -1,21 +1,19 @@
 package tidewell.desk.record.cli;
 
-import java.io.UncheckedIOException;
-import java.util.function.Function;
-import java.util.AbstractList;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import tidewell.input.FleetRow;
 import tidewell.input.Labels;
 import tidewell.input.Numbers;

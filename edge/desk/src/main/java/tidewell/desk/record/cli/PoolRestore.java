@@ -135,8 +135,11 @@ final class PoolRestore {
             return;
         }
         // An earlier run may have restored a shard that was lost alone, and not have heard the answer.
-        boolean hasItsShard = own.segments() >= saved.segments() && states.tailMap(0).entrySet().stream()
-                .anyMatch(shard -> shard.getValue().restoredFrom().equals(extent(shard.getKey()).head()));
+        boolean hasItsShard = own.segments() >= saved.segments()
+                && states.tailMap(0).entrySet().stream()
+                        .anyMatch(shard -> shard.getValue()
+                                .restoredFrom()
+                                .equals(extent(shard.getKey()).head()));
         if (!hasItsShard && states.values().stream().noneMatch(LogState::lost)) {
             throw new InputException("it has a record of its own on this cluster, and is left as it is");
         }
