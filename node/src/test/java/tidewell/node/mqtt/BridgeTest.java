@@ -1,5 +1,7 @@
 package tidewell.node.mqtt;
 
+import java.util.List;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -43,22 +45,11 @@ class BridgeTest implements Uplink {
     void oneDevicesBadMessagesLeaveTheBridgeUp(@TempDir Path folder) throws Exception {
         assumeTrue(Files.exists(MOSQUITTO), "needs Debian's mosquitto");
         try (var sockets = new Sockets("test", 1, null)) {
-            var server = new MqttServer(sockets, new ProcessClock(), new Tally());
-            int nodePort = server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 10);
-            server.serve(this);
+            var nodes = List.of(new MqttServer(sockets, new ProcessClock(), new Tally()));
             int brokerPort = TestPorts.claim();
-            String manual = Files.readString(Path.of("../docs/operating/sites.md"));
-            int start = manual.indexOf("connection tidewell-0");
-            String bridge = manual.substring(start, manual.indexOf("```", start))
-                    .replace("node0.example:7300", "127.0.0.1:" + nodePort);
-            Path config = Files.writeString(
-                    folder.resolve("mosquitto.conf"),
-                    "listener " + brokerPort + " 127.0.0.1\nallow_anonymous true\n" + bridge);
-            Process broker = new ProcessBuilder(MOSQUITTO.toString(), "-c", config.toString()).start();
+            Process broker = bridgedTo(nodes, brokerPort, folder);
             try {
-                while (server.links() == 0) {
-                    Thread.sleep(50);
-                }
+                awaitLinks(nodes, broker);
                 play(Mqtt5Client.builder()
                         .serverHost("127.0.0.1")
                         .serverPort(brokerPort)
@@ -66,6 +57,44 @@ class BridgeTest implements Uplink {
             } finally {
                 broker.destroy();
             }
+        }
+    }
+
+    @Test
+    void theManualsBlockServesEachOfThreeNodes(@TempDir Path folder) throws Exception {
+        assumeTrue(Files.exists(MOSQUITTO), "needs Debian's mosquitto");
+        try (var sockets = new Sockets("test", 1, null)) {
+            var nodes = Stream.generate(() -> new MqttServer(sockets, new ProcessClock(), new Tally()))
+                    .limit(3)
+                    .toList();
+            Process broker = bridgedTo(nodes, TestPorts.claim(), folder);
+            try {
+                awaitLinks(nodes, broker);
+            } finally {
+                broker.destroy();
+            }
+        }
+    }
+
+    private Process bridgedTo(List<MqttServer> nodes, int brokerPort, Path folder) throws Exception {
+        String manual = Files.readString(Path.of("../docs/operating/sites.md"));
+        int start = manual.indexOf("connection tidewell-0");
+        var config = new StringBuilder("listener " + brokerPort + " 127.0.0.1\nallow_anonymous true\n");
+        for (MqttServer node : nodes) {
+            int port = node.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 10);
+            node.serve(this);
+            config.append(manual.substring(start, manual.indexOf("```", start))
+                    .replace("tidewell-0", "tidewell-" + nodes.indexOf(node))
+                    .replace("node0.example:7300", "127.0.0.1:" + port));
+        }
+        Path file = Files.writeString(folder.resolve("mosquitto.conf"), config);
+        return new ProcessBuilder(MOSQUITTO.toString(), "-c", file.toString()).start();
+    }
+
+    private static void awaitLinks(List<MqttServer> nodes, Process broker) throws InterruptedException {
+        while (nodes.stream().anyMatch(node -> node.links() == 0)) {
+            assertThat(broker.isAlive()).as("the broker runs").isTrue();
+            Thread.sleep(50);
         }
     }
 
