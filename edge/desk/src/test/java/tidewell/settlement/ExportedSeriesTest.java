@@ -1,5 +1,8 @@
 package tidewell.settlement;
 
+import tidewell.settlement.query.Selection;
+import tidewell.settlement.export.Edition;
+import tidewell.settlement.series.SeriesEvidence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -156,6 +159,17 @@ class ExportedSeriesTest {
     void aPeriodThatBeginsJustBeforeAQuarterHourHasItsSeries() throws IOException {
         export("--from=2027-01-15T12:14:55Z", "--to=2027-01-15T12:15:05Z");
         assertThat(Files.readAllLines(export.resolve("series.csv"))).hasSize(11);
+    }
+
+    @Test
+    void anOlderExportIsNotAskedForWhatItsNodeLeftOut() throws IOException {
+        long fromMicros = Books.micros(4 * 3_600_000L + 895_000);
+        Selection period = Selection.period(fromMicros, fromMicros + 10_000_000);
+        Selection rounded = Selection.period(fromMicros + 5_000_000, period.toMicros());
+        LedgerView chain = books.replicas.view(2);
+
+        assertThat(SeriesEvidence.of(chain, period, Edition.SEVENTH).segments())
+                .isEqualTo(SeriesEvidence.of(chain, rounded, Edition.SEVENTH).segments());
     }
 
     @Test

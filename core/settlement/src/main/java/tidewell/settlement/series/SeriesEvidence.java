@@ -29,9 +29,9 @@ public final class SeriesEvidence implements Chain {
 
     public static SeriesEvidence of(Chain chain, Selection period, Edition edition) throws IOException {
         var evidence = new SeriesEvidence(chain);
-        // Steps that are longer than the table's must not begin in a later quarter-hour.
-        long fromMicros = period.fromMicros() == Long.MIN_VALUE
-                ? Long.MIN_VALUE
+        // Steps that are longer than the table's must not begin in a later quarter-hour. For older exports they did.
+        long fromMicros = period.fromMicros() == Long.MIN_VALUE || !edition.includes(Edition.EIGHTH)
+                ? period.fromMicros()
                 : Math.floorDiv(Math.ceilDiv(period.fromMicros(), SECOND_MICROS), LONGEST_STEP_SECONDS)
                         * LONGEST_STEP_SECONDS
                         * SECOND_MICROS;
