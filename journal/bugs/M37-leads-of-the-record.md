@@ -23,7 +23,7 @@
 | The series had no schedule in a stop, and the statement none in its first 19 s. | Fixed: [M36](M36-the-schedule-of-a-rest.md). |
 | After retention, `query changes` with no period is refused. | Rightly, since it would lack rows. The page on disputes now gives a period. |
 | A counter of 10 Wh steps lay 0.4% under `_low`. | Not reproduced: in four pools of 30 such units, eight figures were at most 1.2% off, and used a third of their bounds. |
-| A counter that is 8 s late lay above `_high`. | Within its bounds now, and still too low: [M34](M34-a-late-energy-counter.md). |
+| A counter that is 8 s late lay above `_high`. | Fixed: [M34](M34-a-late-energy-counter.md). |
 | A record has the meter's error of when it is stored. | Stays, by reading. A corrected data sheet holds for earlier records too. |
 | Up to seven minutes after the last target count as available. | The units were, as in the seven before a target. The manual now says so. |
 | Four slips of the desk's commands. | Fixed: [R79](R79-small-slips-of-the-desk.md). |

@@ -9,7 +9,8 @@ import tidewell.protocol.unit.Report;
 /**
  * A record's {@link Counters}, as the log and the archive keep them.
  *
- * @param marks 0 if the record has none. Otherwise 1, plus 2 if it was bridged, 4 if it was cut short, 8 if it states a doubt, 16 if it is as last heard, and 32 if it has nothing but the doubt
+ * @param marks 0 if the record has none. Otherwise 1, plus 2 if it was bridged, 4 if it was cut short, 8 if it states a doubt, 16 if it is as last heard, 32 if it has nothing but the doubt,
+ *     and 64 for each tenth of a second that it is late
  * @param startClockMillis the low bits of the unit's clock, of which only differences are used
  * @param upJoules unsigned, like the rest
  */
@@ -53,6 +54,8 @@ public record Counted(
     private static final int STATES_DOUBT = 8;
     private static final int AS_LAST_HEARD = 16;
     private static final int DOUBT_ALONE = 32;
+    private static final int LATE = 64;
+    private static final int MILLIS_OF_LATE = 100;
 
     /** Of a record that states no doubt. */
     public Counted(
@@ -71,7 +74,8 @@ public record Counted(
                                 | (record.getBridged() ? BRIDGED : 0)
                                 | (record.getCutShort() ? CUT_SHORT : 0)
                                 | (record.hasDoubtJ() ? STATES_DOUBT : 0)
-                                | (record.getAsLastHeard() ? AS_LAST_HEARD : 0),
+                                | (record.getAsLastHeard() ? AS_LAST_HEARD : 0)
+ | LATE * Math.round((float) record.getLateMs() / MILLIS_OF_LATE),
                         (int) record.getStartClockMs(),
                         record.getUpJ(),
                         record.getDownJ(),
@@ -141,6 +145,11 @@ public record Counted(
     /** Its unit had no note of it, or only an older one. */
     public boolean isAsLastHeard() {
         return (marks & AS_LAST_HEARD) != 0;
+    }
+
+    /** Its unit gave this energy so much earlier than its readings showed it. */
+    public int lateMillis() {
+        return marks / LATE * MILLIS_OF_LATE;
     }
 
     public boolean hasLaterMarks() {

@@ -6,7 +6,7 @@ import tidewell.protocol.unit.DeliveryRecord;
 /** A {@link DeliveryRecord} as a flat {@link Row}, which that of its {@link Counters} follows. */
 public final class RecordRow extends Row {
     static final int COUNTERS = DeliveryRecord.COUNTERS_FIELD_NUMBER;
-    static final int CELLS = COUNTERS + Counters.AS_LAST_HEARD_FIELD_NUMBER + 1;
+    static final int CELLS = COUNTERS + Counters.LATE_MS_FIELD_NUMBER + 1;
 
     RecordRow(ReportRows rows) {
         super(rows);
@@ -85,6 +85,14 @@ public final class RecordRow extends Row {
         set(COUNTERS + Counters.DOUBT_J_FIELD_NUMBER, joules);
     }
 
+    public int getLateMs() {
+        return (int) cell(COUNTERS + Counters.LATE_MS_FIELD_NUMBER);
+    }
+
+    public void setLateMs(int millis) {
+        set(COUNTERS + Counters.LATE_MS_FIELD_NUMBER, millis);
+    }
+
     public void markBridged() {
         set(COUNTERS + Counters.BRIDGED_FIELD_NUMBER, 1);
     }
@@ -109,7 +117,8 @@ public final class RecordRow extends Row {
                     .setFallDownJ(getFallDownJ())
                     .setBridged(getBridged())
                     .setCutShort(getCutShort())
-                    .setAsLastHeard(getAsLastHeard());
+                    .setAsLastHeard(getAsLastHeard())
+.setLateMs(getLateMs());
             record.setCounters(hasDoubtJ() ? counters.setDoubtJ(getDoubtJ()) : counters);
         }
         return record.build();

@@ -1,5 +1,7 @@
 package tidewell.cli.archive;
 
+import java.util.stream.IntStream;
+import tidewell.scenario.SimUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -169,20 +171,57 @@ class CountedEnergyTest {
     }
 
     @Test
-    @ExpectedToFail("M34")
     void andAreNoWiderThanTheFigure() throws IOException {
         expectBounded(LATE_COUNTERS, pool -> pool, 1);
     }
 
+    /** The readings stand in, and each maker's are late by another time. */
+    @ParameterizedTest
+    @ValueSource(strings = {"sim_counter_lag_ms: 8000", "sim_counter_ms: 2000, sim_counter_lag_ms: 5000"})
+    void unitsWithLateReadingsDoNotSeemToPullAgainstTheRest(String counter) throws IOException {
+        Run run = expectBounded("hardware: real, seed: 102, columns: {" + counter + "}", pool -> pool, 0.25);
+        Truth paid = run.stated().delivered();
+
+        assertThat(paid.upKwh()).isCloseTo(run.pool().byMeters().upKwh(), withinPercentage(2.5));
+        assertThat(paid.downKwh()).isCloseTo(run.pool().byMeters().downKwh(), withinPercentage(2.5));
+    }
+
+    @Test
+    @ExpectedToFail("M34")
+    void norDoThoseWhoseCountersAreAsLateAsTheirReadings(@TempDir Path folder) throws IOException {
+        for (int seed = 302; seed <= 309; seed++) {
+            archive = Files.createTempDirectory(folder, "run");
+            expectBoundedWithAThirdLate("hardware: real, seed: " + seed);
+        }
+    }
+
+    private void expectBoundedWithAThirdLate(String keys) throws IOException {
+        Scenario prompt = scenario(keys);
+        List<SimUnit> late = scenario(keys + ", columns: {sim_counter_lag_ms: 2000}").fleet();
+        List<SimUnit> mixed = IntStream.range(0, late.size()).mapToObj(i -> (i % 3 == 0 ? late : prompt.fleet()).get(i)).toList();
+
+        expectBounded(
+                new Scenario(prompt.name(), prompt.seed(), prompt.durationSeconds(), prompt.nodes(), prompt.replicas(), prompt.pools(), mixed, prompt.targets(), prompt.events(),
+                prompt.sites(), prompt.deadlinesMillis(), prompt.shards(), prompt.limits(), prompt.splits()), pool -> pool, 0.15);
+    }
+
     private record Run(VirtualPool pool, Stated stated, List<Unit> units) {}
 
-    /** The meters' energy lies within the bounds of the pool and of each unit. Those of the pool, and of all units together, are so far apart at most. */
-    private Run expectBounded(String keys, UnaryOperator<VirtualPool> conditions, double widestShare)
-            throws IOException {
+    private static Scenario scenario(String keys) {
         String duration = keys.contains("duration_s") ? "" : "duration_s: 300, ";
         String seed = keys.contains("seed:") ? "" : "seed: 2, ";
-        Scenario scenario = Recipe.parse("{pools: 1, units: 120, shape: sharp, " + seed + duration + keys + "}")
+        return Recipe.parse("{pools: 1, units: 120, shape: sharp, " + seed + duration + keys + "}")
                 .generate();
+    }
+
+    private Run expectBounded(String keys, UnaryOperator<VirtualPool> conditions, double widestShare)
+            throws IOException {
+        return expectBounded(scenario(keys), conditions, widestShare);
+    }
+
+    /** The meters' energy lies within the bounds of the pool and of each unit. Those of the pool, and of all units together, are so far apart at most. */
+    private Run expectBounded(Scenario scenario, UnaryOperator<VirtualPool> conditions, double widestShare)
+            throws IOException {
         VirtualPool pool =
                 conditions.apply(new VirtualPool(scenario, scenario.pools().getFirst(), archive));
         var _ = pool.watchingMeters().run();

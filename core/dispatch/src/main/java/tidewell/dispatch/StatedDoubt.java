@@ -1,5 +1,6 @@
 package tidewell.dispatch;
 
+import tidewell.protocol.Commanding;
 import java.util.OptionalLong;
 import tidewell.protocol.Counted;
 import tidewell.protocol.MeterError;
@@ -11,10 +12,14 @@ import tidewell.protocol.log.Unit;
 final class StatedDoubt {
     private static final long MOST_JOULES = 0xFFFF_FFFFL;
 
+    /** An agent that does not date its readings holds each until its next, for up to 500 ms. */
+    private static final int UNDATED_LATE_MILLIS = 250;
+
     private StatedDoubt() {}
 
-    /** Puts the meter's steady error, and the lack of a counter, into each record of a report as it came from its unit. */
+    /** Puts the meter's steady error, its lateness and the lack of a counter into each record of a report as it came from its unit. */
     static void putInRecords(Unit enrolled, ReportRow report) {
+        putLateness(enrolled, report);
         double share = MeterError.share(enrolled, report);
         if (share == 0 && !report.getRecordsFromReadings()) {
             return;
@@ -32,6 +37,23 @@ final class StatedDoubt {
             }
         }
         putInRecordsWithoutCounters(share, report);
+    }
+
+    private static void putLateness(Unit enrolled, ReportRow report) {
+        for (int i = 0; i < report.getRecordsCount(); i++) {
+            RecordRow record = report.getRecords(i);
+            record.setLateMs(record.getBridged() || report.getRecordsFromReadings() ? lateMillis(enrolled, report) : 0);
+        }
+    }
+
+    /** A reading is the mean of one span, and is summed for the next. */
+    private static int lateMillis(Unit enrolled, ReportRow report) {
+        return upToLongest(enrolled.getMeterLagMs())
+                + (report.hasMeterAgeMs() ? upToLongest(report.getMeterSpanMs()) : UNDATED_LATE_MILLIS);
+    }
+
+    private static int upToLongest(int millis) {
+        return (int) Math.min(Integer.toUnsignedLong(millis), Commanding.LONGEST_METER_LAG_MILLIS);
     }
 
     /** A record has no field for that doubt, so it loses it when it is passed on. */

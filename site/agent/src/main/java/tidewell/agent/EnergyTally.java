@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A running total of delivery. It follows the energy counter, and the power readings wherever that counter resets,
- * jumps, stands still or cannot be read. A reading counts only from zero to a recent setpoint, since it may be wrong too.
+ * jumps, stands still, is late or cannot be read. A reading counts only from zero to a recent setpoint, since it may be wrong too.
  * Whatever the counter does not bear out is in doubt.
  */
 final class EnergyTally {
@@ -16,7 +16,7 @@ final class EnergyTally {
     /** Of a digit. A counter may have been scaled, or be kept as a float. */
     private static final double DIGIT_SLACK = 0.02;
     /** Meters err, and inverters overshoot. */
-    private static final double MARGIN = 1.25;
+    static final double MARGIN = 1.25;
     /** The share by which a counter that stood still may then differ from the readings, and be taken for only slow. */
     private static final double AGREEMENT = 0.1;
     /** Calibrated: the share in doubt where a coarse or late counter bears out the sum, and the readings give its shape. */
@@ -24,10 +24,13 @@ final class EnergyTally {
     /** An older count would move more than a moment's energy from one record to the next. */
     private static final int USABLE_COUNT_MILLIS = 1_000;
 
+    /** Until the next report is overdue. */
+    private static final int FRESH_MILLIS = Agent.REPORT_PERIOD_MILLIS + Agent.LOOK_PERIOD_MILLIS;
+
     /** A counter that stood still may only be coarse, and its next step is then no more to be believed. */
     private static final int SUSPECT_MILLIS = 600_000;
 
-    /** For so long a setpoint that was replaced may still show. */
+    /** For so long a setpoint that was replaced may still show, and twice as long in readings that have not frozen. */
     private static final int FADING_MILLIS = 5_000;
 
     /** The furthest setpoint of one direction that has lately been replaced. It has no sign. */
@@ -35,12 +38,12 @@ final class EnergyTally {
         private double watts;
         private long untilMillis = Long.MIN_VALUE;
 
-        double watts(long nowMillis) {
-            return nowMillis < untilMillis ? watts : 0;
+        double watts(long changedMillis, long nowMillis) {
+            return nowMillis < Math.clamp(changedMillis + FADING_MILLIS, untilMillis, untilMillis + FADING_MILLIS) ? watts : 0;
         }
 
-        void add(double replacedWatts, long nowMillis) {
-            if (replacedWatts >= watts(nowMillis)) {
+        void add(double replacedWatts, long changedMillis, long nowMillis) {
+            if (replacedWatts >= watts(changedMillis, nowMillis)) {
                 watts = replacedWatts;
                 untilMillis = nowMillis + FADING_MILLIS;
             }
@@ -56,6 +59,9 @@ final class EnergyTally {
     private double ratedSpanWatts;
     private int watts;
     private long wattsMillis;
+    private long changedMillis;
+    private long unreadUntilMillis = Long.MIN_VALUE;
+    private long freshUntilMillis;
     private long summedMillis;
 
     /** The counter as it last moved, or NaN, and the total at that time. */
@@ -106,12 +112,12 @@ final class EnergyTally {
 
     void steered(int nextWatts, long nowMillis) {
         sum(nowMillis);
-        fadingUp.add(setpointWatts, nowMillis);
-        fadingDown.add(-(double) setpointWatts, nowMillis);
+        fadingUp.add(setpointWatts, changedMillis, nowMillis);
+        fadingDown.add(-(double) setpointWatts, changedMillis, nowMillis);
         if ((long) setpointWatts * nextWatts < 0) {
             reversedWatts += Math.min(Math.abs((double) setpointWatts), Math.abs((double) nextWatts));
         }
-        late.steered(setpointWatts, nextWatts, nowMillis);
+        late.steered(setpointWatts, nextWatts, watts, nowMillis);
         setpointWatts = nextWatts;
         steeredSpanWatts = Math.max(steeredSpanWatts, 2 * Math.abs((double) nextWatts));
     }
@@ -121,9 +127,14 @@ final class EnergyTally {
         ratedSpanWatts = spanWatts;
     }
 
-    /** @param readingWatts 0 if it is not known, since energy that was not metered is not claimed */
-    void metered(int readingWatts, long nowMillis) {
+    /**
+     * @param readingWatts 0 if it is not known, since energy that was not metered is not claimed
+     * @param watched the next change of the reading will be seen, even if no report is made
+     */
+    void metered(int readingWatts, boolean watched, long nowMillis) {
         sum(nowMillis);
+        freshUntilMillis = nowMillis + (watched ? Agent.MAX_PERIOD_MILLIS : FRESH_MILLIS);
+        changedMillis = readingWatts == watts ? changedMillis : nowMillis;
         watts = readingWatts;
         wattsMillis = nowMillis;
     }
@@ -170,7 +181,7 @@ final class EnergyTally {
         if (byReadings) {
             doubtReadings(
                     nowMillis < suspectUntilMillis && Math.abs(readJoules) <= digitJoules + mostAheadJoules()
-                            ? SHAPE_DOUBT
+                            ? shapeDoubt()
                             : 1);
         }
         records.count(byReadings ? joules + readJoules : joules, byReadings || readingsUsed, doubtJoules, nowMillis);
@@ -182,6 +193,11 @@ final class EnergyTally {
     private void doubtReadings(double share) {
         doubtJoules += Math.max(0, share * unborneJoules - doubtedJoules);
         doubtedJoules = Math.max(doubtedJoules, share * unborneJoules);
+    }
+
+    /** A gain that is fitted with a wrong delay is wrong too, so the plain readings stay within the doubt. */
+    private double shapeDoubt() {
+        return Math.max(SHAPE_DOUBT, fit == null ? 0 : Math.abs(fit.gain() - 1));
     }
 
     private double mostAheadJoules() {
@@ -200,6 +216,11 @@ final class EnergyTally {
             // A coarse counter can step after any part of a digit, before it was seen to stand still.
             suspect(nowMillis);
         }
+        double unseenJoules = late.judge(movedJoules, readJoules, ratedSpanWatts);
+        if (late.isLate()) {
+            readJoules += nowMillis < suspectUntilMillis ? 0 : unseenJoules;
+            suspect(nowMillis);
+        }
         double caughtUpJoules =
                 Math.clamp(movedJoules - readJoules, Math.min(0, aheadJoules), Math.max(0, aheadJoules));
         double newJoules = movedJoules - caughtUpJoules;
@@ -211,24 +232,34 @@ final class EnergyTally {
         // Following a counter's rounding or its lateness would move energy between the directions.
         double offJoules =
                 aheadJoules + readJoules - movedJoules - (fit == null ? 0 : fit.leadAfter(movedJoules, digitJoules));
-        if (suspect && (readJoules != 0 || Math.abs(offJoules) <= digitJoules)) {
-            double mostJoules = AGREEMENT * Math.abs(readJoules);
+        if (suspect && (nowMillis < unreadUntilMillis || readJoules != 0 || Math.abs(offJoules) <= digitJoules)) {
+            double mostJoules = mostCorrectionJoules(nowMillis);
             double beyondJoules = offJoules - Math.clamp(offJoules, -leastStepJoules, leastStepJoules);
             newJoules = readJoules - Math.clamp(beyondJoules, -mostJoules, mostJoules);
+            doubtJoules += late.doubtOf(beyondJoules, newJoules - readJoules, steeredSpanWatts / 2);
         }
         joules += newJoules;
         double nextAheadJoules = aheadJoules + newJoules - movedJoules;
         aheadJoules = Math.clamp(nextAheadJoules, -mostAheadJoules(), mostAheadJoules());
         // No lateness of the counter explains what is cut off here.
         doubtJoules += Math.abs(nextAheadJoules - aheadJoules);
-        double misplacedJoules = late.doubtOf(movedJoules, readJoules);
-        doubtJoules += suspect ? 0 : misplacedJoules;
         if (suspect) {
-            doubtReadings(SHAPE_DOUBT);
+            doubtReadings(shapeDoubt());
         } else if (countedMillis > movedMillis) {
             // A counter that is refreshed seldom shows only the net of a reversal.
             doubtJoules += reversedWatts * (double) Math.min(nowMillis - movedMillis, Agent.MAX_HOLD_MILLIS) / 2_000;
         }
+    }
+
+    /** A late counter has yet to show what was given while no reading came. */
+    private double mostCorrectionJoules(long nowMillis) {
+        double lateWatts = nowMillis < unreadUntilMillis ? steeredSpanWatts : LateCounter.BLUR_SHARE * ratedSpanWatts;
+        return AGREEMENT * Math.abs(readJoules) + (late.isLate() ? lateWatts * (double) (nowMillis - movedMillis) / 1_000 : 0);
+    }
+
+    /** Its energy is then right, and at the wrong time. */
+    private boolean hasOnlyALateCounter(long nowMillis) {
+        return late.isLate() && nowMillis > freshUntilMillis;
     }
 
     private void learnDigit(double stepJoules) {
@@ -257,16 +288,21 @@ final class EnergyTally {
 
     private void sum(long nowMillis) {
         long millis = Math.min(nowMillis, wattsMillis + Agent.MAX_PERIOD_MILLIS) - summedMillis;
-        double lowestWatts = Math.min(setpointWatts, -fadingDown.watts(nowMillis));
-        double highestWatts = Math.max(setpointWatts, fadingUp.watts(nowMillis));
-        double seconds = Math.max(0, millis) / 1_000.0;
+        double lowestWatts = Math.min(setpointWatts, -fadingDown.watts(changedMillis, nowMillis));
+        double highestWatts = Math.max(setpointWatts, fadingUp.watts(changedMillis, nowMillis));
+        double seconds = hasOnlyALateCounter(nowMillis) ? 0 : Math.max(0, millis) / 1_000.0;
         double newJoules = Math.max(lowestWatts, Math.min(watts, highestWatts)) * seconds;
         missedJoules += Math.clamp(watts, Math.min(0, setpointWatts), Math.max(0, setpointWatts)) * seconds;
         readJoules += fit == null ? newJoules : fit.gain() * newJoules;
         unborneJoules += Math.abs(newJoules);
-        late.read(newJoules, seconds);
+        late.read(newJoules, nowMillis > freshUntilMillis ? 0 : seconds, ratedSpanWatts);
         seenJoules += Math.abs((double) watts) * seconds;
-        askedJoules += Math.max(highestWatts, -lowestWatts) * ((nowMillis - summedMillis) / 1_000.0);
+        double mostJoules = Math.max(highestWatts, -lowestWatts) * ((nowMillis - summedMillis) / 1_000.0);
+        askedJoules += mostJoules;
+        if (hasOnlyALateCounter(nowMillis) && mostJoules > 0) {
+            doubtJoules += mostJoules;
+            unreadUntilMillis = nowMillis + 2_000L * CounterFit.LONGEST_SECONDS;
+        }
         if (fit != null) {
             fit.read(newJoules, nowMillis);
         }

@@ -2,51 +2,87 @@ package tidewell.agent;
 
 /**
  * Finds an energy counter that is late, though its noise keeps it from standing still. After a rest no reading is of an
- * earlier load, so readings that are seconds ahead of the counter's first watt-hour are not merely late themselves.
+ * earlier load, so readings that show the next one before the counter does are not merely late themselves.
  */
 final class LateCounter {
     /** Longer than any meter is late. */
     private static final int REST_MILLIS = 20_000;
 
-    private static final double LEAST_LATE_SECONDS = 2;
+    private static final double LEAST_LATE_SECONDS = 0.3;
+
+    /** Of the rated span. So much of a reading may be noise or rounding. */
+    static final double BLUR_SHARE = 0.005;
+
+    /** A counter is prompt once it has kept up with so long of that blur. */
+    private static final int TELLING_SECONDS = 60;
 
     private long restedFromMillis = Long.MIN_VALUE;
 
-    /** From the first load after a rest, until the counter has shown it. The sums are of that time, and have no sign. */
+    /** From the first load after a rest, until the counter is known. The sums are of that time. */
     private boolean judging;
 
+    // These have no sign.
+    private double restWatts;
     private double readJoules;
     private double countedJoules;
     private double mostReadWatts;
+
+    private double aheadJoules;
+    private double mostApartJoules;
     private boolean late;
 
-    void steered(int fromWatts, int toWatts, long nowMillis) {
+    /** @param readingWatts as the setpoint changes. A frozen reading shows no new load */
+    void steered(int fromWatts, int toWatts, int readingWatts, long nowMillis) {
         if (fromWatts != 0) {
             restedFromMillis = nowMillis + REST_MILLIS;
         } else if (toWatts != 0 && nowMillis >= restedFromMillis) {
             judging = true;
-            readJoules = countedJoules = mostReadWatts = 0;
+            restWatts = Math.abs((double) readingWatts);
+            readJoules = countedJoules = mostReadWatts = aheadJoules = 0;
         }
     }
 
-    void read(double joules, double seconds) {
+    void read(double joules, double seconds, double spanWatts) {
         if (judging && seconds > 0) {
-            readJoules += Math.abs(joules);
+            double sureWatts = Math.max(0, Math.abs(joules) / seconds - restWatts - BLUR_SHARE * spanWatts);
+            readJoules += sureWatts * seconds;
             mostReadWatts = Math.max(mostReadWatts, Math.abs(joules) / seconds);
         }
     }
 
-    /** Takes a step of the counter, and gives how much energy it may have put at the wrong time. */
-    double doubtOf(double movedJoules, double byReadingsJoules) {
-        if (judging) {
-            countedJoules += Math.abs(movedJoules);
-            if (countedJoules >= EnergyTally.STEP_JOULES) {
-                judging = false;
-                double aheadJoules = readJoules - countedJoules;
-                late = aheadJoules > Math.max(EnergyTally.STEP_JOULES, LEAST_LATE_SECONDS * mostReadWatts);
-                return late ? aheadJoules : 0;
-            }
+    /** Takes a step of the counter. If that first shows it late, it gives what the readings had shown before and the counter not. */
+    double judge(double movedJoules, double byReadingsJoules, double spanWatts) {
+        if (!judging) {
+            return 0;
         }
-        return late ? Math.abs(movedJoules - byReadingsJoules) : 0;
+        countedJoules += Math.abs(movedJoules);
+        if (readJoules - EnergyTally.MARGIN * countedJoules > LEAST_LATE_SECONDS * mostReadWatts) {
+            double missedJoules = late ? 0 : aheadJoules;
+            judging = false;
+            late = true;
+            return missedJoules;
+        }
+        if (countedJoules > Math.max(EnergyTally.STEP_JOULES, TELLING_SECONDS * BLUR_SHARE * spanWatts)) {
+            judging = late = false;
+        }
+        aheadJoules += byReadingsJoules - movedJoules;
+        return 0;
+    }
+
+    /**
+     * What the counter and the readings differ by, beyond the fitted delay, may never be made good. If that is a second
+     * of the largest load, the delay is wrong, and so may the correction be.
+     */
+    double doubtOf(double apartJoules, double correctionJoules, double largestWatts) {
+        if (!late) {
+            return 0;
+        }
+        double furtherJoules = Math.max(0, Math.abs(apartJoules) - mostApartJoules);
+        mostApartJoules += furtherJoules;
+        return furtherJoules + (Math.abs(apartJoules) > largestWatts ? 2 * Math.abs(correctionJoules) : 0);
+    }
+
+    boolean isLate() {
+        return late;
     }
 }

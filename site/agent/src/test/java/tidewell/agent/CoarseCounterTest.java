@@ -48,9 +48,9 @@ class CoarseCounterTest implements Inverter {
     void aLargeFirstStepThatTheReadingsExplainShowsNoCoarseCounter() {
         var tally = new EnergyTally();
         var records = new RecordMeter(false, false);
-        tally.metered(-1_200, 0);
+        tally.metered(-1_200, true, 0);
         tally.counted(0, 0);
-        tally.metered(-1_200, 5_000);
+        tally.metered(-1_200, true, 5_000);
         tally.counted(-6_000, 5_000);
         tally.passTo(records, 5_000);
 

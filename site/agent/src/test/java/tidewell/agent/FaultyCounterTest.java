@@ -125,7 +125,7 @@ class FaultyCounterTest implements Inverter {
             tally.passTo(records, nowMillis);
             int nextWatts = nowMillis < 5_000 || (nowMillis + 1_000) % 6_000 < 3_000 ? 2_000 : -2_000;
             tally.steered(nextWatts, nowMillis);
-            tally.metered(nextWatts, nowMillis);
+            tally.metered(nextWatts, true, nowMillis);
             trueJoules += nextWatts / 2.0;
         }
 

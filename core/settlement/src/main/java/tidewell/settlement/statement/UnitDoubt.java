@@ -56,6 +56,7 @@ final class UnitDoubt {
 
     private long laterMillis;
     private long slowUntilMillis;
+    private int readLateMillis;
 
     UnitDoubt(UnitPower.Sink sink, @Nullable LaterDoubts later) {
         this.later = later;
@@ -74,6 +75,7 @@ final class UnitDoubt {
         settledMillis = endMillis;
         payee = command.payee();
         Counted counted = command.counted();
+        readLateMillis = counted.lateMillis();
         trippedWithNotes = counted.isCutShort() && !counted.isAsLastHeard();
         Energy shown = command.shown();
         undoubtedWattMillis +=
@@ -163,9 +165,9 @@ final class UnitDoubt {
         }
         settle(command.proposedMillis());
         payee = command.payee();
-        possible.add(new Possible(
+        mayHaveGiven(
                 command.setpointWatts(),
-                command.proposedMillis() + Arrivals.LATEST_ARRIVAL_MILLIS + command.holdMillis() + FALL_MILLIS));
+                command.proposedMillis() + Arrivals.LATEST_ARRIVAL_MILLIS + command.holdMillis() + FALL_MILLIS);
     }
 
     /** No record or fall takes up where this record ended, with the unit at about this power. */
@@ -174,8 +176,8 @@ final class UnitDoubt {
         long millis = counted.isAsLastHeard()
                 ? Math.max(0, command.holdMillis() - command.inForceMillis()) + FALL_MILLIS
                 : counted.isCutShort() ? UNNOTED_MILLIS : FALL_MILLIS;
-        possible.add(new Possible(watts, endMillis + Math.min(millis, FALL_MILLIS)));
-        possible.add(new Possible(command.setpointWatts(), endMillis + millis));
+        mayHaveGiven(watts, endMillis + Math.min(millis, FALL_MILLIS));
+        mayHaveGiven(command.setpointWatts(), endMillis + millis);
         if (!counted.isCutShort()) {
             slow.unseen(watts * FALL_MILLIS, endMillis + FALL_MILLIS);
         }
@@ -201,7 +203,12 @@ final class UnitDoubt {
 
     /** A fall from this power was paid as far as it had been noted before a trip. */
     void notedFall(long watts, long fromMillis) {
-        possible.add(new Possible(watts, fromMillis + UNNOTED_MILLIS));
+        mayHaveGiven(watts, fromMillis + UNNOTED_MILLIS);
+    }
+
+    /** Late readings would have shown it for that much longer. */
+    private void mayHaveGiven(long watts, long untilMillis) {
+        possible.add(new Possible(watts, untilMillis + readLateMillis));
     }
 
     /** No record follows soon. */
