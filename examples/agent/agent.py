@@ -685,23 +685,38 @@ class Unit:
         self.layout = pb.Welcome()
         self.slot: int | None = None
         self.admitted_version, self.named_since_connecting = 0, False
+        self.revoked = b""
+        self.follow_revocations()
+
+    def read_certificates(self, context: ssl.SSLContext) -> None:
+        if tls := self.options.tls:
+            context.load_verify_locations(tls / "ca.pem")
+            context.load_cert_chain(tls / "cert.pem", tls / "key.pem")
+            if self.revoked:
+                context.load_verify_locations(tls / "crl.pem")
+                context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+
+    def follow_revocations(self) -> None:
+        """Only a handshake checks a node's certificate, so a new list ends every link."""
+        path = self.options.tls and self.options.tls / "crl.pem"
+        if path and path.exists() and (revoked := path.read_bytes()) != self.revoked:
+            ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(path)  # it may be half copied
+            self.revoked = revoked
+            for link in self.links.values():
+                link.on_message, link.failed = None, True
+                link.disconnect()
 
     def link(self, address: str) -> Link:
         client = Link(client_id=self.client_id, protocol=mqtt.MQTTv5)
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
 
-        def read_certificates() -> None:
-            if tls := self.options.tls:
-                context.load_verify_locations(tls / "ca.pem")
-                context.load_cert_chain(tls / "cert.pem", tls / "key.pem")
-
         def lost(warning: str) -> None:
             warn(warning)
             with going_on("read the certificates again"):  # they may have been renewed
-                read_certificates()
+                self.read_certificates(context)
 
         if self.options.tls:
-            read_certificates()
+            self.read_certificates(context)
             client.tls_set_context(context)
 
         def answered(_client: object, _data: object, _flags: object, code: object, terms: object) -> None:
@@ -770,6 +785,8 @@ class Unit:
                     self.agent.journal.forget(receipt.epoch, receipt.revision)
 
     def keep_links(self, wanted: set[str]) -> None:
+        with going_on("read the list of revoked certificates"):
+            self.follow_revocations()
         for address in self.links.keys() - wanted:
             self.links.pop(address).disconnect()
         for address in wanted - self.links.keys():

@@ -1,5 +1,7 @@
 package tidewell.cli;
 
+import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -24,6 +26,11 @@ import tidewell.web.identity.Role;
 class RenewedCertificateTest extends RealAgents {
     private static final Identity UNIT = new Identity(Role.UNIT, "garage", Set.of());
     private static final int DIALS = 8;
+
+    // Packets of MQTT 5.
+    private static final int CONNECT = 0x10;
+    private static final byte DISCONNECT = (byte) 0xE0;
+    private static final byte[] ACCEPTED = {0x20, 3, 0, 0, 0};
 
     @Test
     void theExampleShowsTheNewOneWithNoRestart() throws Exception {
@@ -65,6 +72,34 @@ class RenewedCertificateTest extends RealAgents {
         try (var server = dialledBy(sunSpecAgent(), authority, files);
                 var link = (SSLSocket) server.accept()) {
             assertThat(link.getSession().isValid()).isTrue();
+        }
+    }
+
+    @Test
+    void theExampleLeavesANodeThatIsRevoked() throws Exception {
+        revokeTheNodeOf(example());
+    }
+
+    @Test
+    void asSunSpecDoes() throws Exception {
+        revokeTheNodeOf(sunSpecAgent());
+    }
+
+    private void revokeTheNodeOf(String[] agent) throws IOException {
+        var authority = Authority.create(folder.resolve("pki"));
+        Path files = authority.issue(UNIT, List.of());
+        try (var server = dialledBy(agent, authority, files)) {
+            try (var link = server.accept()) {
+                link.setSoTimeout(60_000);
+                assertThat(link.getInputStream().read()).isEqualTo(CONNECT);
+                link.getOutputStream().write(ACCEPTED);
+                authority.revoke(Role.NODE, "0", false);
+                Files.write(files.resolve("crl.pem"), Files.readAllBytes(folder.resolve("pki/authority/crl.pem")));
+                assertThat(link.getInputStream().readAllBytes()).as("it hangs up, with no fault as the reason").endsWith(DISCONNECT, (byte) 0);
+            }
+            try (var link = (SSLSocket) server.accept()) {
+                assertThatIOException().isThrownBy(link::startHandshake);
+            }
         }
     }
 

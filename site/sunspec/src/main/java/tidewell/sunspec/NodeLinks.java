@@ -48,6 +48,9 @@ final class NodeLinks {
 
     private static final class Link {
         Mqtt5AsyncClient client;
+        /** As it was dialled. Only a handshake checks the node's certificate. */
+        int revocations;
+
         long redialMillis = Long.MIN_VALUE;
         int backoffMillis = MIN_REDIAL_MILLIS;
 
@@ -69,20 +72,25 @@ final class NodeLinks {
         this.complaints = complaints;
     }
 
-    /** Dials these, as host:port, and hangs up on all others. Call it again and again. */
+    /** Dials these, as host:port, and hangs up on all others. After a revocation it dials all anew. Call it again and again. */
     void keep(Collection<String> wanted, long nowMillis) {
         wanted.forEach(address -> links.computeIfAbsent(address, _ -> new Link(client(address))));
         links.keySet().removeIf(address -> !wanted.contains(address) && isDown(address));
         links.forEach((address, link) -> {
             if (link.client.getState().isConnected()) {
                 link.backoffMillis = MIN_REDIAL_MILLIS;
-                if (!wanted.contains(address)) {
+                if (!wanted.contains(address) || link.revocations != revocations()) {
                     var _ = link.client.disconnect();
                 }
             } else if (isDown(address) && nowMillis >= link.redialMillis) {
                 dial(address, link, nowMillis);
             }
         });
+    }
+
+    /** None is ever taken back. */
+    private int revocations() {
+        return caller.tls() == null ? 0 : caller.tls().distrust().revoked().size();
     }
 
     private boolean isDown(String address) {
@@ -92,6 +100,7 @@ final class NodeLinks {
 
     /** With a new client, since the end of a session also ends the old one's flow of messages. */
     private void dial(String address, Link link, long nowMillis) {
+        link.revocations = revocations();
         link.client = client(address);
         link.redialMillis = nowMillis + ThreadLocalRandom.current().nextInt(link.backoffMillis / 2, link.backoffMillis);
         link.backoffMillis = Math.min(2 * link.backoffMillis, MAX_REDIAL_MILLIS);
