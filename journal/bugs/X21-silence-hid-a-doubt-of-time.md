@@ -16,4 +16,6 @@ Any other row is held to true time. With this change alone the seed still fails.
 
 **Cost.** In a marked second only the empty cells show silence. Pages that are already sealed keep their quality.
 
-**Left.** By reading, not by a run: a target that is filled into a sealed page's gap gets no mark. The world's other checks of time heed no mark, so another seed may fail on a time that is rightly marked.
+A target that was filled into a sealed page's gap had no mark either. It now has (`soIsOneThatIsFilledIntoASealedPage`).
+
+**Left.** The world's other checks of time heed no mark, so another seed may fail on a time that is rightly marked.

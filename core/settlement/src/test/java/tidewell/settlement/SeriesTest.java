@@ -94,6 +94,17 @@ class SeriesTest {
     }
 
     @Test
+    void soIsOneThatIsFilledIntoASealedPage() throws IOException {
+        books.enrol(Books.POOL.toBuilder().setKeepTargetMs(3_600_000).build());
+        books.revise(Books.epoch(1, 0).setTargetW(5_000).setTimeInDoubt(true));
+        settleAt(1_080);
+        books.revise(Books.epoch(2, 1_100_000));
+        books.replicas.sealAll();
+
+        assertThat(at(600)).contains("Z,5,").endsWith(",time_in_doubt");
+    }
+
+    @Test
     void aStepHasMeansAndNoFigureThatOneOfItsSecondsLacks() throws IOException {
         deliver(true);
         assertThat(rows(period(11, 40).with("step", 10)))

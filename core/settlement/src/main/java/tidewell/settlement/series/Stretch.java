@@ -35,7 +35,12 @@ final class Stretch {
 
     void fillGaps(Column column, Stretch other) {
         double[] own = watts(column);
-        Arrays.setAll(own, t -> Double.isNaN(own[t]) ? other.watts(column)[t] : own[t]);
+        for (int t = 0; t < seconds; t++) {
+            if (Double.isNaN(own[t]) && !Double.isNaN(other.watts(column)[t])) {
+                own[t] = other.watts(column)[t];
+                qualities[t] = other.qualities[t] == Quality.TIME_IN_DOUBT ? Quality.TIME_IN_DOUBT : qualities[t];
+            }
+        }
     }
 
     static Stretch of(Page page) {
