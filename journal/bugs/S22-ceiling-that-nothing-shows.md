@@ -16,6 +16,11 @@ Sparing a hybrid that follows its house: a tester of this fix filled its battery
 
 A discharge that stands exactly at the limit is doubted and rested even under a cloud: such a lone unit reached 9 of 23 targets.
 
-**Left.** The 4 s in which a discharge makes a new peak are not doubted, since no rising target could then be proved. One test of that is expected to fail, and one holds the bound.
+**The new peak.** At first the seconds in which a discharge makes a new peak were not doubted. If that peak lay just at the limit and the sun came out, a `met` was false.
+A site with no limit and no more sun has the same readings then, so every discharge is now in doubt until it is below its peak.
+Lowering it as soon as it arrives was tried, and failed: a peak must stand for 1.2 s to be told from a wrong refresh.
+
+That costs a new peak's proof about 3 s. Far from any limit, a lone real agent got 14 `met` of 39 under a sine, where it got 22, and 10 under steps, where it got 16.
+Its bounds went from 15 and 10% either way to 48 and 35%. A steady load is in doubt for about 7 s of 120, or 13 with a late site meter. The worst of 300 runs had 21, so the test of that cost allows 32 where it allowed 9.
 
 **Test.** `FeedInLimitTest`, and the last two of `CurtailedSunTest`.

@@ -19,4 +19,4 @@ So an agent must doubt every charge in the sun, or be told that this does not ha
 
 If that word is untrue, a charge finds out at its next rest, within five minutes, and a discharge within about a minute. `FeedInLimitTest.aLimitThatIsLoweredUnseenIsFoundInTime` holds both.
 
-A discharge needs about 4 s to make a new peak and get below it. If that peak meets the ceiling so nearly that the sun is not seen to fall, and the sun comes out just then, it is found only as those seconds end. To doubt them would leave every rising target unproved. A hybrid that follows its house, and whose battery can take the inverter's whole rating, is taken to store any sun that its discharge hides. A sun of under 2% of the rating counts as none until the next rest.
+A discharge needs about 3 s to make a new peak and get below it. That peak may be the ceiling, so those seconds are in doubt, and a target that keeps rising is not proved. A hybrid that follows its house, and whose battery can take the inverter's whole rating, is taken to store any sun that its discharge hides. A sun of under 2% of the rating counts as none until the next rest.

@@ -23,16 +23,12 @@ final class Headroom {
 
     private boolean below;
     private boolean lowered;
-    private boolean inDoubt;
 
     // When the power last rose, was below its peak, or was asked to fall.
     private long markMillis;
     private double markAcWatts;
     private double markExportWatts;
     private double markBatteryWatts;
-
-    /** When the power was last below its peak. */
-    private double freeSunWatts;
 
     private double doubtWatts;
     private boolean needsARest;
@@ -51,7 +47,7 @@ final class Headroom {
     /** No ceiling could change what it delivers. */
     void free(long nowMillis) {
         forgetPeaks(nowMillis);
-        inDoubt = needsARest = false;
+        needsARest = false;
         doubtWatts = 0;
     }
 
@@ -109,12 +105,7 @@ final class Headroom {
             markExportWatts = exportWatts;
             markBatteryWatts = batteryWatts;
         }
-        double sunWatts = acWatts - batteryWatts;
-        freeSunWatts = below ? sunWatts : freeSunWatts;
-        // A peak may be the ceiling, until the battery has pushed past it.
-        boolean passed = roomWatts < -stepWatts() / 2 && sunWatts < freeSunWatts + Curtailment.NOISE_WATTS;
-        inDoubt = !below && (heldUp || ((inDoubt || wasBelow) && !passed));
-        doubtWatts = inDoubt || (sunFell && !below) ? loadWatts : 0;
+        doubtWatts = below ? 0 : loadWatts;
         needsARest = heldUp && (sunFell || batteryWatts < markBatteryWatts - stepWatts() / 2);
     }
 
