@@ -685,23 +685,22 @@ class Unit:
         self.layout = pb.Welcome()
         self.slot: int | None = None
         self.admitted_version, self.named_since_connecting = 0, False
-        self.revoked = b""
-        self.follow_revocations()
+        self.trust: list[bytes] = []
 
     def read_certificates(self, context: ssl.SSLContext) -> None:
         if tls := self.options.tls:
             context.load_verify_locations(tls / "ca.pem")
             context.load_cert_chain(tls / "cert.pem", tls / "key.pem")
-            if self.revoked:
+            if (tls / "crl.pem").exists():
                 context.load_verify_locations(tls / "crl.pem")
                 context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
 
-    def follow_revocations(self) -> None:
-        """Only a handshake checks a node's certificate, so a new list ends every link."""
-        path = self.options.tls and self.options.tls / "crl.pem"
-        if path and path.exists() and (revoked := path.read_bytes()) != self.revoked:
-            ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(path)  # it may be half copied
-            self.revoked = revoked
+    def follow_trust(self) -> None:
+        """Only a handshake checks a node's certificate, so a new authority or list ends every link."""
+        paths = [self.options.tls / name for name in ("ca.pem", "crl.pem")] if self.options.tls else []
+        if (trust := [path.read_bytes() for path in paths if path.exists()]) != self.trust:
+            self.read_certificates(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))  # they may be half copied
+            self.trust = trust
             for link in self.links.values():
                 link.on_message, link.failed = None, True
                 link.disconnect()
@@ -785,13 +784,11 @@ class Unit:
                     self.agent.journal.forget(receipt.epoch, receipt.revision)
 
     def keep_links(self, wanted: set[str]) -> None:
-        with going_on("read the list of revoked certificates"):
-            self.follow_revocations()
+        with going_on("read the certificates again"):
+            self.follow_trust()
         for address in self.links.keys() - wanted:
             self.links.pop(address).disconnect()
-        for address in wanted - self.links.keys():
-            self.links[address] = self.link(address)
-        for address in [address for address, link in self.links.items() if link.failed]:
+        for address in wanted - {address for address, link in self.links.items() if not link.failed}:
             with going_on("read the certificates again"):
                 self.links[address] = self.link(address)
 
@@ -887,6 +884,7 @@ def main() -> None:
         parser.error(f"{options.pool!r} is no pool's name")
     battery = Trippable(options.limit_w, options.trip) if options.trip else Battery(options.limit_w)
     unit = Unit(Agent(battery, options.journal, options.command_gap_ms, options.pool), options)
+    unit.follow_trust()
     for journal in unit.agent.journal.owed():
         threading.Thread(target=hand_in, args=(journal, options), daemon=True).start()
     # A signal only raises a flag, since an exception could part a write to the inverter from its record.
