@@ -48,6 +48,23 @@ class RetentionChangeTest {
     }
 
     @Test
+    void norWaitsForTheStubsBeforeIt() throws IOException {
+        var replicas = new Replicas(root, NothingIsLostTest.SHORT, Duration.ofMinutes(10));
+        new FlakyPool(replicas, 3, 1).run(1_000);
+        long first = 1;
+        while (replicas.folder(0).open(first).isStub()) {
+            first++;
+        }
+        assertThat(first).isGreaterThan(10);
+
+        replicas.retention = Duration.ofMinutes(2);
+        replicas.restart(0);
+        replicas.pass(5_000);
+
+        assertThat(replicas.folder(0).open(first).isStub()).isTrue();
+    }
+
+    @Test
     void rowsThatAnyPeerStillHasAreFetched() throws IOException {
         var replicas = new Replicas(root, NothingIsLostTest.SHORT);
         new FlakyPool(replicas, 3, 1).run(50);

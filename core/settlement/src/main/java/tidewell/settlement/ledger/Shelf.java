@@ -201,20 +201,23 @@ final class Shelf {
 
     /** Reads one segment through, now and then, so that damage is mended while the other copies are good. */
     void scrub() throws IOException {
-        if (clock.nowMillis() < nextScrubMillis || head.number() == 0) {
-            return;
+        for (int read = 0; read < MAX_LINKS_PER_TRACE && clock.nowMillis() >= nextScrubMillis && head.number() > 0; read++) {
+            long number = scrubbed + 1;
+            // To pass over one that is not traced yet would let retention take a newer segment before it.
+            if (!wanted.isEmpty() && index.get(number).isEmpty()) {
+                return;
+            }
+            scrubbed = number % head.number();
+            nextScrubMillis = clock.nowMillis() + (scrubbed == 0 ? SCRUB_REST_MILLIS : SCRUB_GAP_MILLIS);
+            // After a restart, years of stubs would keep retention from a full disk for days.
+            if (inspect(number) && scrubbed > 0) {
+                nextScrubMillis = clock.nowMillis();
+            }
         }
-        long number = scrubbed + 1;
-        // To pass over one that is not traced yet would let retention take a newer segment before it.
-        if (!wanted.isEmpty() && index.get(number).isEmpty()) {
-            return;
-        }
-        scrubbed = number % head.number();
-        nextScrubMillis = clock.nowMillis() + (scrubbed == 0 ? SCRUB_REST_MILLIS : SCRUB_GAP_MILLIS);
-        inspect(number);
     }
 
-    void inspect(long number) throws IOException {
+    /** Says whether it was a stub already, and rightly so. */
+    boolean inspect(long number) throws IOException {
         Optional<Link> link = index.get(number);
         if (link.isEmpty()) {
             if (wanted.isEmpty() && number <= head.number()) {
@@ -222,7 +225,7 @@ final class Shelf {
                 Files.deleteIfExists(indexFile(folder));
                 wanted.put(head.number(), head.hash());
             }
-            return;
+            return false;
         }
         try {
             SegmentFile file = folder.open(number);
@@ -233,10 +236,12 @@ final class Shelf {
             } else if (lacksRowsEarly(file) && sought == null) {
                 sought = link.get();
             }
+            return file.isStub() && !lacksRowsEarly(file);
         } catch (DamageException damage) {
             if (wanted.put(number, link.get().hash()) == null) {
                 LOG.warn("pool {}: {}; fetching it from a peer", head.pool(), damage.getMessage());
             }
+            return false;
         }
     }
 
