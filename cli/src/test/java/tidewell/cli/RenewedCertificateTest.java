@@ -1,11 +1,11 @@
 package tidewell.cli;
 
-import java.nio.file.Files;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
@@ -95,7 +95,9 @@ class RenewedCertificateTest extends RealAgents {
                 link.getOutputStream().write(ACCEPTED);
                 authority.revoke(Role.NODE, "0", false);
                 Files.write(files.resolve("crl.pem"), Files.readAllBytes(folder.resolve("pki/authority/crl.pem")));
-                assertThat(link.getInputStream().readAllBytes()).as("it hangs up, with no fault as the reason").endsWith(DISCONNECT, (byte) 0);
+                assertThat(link.getInputStream().readAllBytes())
+                        .as("it hangs up, with no fault as the reason")
+                        .endsWith(DISCONNECT, (byte) 0);
             }
             try (var link = (SSLSocket) server.accept()) {
                 assertThatIOException().isThrownBy(link::startHandshake);

@@ -75,7 +75,7 @@ public record Counted(
                                 | (record.getCutShort() ? CUT_SHORT : 0)
                                 | (record.hasDoubtJ() ? STATES_DOUBT : 0)
                                 | (record.getAsLastHeard() ? AS_LAST_HEARD : 0)
- | LATE * Math.round((float) record.getLateMs() / MILLIS_OF_LATE),
+                                | LATE * Math.round((float) record.getLateMs() / MILLIS_OF_LATE),
                         (int) record.getStartClockMs(),
                         record.getUpJ(),
                         record.getDownJ(),

@@ -118,7 +118,7 @@ public final class RecordRow extends Row {
                     .setBridged(getBridged())
                     .setCutShort(getCutShort())
                     .setAsLastHeard(getAsLastHeard())
-.setLateMs(getLateMs());
+                    .setLateMs(getLateMs());
             record.setCounters(hasDoubtJ() ? counters.setDoubtJ(getDoubtJ()) : counters);
         }
         return record.build();

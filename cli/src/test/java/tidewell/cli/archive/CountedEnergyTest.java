@@ -1,7 +1,5 @@
 package tidewell.cli.archive;
 
-import java.util.stream.IntStream;
-import tidewell.scenario.SimUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -16,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +23,7 @@ import tidewell.cli.archive.ArchiveFigures.Stated;
 import tidewell.cli.archive.VirtualPool.Truth;
 import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
+import tidewell.scenario.SimUnit;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.testkit.ExpectedToFail;
@@ -197,12 +197,30 @@ class CountedEnergyTest {
 
     private void expectBoundedWithAThirdLate(String keys) throws IOException {
         Scenario prompt = scenario(keys);
-        List<SimUnit> late = scenario(keys + ", columns: {sim_counter_lag_ms: 2000}").fleet();
-        List<SimUnit> mixed = IntStream.range(0, late.size()).mapToObj(i -> (i % 3 == 0 ? late : prompt.fleet()).get(i)).toList();
+        List<SimUnit> late =
+                scenario(keys + ", columns: {sim_counter_lag_ms: 2000}").fleet();
+        List<SimUnit> mixed = IntStream.range(0, late.size())
+                .mapToObj(i -> (i % 3 == 0 ? late : prompt.fleet()).get(i))
+                .toList();
 
         expectBounded(
-                new Scenario(prompt.name(), prompt.seed(), prompt.durationSeconds(), prompt.nodes(), prompt.replicas(), prompt.pools(), mixed, prompt.targets(), prompt.events(),
-                prompt.sites(), prompt.deadlinesMillis(), prompt.shards(), prompt.limits(), prompt.splits()), pool -> pool, 0.15);
+                new Scenario(
+                        prompt.name(),
+                        prompt.seed(),
+                        prompt.durationSeconds(),
+                        prompt.nodes(),
+                        prompt.replicas(),
+                        prompt.pools(),
+                        mixed,
+                        prompt.targets(),
+                        prompt.events(),
+                        prompt.sites(),
+                        prompt.deadlinesMillis(),
+                        prompt.shards(),
+                        prompt.limits(),
+                        prompt.splits()),
+                pool -> pool,
+                0.15);
     }
 
     private record Run(VirtualPool pool, Stated stated, List<Unit> units) {}

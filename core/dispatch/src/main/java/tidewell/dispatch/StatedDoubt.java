@@ -1,7 +1,7 @@
 package tidewell.dispatch;
 
-import tidewell.protocol.Commanding;
 import java.util.OptionalLong;
+import tidewell.protocol.Commanding;
 import tidewell.protocol.Counted;
 import tidewell.protocol.MeterError;
 import tidewell.protocol.RecordRow;

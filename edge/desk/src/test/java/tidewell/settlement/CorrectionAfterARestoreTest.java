@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.protocol.Counted;
 import tidewell.protocol.Pools;
 import tidewell.protocol.ReportRow;
@@ -167,13 +169,28 @@ class CorrectionAfterARestoreTest {
     void norOneWhoseTradesRetentionHasTaken() throws IOException {
         Books books = restingOverTheDay(2, 50_000);
         issue(books);
+
+        assertThat(issuePastRetention(books)).contains("stands");
+    }
+
+    /** 0.6.0 wrote a zero where it did not know. */
+    @ParameterizedTest
+    @CsvSource({"0, correction-1", "50000, stands"})
+    void unlessAnOlderIssueStatedNone(long watts, String outcome) throws IOException {
+        Books books = restingOverTheDay(2, watts);
+        issue(books);
+        Path issued = root.resolve("out/p01/2027-01-15_UTC/statement/statement.csv");
+        Files.writeString(issued, Files.readString(issued).replace("unmatched_", "older_"));
+
+        assertThat(issuePastRetention(books)).contains(outcome);
+    }
+
+    private String issuePastRetention(Books books) throws IOException {
         books.replicas.folder(2).cutToStub(books.replicas.view(2).link(1));
         books.replicas.folder(2).cutToStub(books.replicas.view(2).link(2));
         Path archive = books.replicas.folder(2).path().getParent();
-
-        assertThat(Desk.offline("statement", "--day=2027-01-15", "--archive=" + archive, "--out", root.resolve("out"))
-                        .text())
-                .contains("stands");
+        return Desk.offline("statement", "--day=2027-01-15", "--archive=" + archive, "--out", root.resolve("out"))
+                .text();
     }
 
     @Test

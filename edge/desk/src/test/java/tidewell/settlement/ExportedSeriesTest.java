@@ -1,8 +1,5 @@
 package tidewell.settlement;
 
-import tidewell.settlement.query.Selection;
-import tidewell.settlement.export.Edition;
-import tidewell.settlement.series.SeriesEvidence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -16,11 +13,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.log.Second;
+import tidewell.settlement.export.Edition;
 import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.query.LogRecord;
 import tidewell.settlement.query.PoolRecord;
+import tidewell.settlement.query.Selection;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentFolder;
+import tidewell.settlement.series.SeriesEvidence;
 import tidewell.settlement.series.Settling;
 
 /** A pool works for some seconds of each hour from 08:00 on, and each page is sealed an hour after its rows. */

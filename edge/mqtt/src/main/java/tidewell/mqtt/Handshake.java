@@ -20,7 +20,8 @@ final class Handshake extends SimpleChannelInboundHandler<MqttMessage> {
     private static final int CONNECT_WITHIN_SECONDS = 10;
     private static final int MAX_KEEP_ALIVE_SECONDS = 60;
     private static final Terms.Refusal NO_UNITS = new Terms.Refusal(
-            MqttConnectReturnCode.CONNECTION_REFUSED_NOT_AUTHORIZED_5, "use a maker's or a unit's identity that is neither revoked nor expired");
+            MqttConnectReturnCode.CONNECTION_REFUSED_NOT_AUTHORIZED_5,
+            "use a maker's or a unit's identity that is neither revoked nor expired");
 
     private final Server server;
     private final Packets packets;

@@ -39,7 +39,9 @@ final class EnergyTally {
         private long untilMillis = Long.MIN_VALUE;
 
         double watts(long changedMillis, long nowMillis) {
-            return nowMillis < Math.clamp(changedMillis + FADING_MILLIS, untilMillis, untilMillis + FADING_MILLIS) ? watts : 0;
+            return nowMillis < Math.clamp(changedMillis + FADING_MILLIS, untilMillis, untilMillis + FADING_MILLIS)
+                    ? watts
+                    : 0;
         }
 
         void add(double replacedWatts, long changedMillis, long nowMillis) {
@@ -254,7 +256,8 @@ final class EnergyTally {
     /** A late counter has yet to show what was given while no reading came. */
     private double mostCorrectionJoules(long nowMillis) {
         double lateWatts = nowMillis < unreadUntilMillis ? steeredSpanWatts : LateCounter.BLUR_SHARE * ratedSpanWatts;
-        return AGREEMENT * Math.abs(readJoules) + (late.isLate() ? lateWatts * (double) (nowMillis - movedMillis) / 1_000 : 0);
+        return AGREEMENT * Math.abs(readJoules)
+                + (late.isLate() ? lateWatts * (double) (nowMillis - movedMillis) / 1_000 : 0);
     }
 
     /** Its energy is then right, and at the wrong time. */

@@ -151,7 +151,9 @@ class FeedInLimitTest {
             assertThat(trueWatts).isCloseTo(watts, within(50));
             doubtedSeconds += bench.report.getDoubtW() < 120 ? 0 : 1;
         }
-        assertThat(doubtedSeconds).as("its peak is made anew up to four times, and again each time that the house then draws less").isLessThanOrEqualTo(8 * 4);
+        assertThat(doubtedSeconds)
+                .as("its peak is made anew up to four times, and again each time that the house then draws less")
+                .isLessThanOrEqualTo(8 * 4);
     }
 
     /** No reading under load differs from those under a limit that has stayed. */

@@ -201,7 +201,9 @@ final class Shelf {
 
     /** Reads one segment through, now and then, so that damage is mended while the other copies are good. */
     void scrub() throws IOException {
-        for (int read = 0; read < MAX_LINKS_PER_TRACE && clock.nowMillis() >= nextScrubMillis && head.number() > 0; read++) {
+        for (int read = 0;
+                read < MAX_LINKS_PER_TRACE && clock.nowMillis() >= nextScrubMillis && head.number() > 0;
+                read++) {
             long number = scrubbed + 1;
             // To pass over one that is not traced yet would let retention take a newer segment before it.
             if (!wanted.isEmpty() && index.get(number).isEmpty()) {

@@ -10,7 +10,6 @@ import java.time.ZoneId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import tidewell.input.InputException;
 import tidewell.settlement.Document;
@@ -81,7 +80,7 @@ record Issues(Path folder) {
 
     /** An issue of 0.5.0 or before has only counts, which can hide a loss. So only its own chain corrects it. */
     private static boolean hasAllOf(Path issued, Path fresh, long asOf, Tables tables) throws IOException {
-        if (!unknownSchedule(issued).containsAll(unknownSchedule(fresh))) {
+        if (emptiesASchedule(issued, fresh)) {
             return false;
         }
         var grounds = new IssuedGrounds(issued);
@@ -94,15 +93,27 @@ record Issues(Path folder) {
                 || (basis <= asOf && canBeMadeAgain(issued.resolve(owners), basis, fresh.resolve("again.csv"), tables));
     }
 
-    /** The quarter-hours whose trades retention may have taken. */
-    private static Set<String> unknownSchedule(Path issue) throws IOException {
+    /** Retention may have taken a quarter-hour's trades. */
+    private static boolean emptiesASchedule(Path issued, Path fresh) throws IOException {
         var quarters = new HashSet<String>();
-        IssuedRow.forEachIn(issue.resolve(Document.STATEMENT.path()), row -> {
+        IssuedRow.forEachIn(fresh.resolve(Document.STATEMENT.path()), row -> {
             if (row.isUnknown("scheduled_up_kwh")) {
                 quarters.add(row.quarter());
             }
         });
-        return quarters;
+        IssuedRow.forEachIn(issued.resolve(Document.STATEMENT.path()), row -> {
+            if (row.isUnknown("scheduled_up_kwh") || mayHaveZeroForUnknown(row)) {
+                quarters.remove(row.quarter());
+            }
+        });
+        return !quarters.isEmpty();
+    }
+
+    /** So it was until 0.6.0, whose statements are known by their columns. */
+    private static boolean mayHaveZeroForUnknown(IssuedRow row) {
+        return !row.header().contains("unmatched_up_kwh")
+                && row.figure("scheduled_up_kwh").signum() == 0
+                && row.figure("scheduled_down_kwh").signum() == 0;
     }
 
     /** If so, the chain that it was issued from has only grown. */
