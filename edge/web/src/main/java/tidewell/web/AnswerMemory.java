@@ -25,7 +25,7 @@ final class AnswerMemory implements AutoCloseable {
     }
 
     /** One that was not expected cannot wait for room, since it would hold its memory all the same. */
-    void built(long bytes) throws InterruptedException {
+    void built(long bytes) {
         if (place != null) {
             place.settle(bytes);
         } else if (bytes > SMALL_BYTES) {

@@ -39,6 +39,11 @@ interface Connection extends Places.Tenant {
     /** From now on, what it writes waits behind no other kind of request. */
     default void putAhead() throws IOException {}
 
+    /** The client has closed its side at least. It may still be waiting for its answer. */
+    default boolean hasHungUp() {
+        return false;
+    }
+
     long ageMillis();
 
     long millisSince(Arrival arrival) throws IOException;

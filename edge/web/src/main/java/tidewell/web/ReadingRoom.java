@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import tidewell.web.ClientHeap.Kind;
 import tidewell.web.identity.Identity;
 
@@ -25,11 +26,14 @@ public final class ReadingRoom {
     private final long maxBytes;
     private final Duration patience;
     private final List<Place> places = new ArrayList<>();
+    /** In the order of their coming. */
+    private final List<Place> waiting = new ArrayList<>();
 
     /** One query's part. */
     public final class Place implements AutoCloseable {
         private final Identity reader;
         private long bytes;
+        private long wantedBytes;
 
         private Place(Identity reader) {
             this.reader = reader;
@@ -37,11 +41,31 @@ public final class ReadingRoom {
 
         /** Waits until the query fits. */
         public void reserve(long wantedBytes) throws InterruptedException {
-            reserve(wantedBytes, patience);
+            reserve(wantedBytes, () -> false);
         }
 
-        void reserveNow(long wantedBytes) throws InterruptedException {
-            reserve(wantedBytes, Duration.ZERO);
+        /** The same, unless its client hangs up. One that tries again and again would keep all behind it waiting. */
+        public void reserve(long wantedBytes, BooleanSupplier hungUp) throws InterruptedException {
+            synchronized (ReadingRoom.this) {
+                this.wantedBytes = wantedBytes;
+                waiting.add(this);
+                try {
+                    awaitTurn(hungUp);
+                } finally {
+                    waiting.remove(this);
+                    ReadingRoom.this.notifyAll();
+                }
+                settle(wantedBytes);
+            }
+        }
+
+        void reserveNow(long wantedBytes) {
+            synchronized (ReadingRoom.this) {
+                if (!fits(reader, wantedBytes)) {
+                    throw full();
+                }
+                settle(wantedBytes);
+            }
         }
 
         /** What it really holds takes the place of the estimate. */
@@ -53,19 +77,23 @@ public final class ReadingRoom {
             }
         }
 
-        private void reserve(long wantedBytes, Duration longestWait) throws InterruptedException {
-            long giveUpNanos = System.nanoTime() + longestWait.toNanos();
-            synchronized (ReadingRoom.this) {
-                while (!fits(reader, wantedBytes)) {
-                    long leftNanos = giveUpNanos - System.nanoTime();
-                    if (leftNanos <= 0) {
-                        throw HttpException.unavailable(
-                                "this node's memory for queries is in use: try again, or ask another node");
-                    }
-                    TimeUnit.NANOSECONDS.timedWait(ReadingRoom.this, Math.min(leftNanos, LOOK_AGAIN_NANOS));
+        private void awaitTurn(BooleanSupplier hungUp) throws InterruptedException {
+            long giveUpNanos = System.nanoTime() + patience.toNanos();
+            while (!isNext()) {
+                long leftNanos = giveUpNanos - System.nanoTime();
+                if (leftNanos <= 0 || hungUp.getAsBoolean()) {
+                    throw full();
                 }
-                settle(wantedBytes);
+                TimeUnit.NANOSECONDS.timedWait(ReadingRoom.this, Math.min(leftNanos, LOOK_AGAIN_NANOS));
             }
+        }
+
+        /** It passes only another identity's that does not fit. */
+        private boolean isNext() {
+            return fits(reader, wantedBytes)
+                    && waiting.subList(0, waiting.indexOf(this)).stream()
+                            .noneMatch(earlier ->
+                                    earlier.reader.equals(reader) || fits(earlier.reader, earlier.wantedBytes));
         }
 
         @Override
@@ -94,6 +122,10 @@ public final class ReadingRoom {
         }
         places.add(new Place(reader));
         return places.getLast();
+    }
+
+    private static HttpException full() {
+        return HttpException.unavailable("this node's memory for queries is in use: try again, or ask another node");
     }
 
     private boolean fits(Identity reader, long wantedBytes) {

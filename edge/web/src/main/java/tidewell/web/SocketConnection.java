@@ -194,6 +194,11 @@ final class SocketConnection extends SimpleChannelInboundHandler<HttpObject> imp
     }
 
     @Override
+    public boolean hasHungUp() {
+        return unread.contains(new End());
+    }
+
+    @Override
     public long ageMillis() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedNanos);
     }

@@ -1,13 +1,22 @@
 package tidewell.web;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import tidewell.web.identity.Identity;
 import tidewell.web.identity.Role;
 
@@ -50,6 +59,66 @@ class ReadingRoomTest {
         assertThat(fill(viewer(2), 2_000)).isEmpty();
         first.getFirst().close();
         assertThat(fill(viewer(2), 2_000)).hasSize(1);
+    }
+
+    @Test
+    @Timeout(30)
+    void aQueryThatWaitsIsNotPassedByLaterOnesOfItsIdentity() throws InterruptedException {
+        var patient = new ReadingRoom(1_000, Duration.ofMinutes(1));
+        var open = patient.enter(viewer(0));
+        open.reserve(100);
+        var admitted = new CopyOnWriteArrayList<Long>();
+        var queries = new ArrayList<Thread>();
+        for (long bytes : List.of(900L, 100L, 101L)) {
+            Thread query = Thread.ofPlatform()
+                    .start(() -> assertDoesNotThrow(() -> {
+                        try (var place = patient.enter(viewer(0))) {
+                            place.reserve(bytes);
+                            admitted.add(bytes);
+                        }
+                    }));
+            queries.add(query);
+            while (query.isAlive() && query.getState() != Thread.State.TIMED_WAITING) {
+                Thread.sleep(1);
+            }
+        }
+
+        open.close();
+        for (Thread query : queries) {
+            query.join();
+        }
+
+        assertThat(admitted).hasSize(3).startsWith(900L);
+    }
+
+    @Test
+    @Timeout(30)
+    void oneWhoseClientHangsUpWaitsNoLonger() throws Exception {
+        var patient = new ReadingRoom(1_000, Duration.ofHours(1));
+        var came = new CountDownLatch(1);
+        var left = new CountDownLatch(1);
+        var router = new Router();
+        router.get("/query", Access.READ, request -> {
+            try (var place = patient.enter(viewer(0))) {
+                came.countDown();
+                place.reserve(900, request::hasHungUp);
+                return Response.json("read");
+            } finally {
+                left.countDown();
+            }
+        });
+        try (var open = patient.enter(viewer(0));
+                var server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
+                        .serve(router)) {
+            open.reserve(900);
+            try (var client = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+                client.getOutputStream().write("GET /query HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(US_ASCII));
+                came.await();
+                assertThat(left.getCount()).isOne();
+            }
+
+            assertThat(left.await(20, TimeUnit.SECONDS)).isTrue();
+        }
     }
 
     @Test

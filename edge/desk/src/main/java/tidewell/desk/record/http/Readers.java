@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import tidewell.settlement.Document;
 import tidewell.settlement.ledger.LedgerView;
@@ -75,9 +76,10 @@ final class Readers {
     }
 
     /** {@code bytes} is the memory that the answer needs. */
-    void run(Identity reader, long bytes, OutputStream client, Answer answer) throws IOException, InterruptedException {
+    void run(Identity reader, BooleanSupplier hungUp, long bytes, OutputStream client, Answer answer)
+            throws IOException, InterruptedException {
         try (var place = room.enter(reader)) {
-            place.reserve(bytes);
+            place.reserve(bytes, hungUp);
             enter(turns);
             try {
                 var out = new BufferedOutputStream(betweenTurns(client, pace.begin()), BYTES_PER_TURN);

@@ -130,6 +130,7 @@ public final class SettlementRoutes {
                     contentType,
                     client -> readers.run(
                             request.identity(),
+                            request::hasHungUp,
                             bytes,
                             client,
                             out -> Readers.read(LedgerCalls.view(ledger), view -> {

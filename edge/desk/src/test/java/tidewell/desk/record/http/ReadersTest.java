@@ -37,7 +37,7 @@ class ReadersTest {
         var threads = Executors.newVirtualThreadPerTaskExecutor();
         for (int i = 0; i < stalled; i++) {
             var _ = threads.submit(() -> {
-                readers.run(Identity.LOCAL, 1 << 20, client, out -> out.write(new byte[1 << 20]));
+                readers.run(Identity.LOCAL, () -> false, 1 << 20, client, out -> out.write(new byte[1 << 20]));
                 return null;
             });
         }
