@@ -1,11 +1,15 @@
-# I74: A pool is at rest by the clock, whatever its power (open)
+# I74: A pool was at rest by the clock, whatever its power
 
 Found by: a tester of clients' histories.
 
 **Showed.** After a stop, the alarm ended while stuck inverters still reported 60 kW. With no fault, very slow units gave 70 kW after a ramp, with no warning.
 
-**Cause.** `PowerVerdict.isAtRest` asks only whether the time to wind down is over. It then judges nothing.
+**Cause.** `PowerVerdict.isAtRest` asks only whether the time to wind down is over. Nothing was judged after that.
 
-**Not yet tried.** Go on judging while readings show power outside the band.
+**Fix.** A pool at rest owes no proof, but `Unrest` goes on holding its readings and unread loads against the band around zero. It has an alarm, and an `unconfirmed` in each deadline, while they are outside.
 
-**Test.** `ControlRoomTest.aStoppedPoolWhoseUnitsGoOnKeepsItsAlarm`, expected to fail.
+**Wrong guesses.** The plain band would do. But idle units' draw would then hold every such pool in alarm, so it is left out. And sound real pools ended their wind-down with an alarm for a tail of 0.7% of what was sold, so up to 3% has 30 s to die away.
+
+**Cost.** A pool at rest is surveyed about once a second. A unit that is stuck charging at under a tenth of its nameplate passes for a draw.
+
+**Tests.** `ControlRoomTest.aStoppedPoolWhoseUnitsGoOnKeepsItsAlarm`, `WatchedAtRestTest`.

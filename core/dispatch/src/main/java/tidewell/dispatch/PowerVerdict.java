@@ -13,8 +13,8 @@ import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
 
 /**
- * Whether power keeps to the corridor, until the pool is at rest. No deadline passes without a proof of that or a
- * warning. While the estimate is off track there is an alarm: at once, and again in each deadline.
+ * Whether power keeps to the corridor. Until the pool is at rest, no deadline passes without a proof of that or a
+ * warning. While the estimate is off track there is an alarm, at rest too: at once, and again in each deadline.
  */
 final class PowerVerdict {
     /** Each proof may take back the last, so none can wait long. */
@@ -77,18 +77,18 @@ final class PowerVerdict {
         if (atRest || (wasAtRest && target.isFollowed(nowMillis))) {
             givenUntilMillis = nowMillis + deadlineMillis;
         }
+        lookMillis = atRest == wasAtRest ? lookMillis : nowMillis;
         wasAtRest = atRest;
-        if (atRest) {
-            onTrack = true;
-            restoration.end();
-            return;
-        }
         // However starved a replica is, it says no more than two things in a deadline.
         long leadMillis = Math.min(sitting.leadMillis() + (onTrack ? 0 : HEAD_START_MILLIS), deadlineMillis / 2);
         if (nowMillis < lookMillis && nowMillis + leadMillis < assuredUntilMillis()) {
             return;
         }
         lookMillis = nowMillis + LOOK_EVERY_MILLIS;
+        if (atRest) {
+            judgeRest(nowMillis, leadMillis);
+            return;
+        }
         Outlook own = look(sitting);
         Optional<Unfollowed> cut = unfollowed(nowMillis);
         cutMillis = cut.isPresent() ? nowMillis + LOOK_EVERY_MILLIS : cutMillis;
@@ -109,6 +109,14 @@ final class PowerVerdict {
                 && restoration.isOwedByProof(provedMillis, deadlineMillis, nowMillis)) {
             restored(state.last().getEpoch(), provedMillis);
         }
+    }
+
+    /** A pool that has never had an epoch has no notice to give. */
+    private void judgeRest(long nowMillis, long leadMillis) {
+        Optional<Outlook> unrest = state.last().getEpoch() == 0 ? Optional.empty() : parts.planner().unrest(nowMillis);
+        dark = false;
+        onTrack = unrest.isEmpty();
+        unrest.ifPresentOrElse(outlook -> alarm(outlook, nowMillis, leadMillis), restoration::end);
     }
 
     /** It is told unless as much has been said within a deadline. */

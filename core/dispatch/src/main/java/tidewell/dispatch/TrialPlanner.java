@@ -328,6 +328,11 @@ final class TrialPlanner implements Planner {
     }
 
     @Override
+    public Optional<Outlook> unrest(long nowMillis) {
+        return pool.unrest(nowMillis);
+    }
+
+    @Override
     public Standing standing(long nowMillis) {
         return pool.standing(nowMillis);
     }

@@ -102,7 +102,6 @@ class ControlRoomTest {
     }
 
     @Test
-    @ExpectedToFail("I74")
     void aStoppedPoolWhoseUnitsGoOnKeepsItsAlarm() {
         bench.answer(0, 1, 60_000);
         give(order(Order.Kind.STOP));

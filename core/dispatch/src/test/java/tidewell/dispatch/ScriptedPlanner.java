@@ -160,6 +160,11 @@ final class ScriptedPlanner implements Planner {
     }
 
     @Override
+    public Optional<Outlook> unrest(long nowMillis) {
+        return Optional.ofNullable(lapse).filter(Outlook.Unconfirmed.class::isInstance);
+    }
+
+    @Override
     public Standing standing(long nowMillis) {
         boolean inside = lapse == null || (halfway && nowMillis < dueMillis + Bench.POOL.getDeadlineMs());
         return new Standing(

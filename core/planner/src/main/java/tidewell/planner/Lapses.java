@@ -6,7 +6,7 @@ import tidewell.planner.control.Targets;
 /** Judges the pool's power against the corridor, however old its target is. */
 final class Lapses {
     /** The estimate must be off for this long. A correction takes nearly as long to show. */
-    private static final int OFF_MILLIS = 1_500;
+    static final int OFF_MILLIS = 1_500;
 
     /** Units that report seldom are missed late. So a pool that is dark waits no longer than this after the first were. */
     private static final int DARK_MILLIS = 1_300;

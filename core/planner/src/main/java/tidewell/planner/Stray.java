@@ -3,13 +3,15 @@ package tidewell.planner;
 /**
  * How much more some units may give than is believed of them, and how much more they may take: by readings that were set
  * aside, and by loads whose end nothing has shown. Both are positive.
+ *
+ * @param drawWatts what idle units are known to draw. It is positive too, and the forecast has it
  */
-public record Stray(long upWatts, long downWatts) {
-    public static final Stray NONE = new Stray(0, 0);
+public record Stray(long upWatts, long downWatts, long drawWatts) {
+    public static final Stray NONE = new Stray(0, 0, 0);
 
     static final String CAUSE = "units with missing or unexplained readings may give power that was not asked for";
 
     public Stray plus(Stray other) {
-        return new Stray(upWatts + other.upWatts, downWatts + other.downWatts);
+        return new Stray(upWatts + other.upWatts, downWatts + other.downWatts, drawWatts + other.drawWatts);
     }
 }

@@ -28,6 +28,7 @@ public final class Aggregates {
                 .setDoubtW(aggregate.doubtWatts())
                 .setStrayUpW(aggregate.stray().upWatts())
                 .setStrayDownW(aggregate.stray().downWatts())
+                .setDrawW(aggregate.stray().drawWatts())
                 .setWantedFenceMs(aggregate.wantedFenceMillis());
         sums.setProofFromMs(proof.startMillis()).setProofReadMs(proof.readMillis());
         for (float value : proof.toFloats()) {
@@ -77,7 +78,7 @@ public final class Aggregates {
     }
 
     static Stray strayIn(Sums sums) {
-        return new Stray(sums.getStrayUpW(), sums.getStrayDownW());
+        return new Stray(sums.getStrayUpW(), sums.getStrayDownW(), sums.getDrawW());
     }
 
     private static Aggregate.Side read(Sums.Side side) {

@@ -277,6 +277,11 @@ public final class Understudy implements Planner {
     }
 
     @Override
+    public Optional<Outlook> unrest(long nowMillis) {
+        return planner().unrest(nowMillis);
+    }
+
+    @Override
     public Standing standing(long nowMillis) {
         return planner().standing(nowMillis);
     }

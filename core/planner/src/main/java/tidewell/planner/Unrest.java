@@ -1,0 +1,45 @@
+package tidewell.planner;
+
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.Pools;
+import java.util.Optional;
+
+/**
+ * Judges a pool that has wound down. Nothing is asked of it, so it owes no proof. But power that its units still give, or
+ * may give, is as unasked as ever. What idle units draw is not, since none is loaded to make up for that.
+ */
+final class Unrest {
+    /** The last of slow units' power takes so long to die away, and needs no person. */
+    private static final int TAIL_MILLIS = 30_000;
+
+    private static final long STILL = Long.MAX_VALUE;
+
+    private long offSinceMillis = STILL;
+    private long seenMillis = Long.MIN_VALUE;
+
+    /** @param woundDownMillis when this planner last judged a pool that was not at rest */
+    Optional<Outlook> outlook(PoolSettings pool, long nowMillis, long woundDownMillis, Aggregate sums) {
+        double bandWatts = Pools.bandWatts(pool, 0);
+        double tailWatts = woundDownMillis > nowMillis - TAIL_MILLIS ? Pools.bandWatts(pool, pool.getSoldW()) : 0;
+        Stray stray = sums.stray();
+        // Counters are read only under a command, and would show a draw a second time.
+        double readWatts = (double) Aggregate.at(sums.forecastWatts(), 0);
+        double watts = Math.abs(readWatts) > tailWatts ? readWatts : 0;
+        double givenWatts = beyondDraw(watts, stray);
+        double worstWatts = Sizes.larger(
+                beyondDraw(watts + stray.upWatts(), stray), beyondDraw(watts - stray.downWatts(), stray));
+        // Power that is off as the rest begins has had its time.
+        long sinceMillis = seenMillis < nowMillis - Lapses.OFF_MILLIS ? nowMillis - Lapses.OFF_MILLIS : nowMillis;
+        offSinceMillis = Math.abs(worstWatts) > bandWatts ? Math.min(offSinceMillis, sinceMillis) : STILL;
+        seenMillis = nowMillis;
+        if (offSinceMillis > nowMillis - Lapses.OFF_MILLIS) {
+            return Optional.empty();
+        }
+        String cause = Math.abs(givenWatts) > bandWatts ? "the pool has wound down, and its units go on" : Stray.CAUSE;
+        return Optional.of(new Outlook.Unconfirmed(Size.unbounded(-Math.round(worstWatts)), cause, false));
+    }
+
+    private static double beyondDraw(double watts, Stray stray) {
+        return watts - Math.clamp(watts, (double) -stray.drawWatts(), 0);
+    }
+}
