@@ -1,5 +1,7 @@
 package tidewell.planner.estimate;
 
+import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -64,5 +66,21 @@ class MakerTest {
 
         assertThat(seesQuiet(withinMillis, BEAT_MILLIS, Integer.MAX_VALUE)).isTrue();
         assertThat(maker.isCloudDown()).isFalse();
+    }
+
+    @Test
+    void oneWhoseUnitsReportTogetherIsNotQuietAfterAnEarlyRound() {
+        var links = Stream.generate(() -> new UnitLink(new CommandDelays())).limit(40).toList();
+        for (int round = 0; round < 20; round++) {
+            long millis = round * 2_000L + round % 2 * 50;
+            for (UnitLink link : links) {
+                var report = Report.newBuilder().setBootId(7).setClockMs(millis).setPeriodMs(2_000);
+                link.heard(ReportRow.of(report.build()), millis / 1e3);
+                maker.unitHeard(link);
+            }
+            maker.judge(millis / 1e3 + 1.5);
+
+            assertThat(maker.isQuiet()).as("round %d", round).isFalse();
+        }
     }
 }
