@@ -30,7 +30,7 @@ final class Acceptance {
     private static final int ROUND_TRIPS = 2;
 
     /** More than the targets that the settings allow within one deadline. */
-    private static final int MAX_OPEN = 2_048;
+    static final int MAX_OPEN = 2_048;
 
     private record Waiting(Attempt attempt, Answer.Accepted answer) {}
 

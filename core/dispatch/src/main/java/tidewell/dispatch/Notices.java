@@ -1,5 +1,8 @@
 package tidewell.dispatch;
 
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -30,6 +33,7 @@ final class Notices {
     private final TargetInForce target;
     private final Outlet outlet;
     private final Episode episode;
+    private final NavigableMap<Long, Long> splitGapWattsByEpoch = new TreeMap<>();
     private final Deque<Timed> lately = new ArrayDeque<>();
     // When the operator last had a warning, an unconfirmed that is an alarm, and a short, about a target that was in
     // force about then.
@@ -90,11 +94,21 @@ final class Notices {
         return draft(epoch, Notice.Kind.UNCONFIRMED, gapWatts, UNALLOCATED).setAwaitingMeters(true);
     }
 
-    /** The same for a gap in the shards' splits, which any replica may find. Without the estimate, it marks none during an alarm. */
+    /** Any replica may find a gap in the shards' splits. Only a judge knows whether to mark its notice, so one that is needed is left to it. */
     void tellOfSplits(long epoch, long gapWatts) {
-        tell(numbered(unallocated(epoch, gapWatts)
-                        .setAwaitingMeters(episode.open().isEmpty()))
-                .build());
+        boolean calm = episode.open().isEmpty();
+        if (calm && !outlet.hasClosed(epoch)) {
+            splitGapWattsByEpoch.put(epoch, gapWatts);
+            if (splitGapWattsByEpoch.size() > Acceptance.MAX_OPEN) {
+                splitGapWattsByEpoch.pollFirstEntry();
+            }
+        } else {
+            tell(numbered(unallocated(epoch, gapWatts).setAwaitingMeters(calm)).build());
+        }
+    }
+
+    Optional<Long> splitGapWatts(long epoch) {
+        return Optional.ofNullable(splitGapWattsByEpoch.get(epoch));
     }
 
     /** For a notice that is not its target's verdict. */

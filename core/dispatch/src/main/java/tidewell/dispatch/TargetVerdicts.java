@@ -23,6 +23,7 @@ final class TargetVerdicts {
     private static final class Progress {
         boolean called;
         boolean onTrack;
+        boolean gapWaits;
     }
 
     private final Parts parts;
@@ -139,11 +140,13 @@ final class TargetVerdicts {
         Allocation first = target.first;
         long epoch = target.epoch();
         boolean alarm = !isOnTrack(outlook) && (progress.called || !(outlook instanceof Outlook.Open));
-        long gapWatts = Aim.of(first).watts() - first.getAllocatedW();
+        long gapWatts = notices.splitGapWatts(epoch).orElse(Aim.of(first).watts() - first.getAllocatedW());
         if (!alarm
+                && (!progress.gapWaits || isOnTrack(outlook) || !power.isOnTrack())
                 && !outlet.hasSpokenOf(epoch)
                 && Math.abs(gapWatts) >= first.getPhase().getBandW()) {
-            tellOfGap(target, gapWatts, power.own(sitting));
+            progress.gapWaits = true;
+            tellOfGap(target, gapWatts, outlook, power.own(sitting));
         }
         if (outlook instanceof Outlook.Met) {
             notices.raise(Notices.withSeqOf(
@@ -156,11 +159,11 @@ final class TargetVerdicts {
         }
     }
 
-    /** In a pool that is off track the setpoints may not be followed, so its own lack counts if that is more. */
-    private void tellOfGap(Open target, long gapWatts, Outlook pool) {
-        if (isOnTrack(pool)) {
+    /** In a pool that is off track the setpoints may not be followed, so its own lack counts if that is more. A target that is not on track yet has its notice once it is, or at its last call. */
+    private void tellOfGap(Open target, long gapWatts, Outlook own, Outlook pool) {
+        if (isOnTrack(pool) && isOnTrack(own)) {
             notices.raise(notices.unallocated(target.epoch(), gapWatts));
-        } else {
+        } else if (!isOnTrack(pool)) {
             long lackWatts = notices.warning(target.first, pool).getWatts();
             warn(
                     target,
@@ -174,7 +177,7 @@ final class TargetVerdicts {
         Optional<Unfollowed> cut = Unfollowed.of(target.newest);
         Optional<Outlook> whole = own instanceof Outlook.Shortfall
                 ? Optional.of(cut.map(part -> part.with(own)).orElse(own))
-                : cut.orElse(new Unfollowed(0, "the target was cut at first", false))
+                : cut.orElse(new Unfollowed(0, "the target was cut at first", false, false))
                         .withDoubt(own, target.first.getPhase().getBandW())
                         .filter(_ -> mayDoubt(target));
         whole.ifPresent(lack -> notices.raise(warning(target, lack).setRepeat(Repeats.FINAL)));

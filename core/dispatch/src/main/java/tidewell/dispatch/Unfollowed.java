@@ -12,8 +12,9 @@ import tidewell.protocol.log.PoolSettings;
  * The part of a target that the pool itself gives up. The planner knows only the rest, so it cannot judge the whole.
  *
  * @param sure it is too large for power to be on the target all the same
+ * @param shrinks the award grows in time for the pool to follow more
  */
-record Unfollowed(long watts, String cause, boolean sure) {
+record Unfollowed(long watts, String cause, boolean sure, boolean shrinks) {
     static final String AGE_UNKNOWN =
             "after a restart the target's age is unknown, so it is not followed: send a new one";
 
@@ -22,7 +23,7 @@ record Unfollowed(long watts, String cause, boolean sure) {
 
     static Unfollowed of(Allocation revision, long watts, String cause) {
         return new Unfollowed(
-                watts, cause, Math.abs(watts) > SURE_BANDS * revision.getPhase().getBandW());
+                watts, cause, Math.abs(watts) > SURE_BANDS * revision.getPhase().getBandW(), false);
     }
 
     /** Of a target that still stands. */
@@ -41,7 +42,7 @@ record Unfollowed(long watts, String cause, boolean sure) {
         boolean grows = revision.getBeyondAwardW() != 0
                 && awardedWatts(pool, revision, byMicros)
                         > Math.abs(revision.getPhase().getFollowedW());
-        return of(revision).map(cut -> new Unfollowed(cut.watts, cut.cause, cut.sure && !grows));
+        return of(revision).map(cut -> new Unfollowed(cut.watts, cut.cause, cut.sure && !grows, grows));
     }
 
     private static long awardedWatts(PoolSettings pool, Allocation revision, long wallMicros) {
@@ -60,7 +61,7 @@ record Unfollowed(long watts, String cause, boolean sure) {
         // Power that is beyond the award is nearer to the target than the cut says, and may be on it.
         return Long.signum(lack.watts()) == -Long.signum(watts)
                 ? new Outlook.Unconfirmed(added(lack), cause + ", and " + ownCause, false)
-                : new Outlook.Shortfall(sure ? added(lack) : lack, cause + ", and " + ownCause);
+                : new Outlook.Shortfall(shrinks ? lack : added(lack), cause + ", and " + ownCause);
     }
 
     /** A doubt about the part that is followed is news only if it adds over a band to this. */

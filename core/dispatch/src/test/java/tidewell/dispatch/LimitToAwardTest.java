@@ -117,7 +117,7 @@ class LimitToAwardTest {
 
     /** Power is inside the corridor throughout, since that reaches back to the target before. */
     @ParameterizedTest
-    @CsvSource({"40400, 30000", "50000, 40000"})
+    @CsvSource({"40400, 30400", "50000, 40000"})
     void aMissOfThePartThatIsFollowedIsToldByTheDeadline(long targetWatts, long toldWatts) {
         Bench bench = awarded(true);
         bench.nodes.forEach(node -> node.planner.outlookByEpoch.put(1L, new Outlook.Shortfall(30_000, "derated")));

@@ -11,7 +11,17 @@ class UnallocatedTargetTest {
 
     @Test
     void inASoundPoolItIsWhatTheyLeaveOut() {
-        assertThat(wattsToldOfTheNextTarget()).isEqualTo(5_000);
+        assertThat(wattsToldOfTheNextTarget(ScriptedPlanner.ON_TRACK)).isEqualTo(5_000);
+    }
+
+    @Test
+    void aTargetThatIsNeverOnTrackGetsNoMarkBeforeItsAlarm() {
+        bench.node(0).planner.outlook = new Outlook.Open();
+        bench.node(0).planner.heldWatts = 5_000;
+        bench.answer(0, 1, 50_000);
+        bench.run(3_800);
+
+        assertThat(bench.heard).isNotEmpty().noneMatch(notice -> notice.getAwaitingMeters());
     }
 
     @Test
@@ -21,12 +31,12 @@ class UnallocatedTargetTest {
         bench.run(2_000);
         bench.node(0).planner.lapse = bench.node(0).planner.outlook;
 
-        assertThat(wattsToldOfTheNextTarget()).isEqualTo(20_000);
+        assertThat(wattsToldOfTheNextTarget(new Outlook.Open())).isEqualTo(20_000);
     }
 
-    private long wattsToldOfTheNextTarget() {
+    private long wattsToldOfTheNextTarget(Outlook own) {
         bench.heard.clear();
-        bench.node(0).planner.outlook = new Outlook.Open();
+        bench.node(0).planner.outlook = own;
         bench.node(0).planner.heldWatts = 5_000;
         bench.answer(0, 2, 50_000);
         bench.run(200);

@@ -24,13 +24,13 @@ class LongDeadlineTest {
                 .run();
     }
 
-    /** That the setpoints of a jump do not sum is told at once, and is no verdict. */
+    /** That the setpoints of a jump do not sum is no verdict. */
     private static List<Hearing.Told> warningsOfReachedTargets(Hearing run) {
         return run.told.stream()
                 .filter(told -> told.isWarning()
                         && run.score().verdicts().get(told.target()).reached())
                 .filter(told ->
-                        told.is(Notice.Kind.SHORT) || told.atMillis() > run.pool.dueMillis(told.target()) + 1_000)
+                        told.is(Notice.Kind.SHORT) || !told.notice().getCause().contains("do not sum"))
                 .toList();
     }
 

@@ -323,9 +323,10 @@ final class ShardView {
 
     /** What is left of a shard that is lost. */
     Aggregate runningDown(long nowMillis) {
-        long heldWatts = runDownWatts(nowMillis);
+        // The run-down also has what silent units were told in case they hear, and what failed ones do not give.
+        long heldWatts = placeable(runDownWatts(nowMillis));
         List<Long> forecast = LongStream.range(0, sums.getForecastWCount())
-                .mapToObj(step -> runDownWatts(nowMillis + step * Aggregate.FORECAST_STEP_MILLIS))
+                .mapToObj(step -> placeable(runDownWatts(nowMillis + step * Aggregate.FORECAST_STEP_MILLIS)))
                 .toList();
         return new Aggregate(
                 new Aggregate.Side(
