@@ -48,7 +48,7 @@ final class Judge {
         this.open = open;
         this.breaks = breaks;
         open.takeOver();
-        power = new PowerVerdict(parts, open, schedule, watchdog.owedByMillis());
+        power = new PowerVerdict(parts, open, schedule, watchdog.owedByASuccessorMillis());
         verdicts = new TargetVerdicts(parts, open, power, watchdog.wordMillis());
     }
 

@@ -1,11 +1,11 @@
 package tidewell.dispatch;
 
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import tidewell.dispatch.notices.Episode;
 import tidewell.dispatch.notices.Outlet;

@@ -113,10 +113,23 @@ final class PowerVerdict {
 
     /** A pool that has never had an epoch has no notice to give. */
     private void judgeRest(long nowMillis, long leadMillis) {
-        Optional<Outlook> unrest = state.last().getEpoch() == 0 ? Optional.empty() : parts.planner().unrest(nowMillis);
+        Optional<Outlook> unrest = state.last().getEpoch() == 0
+                ? Optional.empty()
+                : parts.planner().unrest(nowMillis);
         dark = false;
         onTrack = unrest.isEmpty();
-        unrest.ifPresentOrElse(outlook -> alarm(outlook, nowMillis, leadMillis), restoration::end);
+        unrest.ifPresentOrElse(outlook -> alarm(outlook, nowMillis, leadMillis), this::endWarnings);
+    }
+
+    /** An epoch that was carried on has no verdict to come, so a notice of it that awaits meters has its last word here. */
+    private void endWarnings() {
+        restoration
+                .markedSince(Long.MIN_VALUE)
+                .map(Notice::getEpoch)
+                .filter(epoch -> !open.has(epoch) && !notices.outlet().hasFinished(epoch))
+                .ifPresent(epoch -> notices.raise(notices.draft(
+                        epoch, Notice.Kind.UNPROVED, 0, "the pool is at rest, and no more readings are awaited")));
+        restoration.end();
     }
 
     /** It is told unless as much has been said within a deadline. */
@@ -205,7 +218,10 @@ final class PowerVerdict {
         // Once nothing is asked, power can be astray, but no target can be short.
         boolean asked = !target.hasRunOut(sitting.nowMillis()) || last.getScheduledW() != 0;
         dark &= asked;
-        Outlook own = ofTheCommitted(standing);
+        boolean owed = sitting.nowMillis() + sitting.leadMillis()
+                >= Math.max(
+                        assuredUntilMillis(), provedMillis + state.settings().getDeadlineMs());
+        Outlook own = ofTheCommitted(owed && dark ? standing.owed() : standing);
         return !asked && own instanceof Outlook.Shortfall lack
                 ? new Outlook.Unconfirmed(lack.size(), lack.cause(), false)
                 : sitting.temper(own);

@@ -6,6 +6,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.dispatch.notices.Repeats;
 import tidewell.planner.Outlook;
 import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.log.Notice;
@@ -69,5 +70,24 @@ class AMarkIsNoVerdictTest {
         bench.run(millis - MARKED_MILLIS);
         bench.node(0).paused = bench.node(1).paused = true;
         bench.run(IN_TIME_MILLIS - millis);
+    }
+
+    @Test
+    void aCoordinatorThatIsElectedAgainJustAfterItsRestartPutsOffNoWarning() {
+        var lacking = new Bench();
+        lacking.answer(0, 1, 50_000);
+        lacking.run(4_500);
+        lacking.node(0).planner.lapse = new Outlook.Shortfall(20_000, "derated");
+        lacking.node(0).planner.revisionsDue = 1;
+        lacking.run(3_000);
+        assertThat(lacking.heard).anyMatch(NoticeKinds::isAlarm);
+
+        lacking.restart(0).followLog();
+        lacking.node(0).planner.lapse = ScriptedPlanner.ON_TRACK;
+        lacking.elect(0);
+        lacking.heard.clear();
+        lacking.run(1_500);
+
+        assertThat(lacking.heard).anyMatch(notice -> !notice.getReplayed() && !Repeats.isVerdict(notice));
     }
 }

@@ -239,7 +239,7 @@ final class Bench {
             }
         }
 
-        private void followLog() {
+        void followLog() {
             for (; !paused && !cutOff && !logHeldUp && appended < entries.size(); appended++) {
                 replica.appended(
                         entries.get(appended).term(), entries.get(appended).bytes());

@@ -15,7 +15,6 @@ import tidewell.protocol.log.Order;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
-import tidewell.testkit.ExpectedToFail;
 
 /** The control room's orders override the operator, until the pool is given back. */
 class ControlRoomTest {
@@ -317,5 +316,17 @@ class ControlRoomTest {
         }
 
         assertThat(bench.allocations()).isEmpty();
+    }
+
+    @Test
+    void aNoticeThatAwaitsTheMetersOfAWindDownHasALastWord() {
+        bench.answer(0, 1, 60_000);
+        give(order(Order.Kind.STOP));
+        bench.nodes.forEach(node -> node.planner.lapse = ScriptedPlanner.ON_TRACK);
+        bench.run(60_000);
+
+        assertThat(bench.heard).anyMatch(notice -> notice.getEpoch() == 2 && notice.getAwaitingMeters());
+        assertThat(bench.heard.getLast())
+                .matches(last -> last.getEpoch() == 2 && last.getKind() == Notice.Kind.UNPROVED);
     }
 }

@@ -161,7 +161,7 @@ final class ScriptedPlanner implements Planner {
 
     @Override
     public Optional<Outlook> unrest(long nowMillis) {
-        return Optional.ofNullable(lapse).filter(Outlook.Unconfirmed.class::isInstance);
+        return Optional.ofNullable(lapse).filter(own -> own instanceof Outlook.Unconfirmed doubt && !doubt.onTrack());
     }
 
     @Override

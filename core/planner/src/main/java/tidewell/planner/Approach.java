@@ -72,6 +72,9 @@ final class Approach {
     final long dueMillis;
     final long deadlineMillis;
 
+    /** {@link Hindsight} has spoken of it. */
+    boolean witnessed;
+
     private final long hindsightEndMillis;
     private final Path withSilent = new Path();
     private final Path withoutSilent = new Path();
@@ -100,7 +103,7 @@ final class Approach {
     }
 
     void see(long nowMillis, Estimate estimate) {
-        doubtWatts = Math.max(estimate.doubtWatts(), LEAST_DOUBT_BANDS * target.bandWatts);
+        doubtWatts = doubtOf(estimate.doubtWatts());
         leanWatts = estimate.leanWatts();
         stray = nowMillis < deadlineMillis || !wasSeenThroughout() ? estimate.stray() : stray;
         if (nowMillis < hindsightEndMillis || !wasSeenThroughout()) {
@@ -125,6 +128,15 @@ final class Approach {
         Proof.Extremes watts = proof.counted(dueMillis, wasSeenThroughout() ? hindsightEndMillis : deadlineMillis);
         var range = Range.of(watts.lowWatts(), watts.highWatts(), earlyDoubtWatts);
         counted = proof.reachesBackTo(dueMillis) && !range.isEmpty() ? range : counted.with(range);
+    }
+
+    double doubtOf(double estimatesWatts) {
+        return Math.max(estimatesWatts, LEAST_DOUBT_BANDS * target.bandWatts);
+    }
+
+    /** Whether an estimate for this time can reach the target. */
+    boolean counts(long atMillis) {
+        return atMillis >= dueMillis && atMillis <= deadlineMillis + BEHIND_MILLIS;
     }
 
     boolean wasSeenThroughout() {
@@ -155,13 +167,6 @@ final class Approach {
         return Sizes.larger(
                 gapWatts(range.less((double) stray.downWatts())).orElseThrow(),
                 gapWatts(range.less((double) -stray.upWatts())).orElseThrow());
-    }
-
-    /** How far power stays from it by the counters' hindsight. It is 0 if that is not known. */
-    double countedGapWatts(long nowMillis, Proof proof) {
-        boolean covered =
-                proof.reachesBackTo(dueMillis) && (nowMillis < deadlineMillis || proof.endMillis() >= deadlineMillis);
-        return covered ? gapWatts(hindsight(proof)).orElse(0) : 0;
     }
 
     /** From where it ends, it goes on by what is left of the forecast's move. */

@@ -63,24 +63,29 @@ final class Lapses {
 
     Standing standing(long nowMillis, Proof proof, Estimate estimate, Supply supply) {
         long insideMillis = corridor.insideMillis(proof);
+        boolean off = offSinceMillis <= nowMillis - OFF_MILLIS;
+        Outlook outlook = off
+                ? offTrack(nowMillis, proof, estimate, supply, insideMillis)
+                : onTrack(nowMillis, proof, estimate, supply);
         return new Standing(
                 insideMillis,
-                outlook(nowMillis, proof, estimate, supply, insideMillis),
+                outlook,
                 offSinceMillis != ON_TRACK,
-                isDark(supply));
+                isDark(supply),
+                isDark(supply) && !off ? offTrack(nowMillis, proof, estimate, supply, insideMillis) : outlook);
     }
 
-    private Outlook outlook(long nowMillis, Proof proof, Estimate estimate, Supply supply, long insideMillis) {
+    private Outlook onTrack(long nowMillis, Proof proof, Estimate estimate, Supply supply) {
+        Size size = Sizes.now(supply.target().watts - estimate.watts()[0], nowMillis, proof, supply);
+        return wasCountedOutside(nowMillis, proof, estimate, supply.target())
+                ? new Outlook.Unconfirmed(size, "by the energy counters, the pool has not kept to its target", false)
+                : new Outlook.Unconfirmed(size, Verdicts.ON_TRACK, true);
+    }
+
+    private Outlook offTrack(long nowMillis, Proof proof, Estimate estimate, Supply supply, long insideMillis) {
         Targets.Target target = supply.target();
         double watts = estimate.watts()[0];
         double missingWatts = target.watts - watts;
-        if (offSinceMillis > nowMillis - OFF_MILLIS) {
-            Size size = Sizes.now(missingWatts, nowMillis, proof, supply);
-            return wasCountedOutside(nowMillis, proof, estimate, target)
-                    ? new Outlook.Unconfirmed(
-                            size, "by the energy counters, the pool has not kept to its target", false)
-                    : new Outlook.Unconfirmed(size, Verdicts.ON_TRACK, true);
-        }
         int wayBack = corridor.wayBack(watts, nowMillis - RULED_OUT_MILLIS);
         if (supply.isBeyondRated()
                 || (wayBack == supply.sign() && supply.isBeyondAll())

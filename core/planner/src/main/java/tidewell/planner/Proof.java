@@ -222,6 +222,13 @@ public final class Proof {
         return new Extremes(highWatts, lowWatts);
     }
 
+    /** It is not finite if it is not known. */
+    double countedAt(long millis) {
+        return millis < startMillis || millis > endMillis()
+                ? Double.NaN
+                : at(countedWatts, (double) (millis - startMillis) / TICK_MILLIS);
+    }
+
     /** How high and low the counted power was within a span. Low is above high if that is not known. */
     Extremes counted(long fromMillis, long toMillis) {
         int first = Math.clamp(Math.ceilDiv(fromMillis - startMillis, TICK_MILLIS), 0, ticks());

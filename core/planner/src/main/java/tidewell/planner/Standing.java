@@ -8,12 +8,22 @@ package tidewell.planner;
  * @param otherwise what to tell, should that be too long ago. Unless it is on track, it is told at once
  * @param astray the estimate is off at this moment, whatever older readings prove
  * @param dark the units that answer could give under half of the aim in force, and what they lack is over a band
+ * @param ifOwed what to tell if a notice cannot wait. A pool that has only just gone dark is then not on track
  */
-public record Standing(long insideMillis, Outlook otherwise, boolean astray, boolean dark) {
+public record Standing(long insideMillis, Outlook otherwise, boolean astray, boolean dark, Outlook ifOwed) {
     public static final long NEVER = Long.MIN_VALUE;
 
     /** Of a pool that is not dark. */
     public Standing(long insideMillis, Outlook otherwise, boolean astray) {
         this(insideMillis, otherwise, astray, false);
+    }
+
+    public Standing(long insideMillis, Outlook otherwise, boolean astray, boolean dark) {
+        this(insideMillis, otherwise, astray, dark, otherwise);
+    }
+
+    /** For when a notice cannot wait. */
+    public Standing owed() {
+        return new Standing(insideMillis, ifOwed, astray, dark);
     }
 }

@@ -1,8 +1,8 @@
 package tidewell.planner;
 
-import tidewell.protocol.log.PoolSettings;
-import tidewell.protocol.Pools;
 import java.util.Optional;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.PoolSettings;
 
 /**
  * Judges a pool that has wound down. Nothing is asked of it, so it owes no proof. But power that its units still give, or
@@ -26,8 +26,8 @@ final class Unrest {
         double readWatts = (double) Aggregate.at(sums.forecastWatts(), 0);
         double watts = Math.abs(readWatts) > tailWatts ? readWatts : 0;
         double givenWatts = beyondDraw(watts, stray);
-        double worstWatts = Sizes.larger(
-                beyondDraw(watts + stray.upWatts(), stray), beyondDraw(watts - stray.downWatts(), stray));
+        double worstWatts =
+                Sizes.larger(beyondDraw(watts + stray.upWatts(), stray), beyondDraw(watts - stray.downWatts(), stray));
         // Power that is off as the rest begins has had its time.
         long sinceMillis = seenMillis < nowMillis - Lapses.OFF_MILLIS ? nowMillis - Lapses.OFF_MILLIS : nowMillis;
         offSinceMillis = Math.abs(worstWatts) > bandWatts ? Math.min(offSinceMillis, sinceMillis) : STILL;

@@ -6,7 +6,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Planner;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** When a standing target gets a notice that only awaits meters, which is no alarm. */
@@ -67,9 +66,10 @@ class MarkedNoticeTest {
                         && !told.notice().getAwaitingMeters());
     }
 
-    @Test
-    void unitsThatAreSteeredUnheardAreNotExpectedToKeepToIt() {
-        Hearing run = standing("seed: 1, events: [{at_s: 24.15, do: trip}]", 4_000);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+    void unitsThatAreSteeredUnheardAreNotExpectedToKeepToIt(int seed) {
+        Hearing run = standing("seed: " + seed + ", events: [{at_s: 24.15, do: trip}]", 4_000);
         run.trial.runPastTheLastTarget(45_000);
 
         assertThat(run.told)
@@ -79,7 +79,6 @@ class MarkedNoticeTest {
     }
 
     @Test
-    @ExpectedToFail("N77")
     void aTargetFarBeyondAllShardsGetsNone() {
         Hearing run = Hearing.of(
                         "seed: 261, units: 120, duration_s: 40, hardware: real, shards: 3",

@@ -18,8 +18,8 @@ class UnalarmedMissTest {
         return run.recording.alarms(run.score());
     }
 
-    private static AlarmScore ofSmallPools() {
-        return IntStream.rangeClosed(1, 50)
+    private static AlarmScore ofSmallPools(int seeds) {
+        return IntStream.rangeClosed(1, seeds)
                 .parallel()
                 .mapToObj(seed -> ofASignalThatJumps(40, seed))
                 .reduce(AlarmScore.NONE, AlarmScore::plus);
@@ -27,16 +27,16 @@ class UnalarmedMissTest {
 
     @Test
     void nearlyAlwaysInASmallRealPoolAndNotByWarningOfEverything() {
-        AlarmScore score = ofSmallPools();
+        AlarmScore score = ofSmallPools(50);
 
         assertThat(score.unalarmedMisses()).as("%s", score).isLessThanOrEqualTo(score.plainMisses() * 3 / 100);
         assertThat(score.falseAlarms()).as("%s", score).isLessThanOrEqualTo(score.soundTargets() * 8 / 100);
     }
 
+    /** The share in 50 seeds moves by a point with any change of steering. */
     @Test
-    @ExpectedToFail("P62")
     void itsFalseAlarmsStayUnderSixPercent() {
-        AlarmScore score = ofSmallPools();
+        AlarmScore score = ofSmallPools(250);
 
         assertThat(score.falseAlarms()).as("%s", score).isLessThanOrEqualTo(score.soundTargets() * 6 / 100);
     }

@@ -1,11 +1,11 @@
 package tidewell.lab;
 
-import tidewell.testkit.ManySeeds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.testkit.ManySeeds;
 
 /** The operator falls silent after 40 s, and the pool has wound down by 100 s. */
 class WatchedAtRestTest {
@@ -62,7 +62,9 @@ class WatchedAtRestTest {
                 "events: [{at_s: 30, do: trip, units: {maker: m1}}]"
             })
     void aPoolWhoseUnitsHaveStoppedHasNone(String keys) {
-        ManySeeds.upTo(10).allPass(seed -> assertThat(run("seed: " + seed + ", " + keys).told)
-                .noneMatch(told -> told.notice().getCause().contains("wound down") || told.atMillis() > 100_000));
+        ManySeeds.upTo(10)
+                .allPass(seed -> assertThat(run("seed: " + seed + ", " + keys).told)
+                        .noneMatch(
+                                told -> told.notice().getCause().contains("wound down") || told.atMillis() > 100_000));
     }
 }

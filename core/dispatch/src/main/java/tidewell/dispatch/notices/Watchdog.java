@@ -252,7 +252,12 @@ public final class Watchdog {
         return Math.max(Math.max(idleMillis, unalarmedUntilMillis()), markedMillis + deadlineMillis);
     }
 
-    /** When a new coordinator owes word of the power. It has the grace too. */
+    /** When a new coordinator owes word of the power. It has no time to look for one: its word would put off the other nodes' timers. */
+    public synchronized long owedByASuccessorMillis() {
+        return graceMillis == startedMillis + LOOKING_MILLIS ? powerAssuredUntilMillis() : owedByMillis();
+    }
+
+    /** When this node owes word of the power. It has the grace too. */
     public synchronized long owedByMillis() {
         return Math.max(graceMillis, powerAssuredUntilMillis());
     }

@@ -1,10 +1,10 @@
 package tidewell.planner.estimate;
 
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.protocol.ReportRow;
@@ -70,9 +70,11 @@ class MakerTest {
 
     @Test
     void oneWhoseUnitsReportTogetherIsNotQuietAfterAnEarlyRound() {
-        var links = Stream.generate(() -> new UnitLink(new CommandDelays())).limit(40).toList();
+        var links = Stream.generate(() -> new UnitLink(new CommandDelays()))
+                .limit(40)
+                .toList();
         for (int round = 0; round < 20; round++) {
-            long millis = round * 2_000L + round % 2 * 50;
+            long millis = round * 2_000L + round % 2 * 50L;
             for (UnitLink link : links) {
                 var report = Report.newBuilder().setBootId(7).setClockMs(millis).setPeriodMs(2_000);
                 link.heard(ReportRow.of(report.build()), millis / 1e3);

@@ -1,8 +1,8 @@
 package tidewell.verification.pool;
 
-import java.util.function.IntPredicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Notice;
@@ -11,7 +11,8 @@ import tidewell.testkit.ManySeeds;
 
 /** A shortfall that lasts is told again with what lacks then. */
 class StandingShortfallTest {
-    private static final PoolSettings KEEPING = Scene.POOL.toBuilder().setKeepTargetMs(3_600_000).build();
+    private static final PoolSettings KEEPING =
+            Scene.POOL.toBuilder().setKeepTargetMs(3_600_000).build();
 
     private static void assertSizesThroughTheLossOfAShard(int shards, long watts, IntPredicate trips) {
         ManySeeds.upTo(30).allPass(seed -> {
