@@ -66,4 +66,13 @@ Three real nodes on four cores, with no units. Each pool had 998 awards and 998 
 | 26, with 47 shards each | 1.3 MB | 13 s | whole |
 | 1,300 | 39 MB | 31 s | It ended with "try again" while a build shared the cores. On a new cluster with the cores free it took 38 s. |
 
-Not run: 2,000,000 slots in a pool, a table of 400 MiB, and 1,000 nodes.
+With 1,300 pools on three cores beside twelve busy loops, two restores of two ended with 2, since the catalog lost its leader while the logs started. Run again without the loops, one restored 182 pools in two minutes with no failure, and was then stopped for time. Nothing was changed for that.
+
+One real node on three shared cores, with a table of 2,000,000 rows and 399 MiB. It was loaded in 32 to 40 s, and one more slot was refused.
+
+| units in service | heap | what followed |
+| --- | --- | --- |
+| all, in 47 shards | 8 GB | A target was accepted. A listing and a backup then failed, and said so: the node had used up its heap, and leading them all takes about 10 GB. |
+| 40,000, in one log | 9 GB | `backup` ran out of its own 2.5 GB. It now decodes slots one by one, and took 43 s in 2 GB. The restore took 30 s, and gave the same listing. |
+
+1,000 nodes were run only as catalogs in virtual time, with 1,000 pools and a leader that loses its disk: `ThousandNodesTest`.

@@ -86,10 +86,10 @@ On a46c8286, 6 of 3,039 seeds of the node world failed, from 100001 on. So did 3
 | check | seed | what showed | what is known |
 | --- | --- | --- | --- |
 | `RECORDED` | 100276 | A record of 2,179 ms got its receipt, and its row has 1,529 ms. | As a lost majority came back, reports of the unit's boot before came two minutes late. They passed for a reboot, so the open record stood in for the closed one. A boot that is under an older command now shows no loss, and the wait runs from when the record's boot was last heard (`OpenRecordsTest`). A straggler with no open record, after 15 s of silence, still passes for a reboot, but the closed record [then replaces the open one](M21-a-receipt-by-a-mark.md). |
-| `FENCED` | 101923 | Units applied commands whose shard token was lower than one handled before. | Every disk of that shard was lost 0.3 s after its first command, which seems to be before the catalog had noted that it has a record (`LogMarks`). It began anew, with token 2 after 4, and nothing said that a record was lost. No earlier leader was alive: every node had lost power 34 s before. |
-| `BACKED_UP` | 100719 | The restore of a lost pool with shards failed for five minutes, on every node. | A node could not tell whether a log's record was complete. A drain had been taken back 7 s before the loss. |
+| `FENCED` | 101923 | Units applied commands whose shard token was lower than one handled before. | Since traced: [L22](L22-lost-before-it-was-noted.md). |
+| `BACKED_UP` | 100719 | The restore of a lost pool with shards failed for five minutes, on every node. | Since traced: [L26](L26-lost-in-a-move.md). |
 | `DURABLE` | 101612 | An accepted target was not in a restored record. | Since traced: [X12](X12-known-faults-of-the-log.md). |
-| `FLEET` | 102725 | A confirmed award of 27 kW down was listed as 0. | Nothing more. |
+| `FLEET` | 102725 | A confirmed award of 27 kW down was listed as 0. | Since traced: [L20](L20-wrong-clock-at-a-start.md). |
 | `PAID` | 103001 | A statement failed the check of its bounds. | True upward energy was 0.01 Wh over its high bound, of 96 Wh. |
 | `RECOVERS` | market 244, 2634, 3065 | A marked notice seemed to be the last word on a sound pool. | The check's fault. Meters were late, and each target ended as `unproved` after 30 s, which the check does not read. |
 | `TRUE_NOTICES` | market 3096 | A repeated `short` stated 149 kW, where at least 189 lacked. | Seven units had tripped, and one of two shards was out of reach. |
