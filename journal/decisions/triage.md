@@ -15,7 +15,7 @@ The lateness of ticks alone would not do: large pools at half their processor ti
 A pool that is set aside is treated as one whose reports were missed. Its units count as silent, no `short` is said of them, and its open targets end as `unproved`.
 
 With 60 real pools and 0.21 cores for each node, 28% of the asked power came, where 13% did without it. Fewer targets were accepted, 21% for 29%, but they were followed. That is one run each, on a busy machine.
-The first 12 s of an overload still bring almost nothing.
+The first 12 s of an overload still bring almost nothing. Since [P90](../bugs/P90-served-pools-waited-in-line.md), the pools that are served also go first on the threads.
 
 ## What went wrong on the way
 

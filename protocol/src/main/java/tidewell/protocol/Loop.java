@@ -21,7 +21,10 @@ public interface Loop extends Executor {
         schedule(task, delayMillis);
     }
 
-    /** The same, with no delay of its own. */
+    /** While it gives way, all of its work is routine. */
+    default void giveWay(boolean givesWay) {}
+
+    /** As {@link #scheduleRoutine}, with no delay of its own. */
     default void executeRoutine(Runnable task) {
         execute(task);
     }

@@ -24,6 +24,10 @@ final class Ticks {
     private long activeMillis;
     private boolean resting;
     private boolean sparse;
+    private boolean setAside;
+    /** Such a tick is prompt on a full machine too, so it says nothing of the strain. */
+    private boolean goesFirst;
+
     private long timersSet;
 
     /**
@@ -60,11 +64,17 @@ final class Ticks {
     int stretchMillis(long plannedMillis, PoolState pool, boolean leaderHoldsAll) {
         boolean split = pool.settings().hasShard() || pool.settings().getShardsCount() > 0;
         int units = split ? Integer.MAX_VALUE : pool.roster().size();
-        int millis = metronome.ticked(plannedMillis, world.nowMillis(), units);
+        int millis = goesFirst ? Metronome.LONGEST_MILLIS : metronome.ticked(plannedMillis, world.nowMillis(), units);
         sparse = leaderHoldsAll
                 && pool.settings().getDeadlineMs() >= SPARSE_TICKS_PER_DEADLINE * Metronome.STARVED_MILLIS
                 && metronome.starves(units, world.nowMillis());
         return (sparse ? Metronome.STARVED_MILLIS : millis) - Metronome.USUAL_MILLIS;
+    }
+
+    /** All the work of a pool that is set aside waits for that of the others, and even for their ticks. */
+    void setAside(boolean isSetAside) {
+        setAside = isSetAside;
+        world.loop().giveWay(isSetAside);
     }
 
     void active() {
@@ -85,15 +95,18 @@ final class Ticks {
         long gapMillis =
                 resting ? RESTING_TICK_MILLIS - Math.floorMod(nowMillis, RESTING_TICK_MILLIS) : activeGapMillis;
         long timer = ++timersSet;
-        world.loop()
-                .scheduleRoutine(
-                        () -> {
-                            if (timer == timersSet) {
-                                timersSet++;
-                                tick.accept(nowMillis + gapMillis);
-                            }
-                        },
-                        gapMillis);
+        Runnable ring = () -> {
+            if (timer == timersSet) {
+                timersSet++;
+                tick.accept(nowMillis + gapMillis);
+            }
+        };
+        goesFirst = !setAside && !triage().servesAll() && triage().hasSetAnyAside();
+        if (goesFirst) {
+            world.loop().schedule(ring, gapMillis);
+            return;
+        }
+        world.loop().scheduleRoutine(ring, gapMillis);
         if (!sparse && strain().sheds(Strain.Work.REPORTS, nowMillis)) {
             standIn(timer, gapMillis + LATE_MILLIS);
         }

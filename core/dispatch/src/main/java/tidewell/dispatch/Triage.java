@@ -19,7 +19,7 @@ public final class Triage {
     private static final int ROUND_MILLIS = 2_000;
     /** A pause or a failover costs one round. */
     private static final int BAD_ROUNDS = 2;
-    /** After a cut, targets wait this long behind the work from before it. */
+    /** After a cut, targets wait at least this long behind the work from before it. */
     private static final int DRAINING_MILLIS = 2_000;
     /** A pool that is served again has its first target after this long. */
     private static final int RETURNING_MILLIS = 3_000;
@@ -30,11 +30,17 @@ public final class Triage {
     /** And all of them, if none takes this long. */
     private static final int AT_EASE_MILLIS = 200;
 
+    /** A pool that is set aside may wait so many times as long. It must still take orders, and log its warnings. */
+    private static final int SET_ASIDE_PATIENCE = 3;
+
     private static final double MOST_GROWTH = 2;
 
     private final Strain strain;
     private final NavigableSet<String> pools = new TreeSet<>();
     private final Set<String> setAside = ConcurrentHashMap.newKeySet();
+    private final Set<String> dispensable = ConcurrentHashMap.newKeySet();
+    /** The replicas may not know of the last cut yet, since their ticks and summaries wait behind the work before it. */
+    private volatile boolean settling;
     /** Null while all are served. */
     private volatile @Nullable String lastServed;
 
@@ -51,15 +57,23 @@ public final class Triage {
         this.strain = strain;
     }
 
-    /** Whether the pool's coordinator, on this node or another, has set it aside. */
+    /** Whether the pool's coordinator, on this node or another, has set it aside, or is about to. */
     public boolean refuses(String pool) {
-        return setAside.contains(pool);
+        return setAside.contains(pool) || (settling && dispensable.contains(pool) && !hasRoomFor(pool));
+    }
+
+    void mayBeSetAside(String pool, boolean may) {
+        var _ = may ? dispensable.add(pool) : dispensable.remove(pool);
     }
 
     /** For a pool that this node coordinates. */
     boolean hasRoomFor(String pool) {
         String last = lastServed;
         return last == null || pool.compareTo(last) <= 0;
+    }
+
+    boolean hasSetAnyAside() {
+        return !setAside.isEmpty();
     }
 
     boolean servesAll() {
@@ -69,7 +83,7 @@ public final class Triage {
     public synchronized void ticked(String pool, boolean isSetAside, long lateMillis, long nowMillis) {
         pools.add(pool);
         var _ = isSetAside ? setAside.add(pool) : setAside.remove(pool);
-        took(lateMillis, nowMillis);
+        took(isSetAside ? lateMillis / SET_ASIDE_PATIENCE : lateMillis, nowMillis);
         if (lastServed != null && nowMillis > uneasyMillis + 3L * ROUND_MILLIS) {
             serve(pools.size(), nowMillis);
         } else if (nowMillis >= roundEndsMillis) {
@@ -80,6 +94,7 @@ public final class Triage {
     synchronized void left(String pool) {
         pools.remove(pool);
         setAside.remove(pool);
+        dispensable.remove(pool);
     }
 
     /** A target of a pool that is served was committed, so long after it was due. */
@@ -113,19 +128,25 @@ public final class Triage {
         // A node that is prompt has lost them for another cause.
         badRounds = starved && 2 * lost > taken && nowMillis < slowUntilMillis ? badRounds + 1 : 0;
         roundEndsMillis = nowMillis + ROUND_MILLIS;
+        settling = false;
         if (badRounds >= BAD_ROUNDS) {
-            serve(Math.max(served / 3, served * taken / (taken + lost)), nowMillis + DRAINING_MILLIS);
+            cutTo(Math.max(served / 3, served * taken / (taken + lost)), nowMillis);
         } else if (last != null && !starved) {
             serve(pools.size(), nowMillis);
         } else if (last != null && badRounds == 0 && slowestMillis > ROUND_MILLIS) {
             // Those that are served are to be served in full.
-            serve(served * 3 / 4, nowMillis + DRAINING_MILLIS);
+            cutTo(served * 3 / 4, nowMillis);
         } else if (last != null && badRounds + lost == 0 && slowestMillis < PROMPT_MILLIS) {
             double growth = Math.min((double) PROMPT_MILLIS / Math.max(1, slowestMillis), MOST_GROWTH);
             serve((int) (served * growth) + 1, nowMillis + RETURNING_MILLIS);
         }
         taken = lost = 0;
         slowestMillis = 0;
+    }
+
+    private void cutTo(int count, long nowMillis) {
+        serve(count, nowMillis + Math.clamp(slowestMillis, DRAINING_MILLIS, 3L * DRAINING_MILLIS));
+        settling = true;
     }
 
     private void serve(int count, long settledMillis) {

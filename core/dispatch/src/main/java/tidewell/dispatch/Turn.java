@@ -6,6 +6,8 @@ import java.util.function.Supplier;
 final class Turn {
     /** Three of a starved coordinator's summaries. */
     private static final int WORD_HOLDS_MILLIS = 3_500;
+    /** If this node has no room for the pool either, the next word is more likely late than never coming. */
+    private static final int SHARED_WORD_HOLDS_MILLIS = 15_000;
     /** Units have reported by then, so that there is something to plan on. */
     private static final int LISTENING_MILLIS = 2_500;
 
@@ -25,10 +27,12 @@ final class Turn {
         this.triage = triage;
     }
 
-    /** @param dispensable this replica coordinates, and the pool follows nothing but its operator */
+    /** @param dispensable the pool follows nothing but its operator */
     void tick(String name, boolean leads, boolean dispensable, long plannedMillis, long nowMillis) {
         pool = name;
-        setAside = leads ? dispensable && !triage.get().hasRoomFor(pool) : nowMillis < wordMillis + WORD_HOLDS_MILLIS;
+        triage.get().mayBeSetAside(pool, dispensable);
+        boolean noRoom = dispensable && !triage.get().hasRoomFor(pool);
+        setAside = leads ? noRoom : nowMillis < wordMillis + (noRoom ? SHARED_WORD_HOLDS_MILLIS : WORD_HOLDS_MILLIS);
         setAsideMillis = setAside ? nowMillis : setAsideMillis;
         triage.get().ticked(pool, takesNoTarget(nowMillis), nowMillis - plannedMillis, nowMillis);
     }

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidewell.protocol.Loop;
 import tidewell.protocol.unit.Report;
+import tidewell.testkit.VirtualTime;
 
 /** Overload may cost targets, but not all of them. */
 class TriageTest {
@@ -62,6 +64,93 @@ class TriageTest {
         period(50);
 
         assertThat(periods(10, 110)).containsOnly(POOLS);
+    }
+
+    /** The replicas' ticks wait behind the very targets that the cut is to keep out. */
+    @Test
+    void theDoorClosesWithTheCutAndNotWithEachReplicasNextTick() {
+        POOLS.stream().limit(99).forEach(pool -> triage.mayBeSetAside(pool, true));
+        loseAllUntilTheCut(3_000);
+
+        assertThat(POOLS.stream().filter(triage::refuses)).isEqualTo(POOLS.subList(33, 99));
+    }
+
+    @Test
+    void theWorkFromBeforeACutCausesNoSecondOne() {
+        loseAllUntilTheCut(5_000);
+        long cutMillis = nowMillis;
+
+        for (; nowMillis < cutMillis + 10_000; nowMillis += STEP_MILLIS) {
+            tickAll(nowMillis < cutMillis + 6_000 ? 2_500 : 1_500);
+        }
+
+        assertThat(POOLS.stream().filter(triage::hasRoomFor)).hasSize(33);
+    }
+
+    private void loseAllUntilTheCut(long lateMillis) {
+        while (triage.servesAll()) {
+            nowMillis += STEP_MILLIS;
+            triage.lost(nowMillis);
+            tickAll(lateMillis);
+        }
+    }
+
+    private void tickAll(long lateMillis) {
+        metronome.strain().ticked(nowMillis - lateMillis, nowMillis, 1);
+        POOLS.forEach(pool -> triage.ticked(pool, false, lateMillis, nowMillis));
+    }
+
+    @Test
+    void aStarvedFollowerKeepsAPoolAsideWhileItsCoordinatorsNextWordIsLate() {
+        loseAllUntilTheCut(5_000);
+        var turn = new Turn(() -> triage);
+        turn.coordinatorSays(true, nowMillis);
+
+        turn.tick(POOLS.getLast(), false, true, nowMillis, nowMillis + 5_000);
+        assertThat(turn.isSetAside()).isTrue();
+
+        turn.coordinatorSays(false, nowMillis + 5_000);
+        turn.tick(POOLS.getLast(), false, true, nowMillis, nowMillis + 5_000);
+        assertThat(turn.isSetAside()).isFalse();
+    }
+
+    @Test
+    void theTicksOfServedPoolsGoBeforeAllWorkOfThoseSetAside() {
+        loseAllUntilTheCut(3_000);
+
+        assertThat(askedOfTheLoop(false)).containsExactly("gives way: false", "pressing");
+        assertThat(askedOfTheLoop(true)).startsWith("gives way: true", "routine");
+    }
+
+    private List<String> askedOfTheLoop(boolean setAside) {
+        var asked = new ArrayList<String>();
+        var loop = new Loop() {
+            @Override
+            public void execute(Runnable task) {
+                schedule(task, 0);
+            }
+
+            @Override
+            public void schedule(Runnable task, long delayMillis) {
+                asked.add("pressing");
+            }
+
+            @Override
+            public void scheduleRoutine(Runnable task, long delayMillis) {
+                asked.add("routine");
+            }
+
+            @Override
+            public void giveWay(boolean givesWay) {
+                asked.add("gives way: " + givesWay);
+            }
+        };
+        var ticks =
+                new Ticks(new Surroundings(0, 1, new VirtualTime(0), loop, (_, _) -> {}, _ -> {}), _ -> {}, () -> {});
+        ticks.follow(metronome);
+        ticks.setAside(setAside);
+        ticks.next(400);
+        return asked;
     }
 
     /** As a stopped pool's are, or those of one whose record is full. */

@@ -39,6 +39,7 @@ public final class SerialLoop implements OwnedLoop {
     private final AtomicLong waitingBytes = new AtomicLong();
     private final CountDownLatch finished = new CountDownLatch(1);
     private volatile boolean ended;
+    private volatile boolean givesWay;
     private volatile long waitingSinceNanos = NOT_NOW;
     private volatile long busySinceNanos = NOT_NOW;
 
@@ -55,6 +56,19 @@ public final class SerialLoop implements OwnedLoop {
     @Override
     public void execute(Runnable task) {
         if (add(task)) {
+            askForTurn();
+        }
+    }
+
+    @Override
+    public void giveWay(boolean givesWay) {
+        this.givesWay = givesWay;
+    }
+
+    private void askForTurn() {
+        if (givesWay) {
+            THREADS.scheduleRoutine(this::takeTurn, 0);
+        } else {
             THREADS.schedule(this::takeTurn, 0);
         }
     }
@@ -65,7 +79,11 @@ public final class SerialLoop implements OwnedLoop {
             execute(task);
             return;
         }
-        THREADS.schedule(new Later(this, task), delayMillis);
+        if (givesWay) {
+            scheduleRoutine(task, delayMillis);
+        } else {
+            THREADS.schedule(new Later(this, task), delayMillis);
+        }
     }
 
     @Override
@@ -135,7 +153,7 @@ public final class SerialLoop implements OwnedLoop {
         busySinceNanos = NOT_NOW;
         if (!tasks.release()) {
             waitingSinceNanos = System.nanoTime();
-            THREADS.schedule(this::takeTurn, 0);
+            askForTurn();
         }
     }
 

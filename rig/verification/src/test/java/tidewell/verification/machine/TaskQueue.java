@@ -14,6 +14,7 @@ final class TaskQueue implements OwnedLoop, Machine.Worker {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private boolean hasTurn;
     private boolean ended;
+    private boolean givesWay;
     private long stalledSinceMicros;
     private long stalledUntilMicros;
 
@@ -53,6 +54,9 @@ final class TaskQueue implements OwnedLoop, Machine.Worker {
     @Override
     public void execute(Runnable task) {
         if (!ended) {
+            if (givesWay && !hasTurn && program.computer.backlogMillis > 0) {
+                holdUp(program.computer.backlogMillis * 1_000);
+            }
             tasks.add(task);
             askForTurn();
         }
@@ -70,6 +74,11 @@ final class TaskQueue implements OwnedLoop, Machine.Worker {
     @Override
     public void scheduleRoutine(Runnable task, long delayMillis) {
         schedule(task, delayMillis + program.computer.backlogMillis);
+    }
+
+    @Override
+    public void giveWay(boolean givesWay) {
+        this.givesWay = givesWay;
     }
 
     @Override

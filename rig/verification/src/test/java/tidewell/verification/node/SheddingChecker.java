@@ -22,9 +22,19 @@ record SheddingChecker(Town town) {
         starved.forEach(node -> town.nodes.find(node).ifPresent(watched::add));
         long fromMicros = town.timeline.nowMicros();
         boolean all = starved.equals(town.nodes.ids()) && watched.size() == starved.size();
-        watched.removeIf(node -> node.program().metronome().replicas() == 0);
+        watched.removeIf(node -> !hasReplicas(node));
+        var drained = new ArrayList<Nodes.Running>();
+        long noticeMillis = ROUNDS_TO_NOTICE * (backlogMillis + TICK_MILLIS);
+        // One that is drained meanwhile has no tick to notice by, so its time begins again.
+        for (long millis = 0; millis < noticeMillis; millis += TICK_MILLIS) {
+            town.timeline.after(
+                    millis,
+                    () -> watched.stream().filter(node -> !hasReplicas(node)).forEach(drained::add));
+        }
         town.timeline.after(
-                ROUNDS_TO_NOTICE * (backlogMillis + TICK_MILLIS), () -> look(watched, backlogMillis, fromMicros, all));
+                noticeMillis,
+                () -> town.timeline.after(
+                        drained.isEmpty() ? 0 : noticeMillis, () -> look(watched, backlogMillis, fromMicros, all)));
     }
 
     private void look(List<Nodes.Running> watched, long backlogMillis, long fromMicros, boolean all) {
@@ -52,7 +62,11 @@ record SheddingChecker(Town town) {
     private static boolean hasOnlyStarved(Nodes.Running node, long fromMicros) {
         return node.program().computer.hasHadItsBacklogSince(fromMicros)
                 && node.program().ranSince(fromMicros)
-                && node.program().metronome().replicas() > 0;
+                && hasReplicas(node);
+    }
+
+    private static boolean hasReplicas(Nodes.Running node) {
+        return node.program().metronome().replicas() > 0;
     }
 
     private void checkNothingIsLoaded(Books books) {
