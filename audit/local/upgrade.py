@@ -22,6 +22,8 @@ EARLIER_S = 40
 SETTLE_S = 10
 WAITS_S = 5
 AGENT_S = 20
+WAITING = "Restart all nodes on one release"
+REFUSING = "Run a newer release"
 
 
 def _contents(folder: Path) -> dict[Path, bytes]:
@@ -100,7 +102,7 @@ class Upgrade:
             self.tidewell.program = self.later
             cluster.start(node)
             probe("a new node among earlier ones says what to do", True,
-                  await_true(lambda: "Restart all nodes on one release" in log.read_text(), PATIENCE_S))
+                  await_true(lambda: WAITING in log.read_text(), PATIENCE_S))
             time.sleep(WAITS_S)
             cluster.kill([node], signal.SIGTERM)
             probe("files that it changed", [], _changed(before, cluster.data(node)))
@@ -129,12 +131,23 @@ class Upgrade:
             say(f"{pool}: a unit followed a new target {again - stopping:.1f} s after the nodes were told to stop")
 
     def _refuse_the_way_back(self, harm: Harm) -> None:
+        """From 0.6.0 on, a release reads its folder only once no node of another release answers it."""
         probe, cluster = partial(harm.run.history.probe, "upgrade"), harm.cluster
         node = harm.coordinator_first()[-1]
+        links = [(node, other) for other in cluster.founders if other != node]
+        log = self.tidewell.out / "way-back.log"
         with harm.killed("kill", [node]):
             before = _contents(cluster.data(node))
-            code, said = self.earlier.said("node", self.tidewell.out / f"node{node}.yaml")
-            probe("the earlier release refuses an upgraded folder", (2, True), (code, "Run a newer release" in said))
+            earlier = self.earlier.start(log.stem, "node", self.tidewell.out / f"node{node}.yaml")
+            try:
+                probe("the earlier release does not start among upgraded nodes, and says why", True, await_true(
+                    lambda: any(words in log.read_text() for words in (WAITING, REFUSING)), PATIENCE_S))
+                cluster.relays.cut(links, True)
+                await_true(lambda: earlier.poll() is not None, PATIENCE_S)
+            finally:
+                earlier.kill()
+                cluster.relays.cut(links, False)
+            probe("it refuses an upgraded folder", (2, True), (earlier.wait(), REFUSING in log.read_text()))
             probe("files that it changed", [], _changed(before, cluster.data(node)))
         harm.run.await_ready()
 
