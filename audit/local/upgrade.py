@@ -22,6 +22,7 @@ EARLIER_S = 40
 SETTLE_S = 10
 WAITS_S = 5
 AGENT_S = 20
+FORMS = ["csv", "parquet"]
 WAITING = "Restart all nodes on one release"
 REFUSING = "Run a newer release"
 
@@ -64,9 +65,10 @@ class Upgrade:
 
     def open_what_was_stored(self, cluster: Cluster, run: Run) -> None:
         probe, pool = partial(run.history.probe, "upgrade"), run.fleet.pools[0]
-        for copy in "backup", "csv", "parquet":
-            probe(f"verify of the earlier {copy} exits with", 0,
-                  self.tidewell.run("verify", self.stored / copy, "--checkpoint", self.stored / "kept.txt"))
+        for copy in "backup", *FORMS:
+            probe(f"verify of the earlier {copy} exits with", 0, self.tidewell.run(
+                "verify", self.stored / copy, "--checkpoint", self.stored / "kept.txt",
+                *(["--checkpoint", self.stored / f"kept-{copy}.txt"] if copy in FORMS else [])))
         probe("a backup into the earlier one's folder, and its verify, exit with", [0, 0], [
             run.records.command("backup", continued := shutil.copytree(self.stored / "backup", self.stored / "more")),
             self.tidewell.run("verify", continued, "--checkpoint", self.stored / "kept.txt")])
@@ -89,8 +91,12 @@ class Upgrade:
         for command in [["checkpoint", "--pool", pool, "--out", self.stored / "kept.txt"],
                         ["backup", self.stored / "backup"],
                         *(["export", "--pool", pool, "--format", form, "--out", self.stored / form]
-                          for form in ["csv", "parquet"])]:
+                          for form in FORMS)]:
             run.history.probe("upgrade", f"the earlier {command[0]} exits with", 0, run.records.command(*command))
+        # An export has newer segments than the first checkpoint, and fails unless a kept one covers them.
+        for form in FORMS:
+            for checkpoint in (self.stored / form).rglob("checkpoint.txt"):
+                shutil.copy(checkpoint, self.stored / f"kept-{form}.txt")
 
     def _upgrade_one_by_mistake(self, harm: Harm) -> None:
         """The node must wait with its disk as it was, so that the earlier release can take it back."""
