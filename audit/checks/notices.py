@@ -215,12 +215,18 @@ def streams_resume_exactly(history: History) -> Cases:
 
 
 def streams_agree(history: History) -> Cases:
-    """What a node put on one is on the other, unless the node was stopped, or the record ended, just then."""
+    """
+    What a node put on one is on the other, unless the node was stopped, or the record ended, just then.
+    A starting node may hear its peers between the two, so that one has a warning bare and the other has it whole.
+    """
     def said(each: Notice) -> tuple[object, ...]:
-        return each.node, *each[3:7], *each[8:]
+        which = each.node, each.pool, each.raised
+        return which if which in bare else (each.node, *each[3:7], *each[8:])
 
     notices = [each for each in history.notices if each.listener == "steady"]
     warnings = [each for each in history.verdicts if each.kind not in ("met", "restored", "unproved")]
+    bare = {(each.node, each.pool, each.raised) for each in notices + warnings
+            if (each.epoch, each.kind) == (0, "unconfirmed") and "has not heard its peers" in each.cause}
     for stream, other in (notices, {*map(said, warnings)}), (warnings, {*map(said, notices)}):
         for each in stream:
             near = faults(history, each.received - SPREAD_S, each.received + REDIAL_S)
