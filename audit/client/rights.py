@@ -19,7 +19,7 @@ def try_http(pki: Path, nodes: Directory, pool: str, unit: Unit, operator: str, 
     requests: list[tuple[str, str | dict[str, float] | None, int, set[str]]] = [
         (f"/v1/pools/{pool}/targets", {"seq": 1 << 40, "target_kw": 1e7}, 422, {operator}),
         ("/v1/units?dry_run=true", f"unit,owner\n{unit.name},Ada\n", 200, {"admin"}),
-        ("/v1/pools?dry_run=true", f"pool,sold_kw\n{pool},1\n", 200, {"admin"}),
+        ("/v1/pools?dry_run=true", f"pool,band_pct\n{pool},5\n", 200, {"admin"}),
         ("/v1/nodes/rebalance?dry_run=true", "", 200, {"admin"}),
         *((f"/v1/pools/{pool}/{page}", None, 200, readers | {operator})
           for page in ["revisions.csv", "notices.csv", "units", f"settlement.csv?unit={unit.name}"]),
