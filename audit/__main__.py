@@ -2,6 +2,7 @@
 import argparse
 import gc
 import logging
+import re
 import signal
 import sys
 from pathlib import Path
@@ -74,10 +75,17 @@ def parse() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def _named(options: argparse.Namespace) -> str:
+    """The mode and options as they were given, but for the seed and this machine's paths."""
+    given = re.sub(r" --(seed|out|earlier|tidewell|pki|faults|until)[ =]\S+", "", " ".join(sys.argv[1:]))
+    return f"run {options.seed}: {given}"
+
+
 def record(options: argparse.Namespace) -> History:
     options.out.mkdir(parents=True, exist_ok=True)
     if any(options.out.iterdir()):
         raise RuntimeError(f"{options.out} is not empty: give a new folder")
+    print(_named(options), flush=True)
     tidewell = Launcher(options.tidewell, options.out.resolve())
     setup = Setup(options.seed, options.units, options.shards, options.hardware, options.agents)
     if options.mode != "remote":
