@@ -66,11 +66,16 @@ def shortfalls_are_true(history: History) -> Cases:
     """`short` says that a target will not be met, or is no longer. Doubt is `unconfirmed`."""
     for verdict, target, taken in _said(history, "short"):
         band, deadline = band_kw(history, target.pool, target.target_kw), target.due + DEADLINE_S
-        held_s = SAMPLE_S * sum(abs(kw - target.sum_kw) <= band
-                                for kw in powers_kw(history, target.pool, target.due, deadline))
         end = max(said_at(verdict), deadline)
+        held_s, ever_s = (SAMPLE_S * sum(abs(kw - target.sum_kw) <= band
+                                         for kw in powers_kw(history, target.pool, target.due, until))
+                          for until in (deadline, end))
         is_verdict = not verdict.repeat or said_at(verdict) <= deadline
-        yield (is_verdict and held_s < HELD_S or not all(_keeps_corridor(history, taken, end - DEADLINE_S, end)),
+        # A later target widens the corridor from its due time, even while no coordinator has had it.
+        replaced = (each.pool == target.pool and each.epoch > target.epoch and each.proposed < verdict.raised
+                    for each in history.revisions)
+        yield ((held_s < HELD_S if is_verdict else not ever_s and not any(replaced))
+               or not all(_keeps_corridor(history, taken, end - DEADLINE_S, end)),
                (target, verdict, f"in its band for {held_s:.1f} s", faults(history, target.due - DEADLINE_S, end)))
 
 
