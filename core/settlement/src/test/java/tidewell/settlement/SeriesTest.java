@@ -1,5 +1,7 @@
 package tidewell.settlement;
 
+import tidewell.protocol.Counted;
+import java.util.Random;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -102,6 +104,26 @@ class SeriesTest {
         books.replicas.sealAll();
 
         assertThat(at(600)).contains("Z,5,").endsWith(",time_in_doubt");
+    }
+
+    @Test
+    void eachSecondOfABatteryWithNoLagIsWithinItsBounds() throws IOException {
+        int[] watts = new Random(1).ints(60, -9, 10).map(kw -> kw * 1_000).toArray();
+        for (int i = 0; i < watts.length; i++) {
+            books.command(i + 1, i * 2_000L, 10_000, watts[i]);
+            books.report(0, i + 1, watts[i], 2_000, i == 0,
+                    new Counted(1, i * 2_000, Math.max(0, 2 * watts[i]), Math.max(0, -2 * watts[i]), 0, 0));
+        }
+        settleAt(1_080);
+
+        var rows = books.rows(Document.SERIES, period(0, 2 * watts.length));
+        for (int second = 0; second < rows.size(); second++) {
+            assertThat(watts[second / 2] / 1e3)
+                    .as("%s", rows.get(second))
+                    .isBetween(
+                            Double.parseDouble(rows.get(second).getOrDefault("settled_kw_low", "")),
+                            Double.parseDouble(rows.get(second).getOrDefault("settled_kw_high", "")));
+        }
     }
 
     @Test
