@@ -105,7 +105,7 @@ final class Requests {
         long nextMicros = isLast ? Long.MAX_VALUE : all.get(place + 1).fromMicros();
         List<KeepChange> known = request.settings().getKeepChangesList();
         List<KeepChange> changes =
-                isLast ? allChanges : all.get(place + 1).settings().getKeepChangesList();
+                isLast ? allChanges : withEarlier(all.get(place + 1).settings().getKeepChangesList(), allChanges);
         int firstNew = known.isEmpty() ? 0 : changes.indexOf(known.getLast()) + 1;
         long toMicros = request.toMicros();
         for (KeepChange change : changes.subList(firstNew, changes.size())) {
@@ -115,6 +115,12 @@ final class Requests {
             }
         }
         all.set(place, request.endingAt(Math.max(request.fromMicros(), toMicros)));
+    }
+
+    /** Settings hold only their latest changes, but those of each cut are kept. */
+    private static List<KeepChange> withEarlier(List<KeepChange> latest, List<KeepChange> allChanges) {
+        int end = latest.isEmpty() ? 0 : allChanges.indexOf(latest.getLast()) + 1;
+        return end > latest.size() ? allChanges.subList(0, end) : latest;
     }
 
     /** After the keep's changes. Where a change of the keep has no time, as with 0.4.0, only the notice shows that a target ran out. */
