@@ -13,7 +13,7 @@
 | With flapping links and no counters, pay was 1% off. | Fixed: [M30](M30-a-reversal-taken-for-not-following.md). The finer fit took the worst of three more seeds from 1.07 to 0.57%. |
 | What a unit gave between its last note and a trip is not paid, and pay is between calibrated bounds. | No exact figure is possible, though narrower bounds may be. Two fleets can hand in the same records, and yet have given other power within them, or after the last. `CountedEnergyTest` holds its own seeds to 0.5% and bounds of 1%, and a trip to half a second. Other seeds miss both: the worst of 128 figures is 0.7% off, and the widest bounds are 1.6%. |
 | A wrong clock misdated a change of the keep. | [Fixed before](../decisions/the-pool-dates-a-change.md). |
-| Of over 16 changes of the keep with no revision between them, the last 16 count. | Stays, by reading. A pool that follows a target revises within seconds. No fix was tried. |
+| Of over 16 changes of the keep with no revision between them, the last 16 count. | It showed: 20 raises left 0.5 of 10 kWh requested. All changes that any cut has seen now count (`SettingsOfTheirTimeTest.eachOfTwentyRaisesCounts`). What stays is over 16 between two cuts, while the pool can command no unit. |
 | What a lost record takes off the pool is taken off no owner. | No wrong pay, by reading: owners divide the pool's pay by shares. |
 | A correction compares availability by sums. | No wrong pay, by reading: those sums, for each owner and quarter-hour, are what is paid. |
 | One modelled sample moves PJM's scores by 0.1. | No record shows that sample, and the scores have bounds: [M7b](M7b-time-in-band.md). |

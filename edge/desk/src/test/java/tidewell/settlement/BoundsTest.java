@@ -1,5 +1,6 @@
 package tidewell.settlement;
 
+import tidewell.protocol.log.Trial;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static tidewell.settlement.Document.OWNERS;
@@ -60,6 +61,44 @@ class BoundsTest {
             assertThat((books.sum(document, "delivered_up_kwh_high") - best) * 3.6e6)
                     .as("more in %s", document)
                     .isBetween(moreJoules, moreJoules + CALIBRATED_JOULES);
+        }
+    }
+
+    /** It jumps 250 ms after each command, so the first of its counts shows nothing. */
+    @Test
+    void anOwnersBoundsHoldWhatAJumpCancelsBetweenTwoCounts() {
+        var books = new Books(root.resolve("nodes"), Books.POOL, "Ash");
+        for (int epoch = 1; epoch <= 40; epoch++) {
+            int sign = epoch % 2 * 2 - 1;
+            int joules = epoch == 1 ? 15_750 : 13_500;
+            books.command(epoch, epoch * 2_000L, 10_000, sign * 9_000);
+            books.report(0, epoch, sign * joules / 2, 2_000, epoch == 1,
+                    new Counted(COUNTED, epoch * 2_000, sign > 0 ? joules : 0, sign < 0 ? joules : 0, 0, 0));
+        }
+
+        assertThat(books.sum(OWNERS, "delivered_up_kwh_high") * 3.6e6).isBetween(20.0 * RECORD_JOULES, 21.0 * RECORD_JOULES);
+    }
+
+    /** It follows a second late, so the test's first record has 9 kJ that the pool was given. */
+    @Test
+    void theFallIntoATestIsInNoLaterRecord() {
+        long second = Books.micros(0) / 1_000_000;
+        var trial = Trial.newBuilder().setFromS(second + 200).setUntilS(second + 210).addSlots(0).setUnits(1);
+        var books = new Books(root.resolve("nodes"), Books.POOL, "Ash");
+        for (int epoch = 1; epoch <= 5; epoch++) {
+            int joules = Math.clamp(epoch - 1, 0, 2) * RECORD_JOULES / 2;
+            books.command(epoch, 188_000 + epoch * 2_000L, 10_000, epoch == 1 ? 0 : 9_000);
+            books.report(0, epoch, joules / 2, 2_000, epoch == 1, new Counted(COUNTED, epoch * 2_000, joules, 0, 0, 0));
+        }
+        books.enrol(Books.POOL.toBuilder().setTrial(trial).build());
+        books.command(6, 200_000, 10_000, 0);
+        books.report(0, 6, 900, 10_000, false, new Counted(COUNTED, 12_000, 9_000, 0, 0, 0));
+        books.enrol(Books.POOL);
+        books.command(7, 240_000, 10_000, 0);
+        books.report(0, 7, 0, 10_000, false, new Counted(COUNTED, 52_000, 0, 0, 0, 0));
+
+        for (Document document : List.of(STATEMENT, OWNERS)) {
+            assertThat(books.sum(document, "delivered_up_kwh") * 3.6e6).isCloseTo(4.0 * RECORD_JOULES, within(1_000.0));
         }
     }
 

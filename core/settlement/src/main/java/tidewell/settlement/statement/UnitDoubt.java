@@ -22,7 +22,9 @@ final class UnitDoubt {
     /** Counters are split by sign only every 500 ms, so at a reversal about this long of the smaller setpoint cancels. */
     private static final int CANCELLED_MILLIS = 100;
 
-    /** The same for a unit that swings past zero, as a time of the setpoint before. */
+    private static final double UNCOUNTED_MILLIS = 500;
+
+    /** What cancels for a unit that swings past zero, as a time of the setpoint before. */
     private static final int RUNG_MILLIS = 5;
 
     /** Less is the usual jitter of commits and links. */
@@ -147,10 +149,18 @@ final class UnitDoubt {
         }
         long smallerWatts = Math.min(Math.abs((long) fromWatts), Math.abs((long) toWatts));
         long wattMillis = command.hasSoundCounters()
-                ? smallerWatts * CANCELLED_MILLIS + Math.abs((long) fromWatts) * RUNG_MILLIS
+                ? Math.max(smallerWatts * CANCELLED_MILLIS, cancelledInAJump(fromWatts, toWatts, response)) + Math.abs((long) fromWatts) * RUNG_MILLIS
                 : Math.round(Math.abs((double) fromWatts) * response.lagMillis());
         command.payee().mayBeMore(wattMillis);
         command.payee().mayBeMore(-wattMillis);
+    }
+
+    /** A jump can come just where both sides cancel between two counts. The longer a unit takes to turn, the less can. */
+    private static long cancelledInAJump(double fromWatts, double toWatts, StepResponse response) {
+        double stepWatts = Math.abs(toWatts - fromWatts);
+        double turnMillis = response.delayMillis(StepResponse.PARTS - 1, stepWatts) - response.delayMillis(0, stepWatts);
+        double millis = UNCOUNTED_MILLIS * Math.min(1, UNCOUNTED_MILLIS / (2 * turnMillis));
+        return Math.round(Math.abs(fromWatts * toWatts) / stepWatts * millis);
     }
 
     /**
