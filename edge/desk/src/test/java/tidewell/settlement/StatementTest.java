@@ -38,6 +38,28 @@ class StatementTest {
     @TempDir
     Path root;
 
+    /** 20 s were lost, and a hold may have outlasted them. The unit is sold before it hands in 1,000 s of records. */
+    @Test
+    void lostCommandsFillNoMoreThanTheLostTimeAndAreTheSellers(@TempDir Path restored) {
+        var record = new Books(restored, Books.POOL, "Ash");
+        record.command(1, 0, 10_000, 9_000);
+        record.replicas.sealAll();
+        record.command(1_000, 20_000, 10_000, 0);
+        record.enrol(Books.POOL, Owners.handOver(Books.unit(0, "Ash"), "Birch", Books.micros(30_000), Books.micros(30_000)));
+        record.command(1_001, 40_000, 10_000, 0);
+        for (int epoch = 2; epoch < 102; epoch++) {
+            record.report(0, epoch, 9_000, 10_000);
+        }
+
+        for (int seals = 0; seals < 2; seals++) {
+            assertThat(List.of(
+                            record.sum(Document.STATEMENT, "unmatched_up_kwh"),
+                            record.sum(Document.OWNERS, "unmatched_up_kwh", "owner", "Ash")))
+                    .containsExactly(0.075, 0.075);
+            record.replicas.sealAll();
+        }
+    }
+
     /** Epochs 2 to 4 were lost in a restore. The last record is beyond its unit's ratings. */
     @Test
     void deliveriesUnderLostCommandsAreStatedApartWhereTheRecordGoesOn(@TempDir Path restored) {

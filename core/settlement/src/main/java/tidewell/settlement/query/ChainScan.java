@@ -377,12 +377,14 @@ public final class ChainScan {
         var unmatched = new Unmatched(selection, kind);
         for (long number : selected()) {
             Link link = chain.link(number);
-            unmatched.searchIn(link.afterStamp(), link.throughStamp(), () -> open(number));
+            // An export lists them all, and may lack the link before.
+            long afterMicros = kind == Unmatched.Kind.ALL || number == 1 ? 0 : chain.link(number - 1).lastMicros();
+            unmatched.searchIn(link.afterStamp(), afterMicros, link.throughStamp(), () -> open(number));
         }
         Optional<Draft> unsealed =
                 tail.map(entries -> entries.draft(new Tail.Range(selection.fromStamp(), selection.throughStamp())));
         unsealed.ifPresent(
-                draft -> unmatched.searchIn(tail.orElseThrow().head().throughStamp(), Long.MAX_VALUE, () -> draft));
+                draft -> unmatched.searchIn(tail.orElseThrow().head().throughStamp(), tail.orElseThrow().head().lastMicros(), Long.MAX_VALUE, () -> draft));
         for (long number : segments()) {
             unmatched.visit(open(number), visitor);
         }

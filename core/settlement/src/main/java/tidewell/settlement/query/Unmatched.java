@@ -1,5 +1,6 @@
 package tidewell.settlement.query;
 
+import tidewell.protocol.Owners;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -27,11 +28,13 @@ public final class Unmatched {
      * What a unit reported.
      *
      * @param placedMicros the time by which a period selects it
+     * @param lostMillis how long the log had no revision before that
      * @param spanWatts as in {@link RecordLimits#check}
      */
     public record Row(
             long stamp,
             long placedMicros,
+            long lostMillis,
             String unit,
             String owner,
             int spanWatts,
@@ -59,7 +62,7 @@ public final class Unmatched {
     }
 
     /** It has the commands above this stamp. */
-    private record Stretch(long afterStamp, Opener commands) {}
+    private record Stretch(long afterStamp, long afterMicros, Opener commands) {}
 
     private final Selection selection;
     private final Kind kind;
@@ -70,9 +73,9 @@ public final class Unmatched {
         this.selection = selection;
     }
 
-    void searchIn(long afterStamp, long throughStamp, Opener commands) {
+    void searchIn(long afterStamp, long afterMicros, long throughStamp, Opener commands) {
         if (afterStamp < throughStamp) {
-            byThroughStamp.put(throughStamp, new Stretch(afterStamp, commands));
+            byThroughStamp.put(throughStamp, new Stretch(afterStamp, afterMicros, commands));
         }
     }
 
@@ -101,10 +104,11 @@ public final class Unmatched {
                     }
                     String unit = names.getUnits(slot % Block.MAX_UNITS);
                     if (selection.containsUnit(unit)) {
-                        String owner = withOwners ? names.getOwners(slot % Block.MAX_UNITS) : "";
+                        String owner = withOwners ? commands.ownerAsPlaced(slot, stamp, names) : "";
                         visitor.visit(new Row(
                                 stamp,
                                 commands.placedMicros(stamp),
+                                commands.lostMillis(stamp, stretch.afterMicros()),
                                 unit,
                                 withOwners && owner.isEmpty() ? unit : owner,
                                 spans.largestWatts(slot),
@@ -127,6 +131,8 @@ public final class Unmatched {
         private final Revisions revisions;
         private Block block = Block.allocate(new int[1]);
         private int index = -1;
+        private Names ownNames = Names.getDefaultInstance();
+        private int namesIndex = -1;
 
         Commands(Segment segment) throws IOException {
             this.segment = segment;
@@ -136,6 +142,27 @@ public final class Unmatched {
         long placedMicros(long stamp) {
             int found = Arrays.binarySearch(revisions.stamps(), stamp);
             return revisions.proposedMicros()[Math.min(found < 0 ? -found - 1 : found, revisions.size() - 1)];
+        }
+
+        long lostMillis(long stamp, long afterMicros) {
+            int found = Arrays.binarySearch(revisions.stamps(), stamp);
+            int before = (found < 0 ? -found - 1 : found) - 1;
+            return Math.max(0, placedMicros(stamp) - (before < 0 ? afterMicros : revisions.proposedMicros()[before])) / 1_000;
+        }
+
+        /** The unit may have been sold before its record was sealed, beside these later names. */
+        String ownerAsPlaced(int slot, long stamp, Names later) throws IOException {
+            int unit = slot % Block.MAX_UNITS;
+            if (slot / Block.MAX_UNITS != namesIndex) {
+                namesIndex = slot / Block.MAX_UNITS;
+                ownNames = namesIndex < segment.blocks() ? segment.names(namesIndex) : later;
+            }
+            Names names = unit < ownNames.getOwnersCount() ? ownNames : later;
+            return names.getHandoversList().stream()
+                    .filter(handover -> handover.getUnit() == unit)
+                    .findAny()
+                    .map(sale -> Owners.at(names.getOwners(unit), sale.getFormerOwnersList(), placedMicros(stamp)))
+                    .orElse(names.getOwners(unit));
         }
 
         /** False outside the period too. */

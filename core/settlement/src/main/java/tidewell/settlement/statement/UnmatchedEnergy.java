@@ -1,5 +1,6 @@
 package tidewell.settlement.statement;
 
+import tidewell.protocol.Commanding;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,6 +15,9 @@ import tidewell.settlement.query.Unmatched;
 final class UnmatchedEnergy {
     static final String HEADER = ",unmatched_up_kwh,unmatched_down_kwh";
 
+    private record Gap(String unit, long untilMicros) {}
+
+    private final Map<Gap, Long> claimedMillis = new HashMap<>();
     private final Map<Integer, Map<String, Energy>> byQuarter = new HashMap<>();
 
     UnmatchedEnergy(Scanner scanner, Quarters day) throws IOException {
@@ -26,7 +30,16 @@ final class UnmatchedEnergy {
                                         (int) ((row.placedMicros() - fromMicros) / Quarters.MICROS),
                                         _ -> new HashMap<>())
                                 .computeIfAbsent(row.owner(), _ -> new Energy())
-                                .add(row.possibleWattMillis()));
+                                .add(fitsTheLostTime(row) ? row.possibleWattMillis() : 0));
+    }
+
+    /** A unit follows one command at a time, by a clock that may drift. */
+    private boolean fitsTheLostTime(Unmatched.Row row) {
+        if (row.possibleWattMillis() == 0) {
+            return false;
+        }
+        long millis = claimedMillis.merge(new Gap(row.unit(), row.placedMicros()), (long) row.inForceMillis(), Long::sum);
+        return millis * (1 - Commanding.CLOCK_DRIFT) <= row.lostMillis() + Arrivals.LATEST_ARRIVAL_MILLIS + Commanding.LONGEST_HOLD_MILLIS;
     }
 
     /** Quarter 0 is the day's first. */
