@@ -36,6 +36,6 @@ Found by: a reading of the documents of 0.6.0 (K), and the testers of clients, s
 | A site that imports more than its export limit offers no discharge at first | It must not, while the meter's sign is unknown. The manual now says so. |
 | A lone unit charges as its target falls to zero | Fixed in the planner: P35. |
 | Two inverters on one meter each count the whole export | Not reproduced, in two scenes with real agents and a node: 25.7 Wh were billed for 25.6, and 43.1 for 43.0. No target was proved. |
-| A heater on surplus ratchets the battery up | Not run again. Such a load answers the battery, and no meter tells it from a house. |
+| A heater on surplus ratchets the battery up | Reproduced, and open: [S32](S32-a-heater-on-surplus.md). |
 | A GEN24 with both generations of models is steered by 704, and the agent leaves a short revert timer behind | Not changed. The first needs hardware to judge. The second is what ends a setpoint whose release was lost, and the agent must be the only client. |
-| A Modbus outage of 3 s made a sound unit `meter_wrong` for a minute | Not run again. The manual allows it. |
+| A Modbus outage of 3 s made a sound unit `meter_wrong` for a minute | Reproduced with a real agent and node. It got no load for the rest of the run, no `met` was false, and the pay was within its bounds. The manual allows it. |

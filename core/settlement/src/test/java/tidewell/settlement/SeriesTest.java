@@ -1,7 +1,5 @@
 package tidewell.settlement;
 
-import tidewell.protocol.Counted;
-import java.util.Random;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,11 +12,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.input.InputException;
+import tidewell.protocol.Counted;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Timeline;
 import tidewell.protocol.log.Allocation;
@@ -111,7 +111,12 @@ class SeriesTest {
         int[] watts = new Random(1).ints(60, -9, 10).map(kw -> kw * 1_000).toArray();
         for (int i = 0; i < watts.length; i++) {
             books.command(i + 1, i * 2_000L, 10_000, watts[i]);
-            books.report(0, i + 1, watts[i], 2_000, i == 0,
+            books.report(
+                    0,
+                    i + 1,
+                    watts[i],
+                    2_000,
+                    i == 0,
                     new Counted(1, i * 2_000, Math.max(0, 2 * watts[i]), Math.max(0, -2 * watts[i]), 0, 0));
         }
         settleAt(1_080);

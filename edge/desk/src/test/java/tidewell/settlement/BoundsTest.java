@@ -1,6 +1,5 @@
 package tidewell.settlement;
 
-import tidewell.protocol.log.Trial;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static tidewell.settlement.Document.OWNERS;
@@ -17,6 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.Counted;
+import tidewell.protocol.log.Trial;
+import tidewell.testkit.ExpectedToFail;
 
 /** What each kind of doubt adds to a statement's bounds. One unit gives 9 kW, in records of 2 s. */
 class BoundsTest {
@@ -72,18 +73,28 @@ class BoundsTest {
             int sign = epoch % 2 * 2 - 1;
             int joules = epoch == 1 ? 15_750 : 13_500;
             books.command(epoch, epoch * 2_000L, 10_000, sign * 9_000);
-            books.report(0, epoch, sign * joules / 2, 2_000, epoch == 1,
+            books.report(
+                    0,
+                    epoch,
+                    sign * joules / 2,
+                    2_000,
+                    epoch == 1,
                     new Counted(COUNTED, epoch * 2_000, sign > 0 ? joules : 0, sign < 0 ? joules : 0, 0, 0));
         }
 
-        assertThat(books.sum(OWNERS, "delivered_up_kwh_high") * 3.6e6).isBetween(20.0 * RECORD_JOULES, 21.0 * RECORD_JOULES);
+        assertThat(books.sum(OWNERS, "delivered_up_kwh_high") * 3.6e6)
+                .isBetween(20.0 * RECORD_JOULES, 21.0 * RECORD_JOULES);
     }
 
     /** It follows a second late, so the test's first record has 9 kJ that the pool was given. */
     @Test
     void theFallIntoATestIsInNoLaterRecord() {
         long second = Books.micros(0) / 1_000_000;
-        var trial = Trial.newBuilder().setFromS(second + 200).setUntilS(second + 210).addSlots(0).setUnits(1);
+        var trial = Trial.newBuilder()
+                .setFromS(second + 200)
+                .setUntilS(second + 210)
+                .addSlots(0)
+                .setUnits(1);
         var books = new Books(root.resolve("nodes"), Books.POOL, "Ash");
         for (int epoch = 1; epoch <= 5; epoch++) {
             int joules = Math.clamp(epoch - 1, 0, 2) * RECORD_JOULES / 2;
@@ -100,6 +111,28 @@ class BoundsTest {
         for (Document document : List.of(STATEMENT, OWNERS)) {
             assertThat(books.sum(document, "delivered_up_kwh") * 3.6e6).isCloseTo(4.0 * RECORD_JOULES, within(1_000.0));
         }
+    }
+
+    /** The last command in its parent never arrives, and its first record in the shard shows that. */
+    @Test
+    @ExpectedToFail("K47")
+    void aSplitWidensNoBounds() {
+        var parent = new Books(root.resolve("nodes"), Books.POOL, "Ash");
+        Books heir = parent.addShard(
+                root.resolve("nodes"),
+                Books.POOL.toBuilder().setName(Replicas.POOL + "~0").build(),
+                "Ash");
+        for (int epoch = 1; epoch <= 10; epoch++) {
+            parent.command(epoch, epoch * 2_000L, 2_000, 9_000);
+            parent.report(
+                    0, epoch, 9_000, 2_000, epoch == 1, new Counted(COUNTED, epoch * 2_000, RECORD_JOULES, 0, 0, 0));
+        }
+        parent.command(11, 22_000, 2_000, 9_000);
+        heir.command(12, 30_000, 10_000, 0);
+        heir.report(0, 12, 0, 10_000, false, new Counted(COUNTED, 30_000, 0, 0, 0, 0));
+
+        assertThat(parent.sum(STATEMENT, "delivered_up_kwh_high") * 3.6e6)
+                .isLessThan(10 * RECORD_JOULES + CALIBRATED_JOULES);
     }
 
     @ParameterizedTest

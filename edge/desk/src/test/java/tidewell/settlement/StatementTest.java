@@ -45,7 +45,8 @@ class StatementTest {
         record.command(1, 0, 10_000, 9_000);
         record.replicas.sealAll();
         record.command(1_000, 20_000, 10_000, 0);
-        record.enrol(Books.POOL, Owners.handOver(Books.unit(0, "Ash"), "Birch", Books.micros(30_000), Books.micros(30_000)));
+        record.enrol(
+                Books.POOL, Owners.handOver(Books.unit(0, "Ash"), "Birch", Books.micros(30_000), Books.micros(30_000)));
         record.command(1_001, 40_000, 10_000, 0);
         for (int epoch = 2; epoch < 102; epoch++) {
             record.report(0, epoch, 9_000, 10_000);

@@ -378,13 +378,18 @@ public final class ChainScan {
         for (long number : selected()) {
             Link link = chain.link(number);
             // An export lists them all, and may lack the link before.
-            long afterMicros = kind == Unmatched.Kind.ALL || number == 1 ? 0 : chain.link(number - 1).lastMicros();
+            long afterMicros = kind == Unmatched.Kind.ALL || number == 1
+                    ? 0
+                    : chain.link(number - 1).lastMicros();
             unmatched.searchIn(link.afterStamp(), afterMicros, link.throughStamp(), () -> open(number));
         }
         Optional<Draft> unsealed =
                 tail.map(entries -> entries.draft(new Tail.Range(selection.fromStamp(), selection.throughStamp())));
-        unsealed.ifPresent(
-                draft -> unmatched.searchIn(tail.orElseThrow().head().throughStamp(), tail.orElseThrow().head().lastMicros(), Long.MAX_VALUE, () -> draft));
+        unsealed.ifPresent(draft -> unmatched.searchIn(
+                tail.orElseThrow().head().throughStamp(),
+                tail.orElseThrow().head().lastMicros(),
+                Long.MAX_VALUE,
+                () -> draft));
         for (long number : segments()) {
             unmatched.visit(open(number), visitor);
         }

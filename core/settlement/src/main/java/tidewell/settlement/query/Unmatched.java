@@ -1,6 +1,5 @@
 package tidewell.settlement.query;
 
-import tidewell.protocol.Owners;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidewell.protocol.Commanding;
+import tidewell.protocol.Owners;
 import tidewell.protocol.log.Deliveries;
 import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.RecordLimits;
@@ -147,7 +147,11 @@ public final class Unmatched {
         long lostMillis(long stamp, long afterMicros) {
             int found = Arrays.binarySearch(revisions.stamps(), stamp);
             int before = (found < 0 ? -found - 1 : found) - 1;
-            return Math.max(0, placedMicros(stamp) - (before < 0 ? afterMicros : revisions.proposedMicros()[before])) / 1_000;
+            return Math.max(
+                            0,
+                            placedMicros(stamp)
+                                    - (before < 0 ? afterMicros : revisions.proposedMicros()[before]))
+                    / 1_000;
         }
 
         /** The unit may have been sold before its record was sealed, beside these later names. */

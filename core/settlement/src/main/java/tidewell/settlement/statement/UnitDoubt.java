@@ -149,7 +149,8 @@ final class UnitDoubt {
         }
         long smallerWatts = Math.min(Math.abs((long) fromWatts), Math.abs((long) toWatts));
         long wattMillis = command.hasSoundCounters()
-                ? Math.max(smallerWatts * CANCELLED_MILLIS, cancelledInAJump(fromWatts, toWatts, response)) + Math.abs((long) fromWatts) * RUNG_MILLIS
+                ? Math.max(smallerWatts * CANCELLED_MILLIS, cancelledInAJump(fromWatts, toWatts, response))
+                        + Math.abs((long) fromWatts) * RUNG_MILLIS
                 : Math.round(Math.abs((double) fromWatts) * response.lagMillis());
         command.payee().mayBeMore(wattMillis);
         command.payee().mayBeMore(-wattMillis);
@@ -158,7 +159,8 @@ final class UnitDoubt {
     /** A jump can come just where both sides cancel between two counts. The longer a unit takes to turn, the less can. */
     private static long cancelledInAJump(double fromWatts, double toWatts, StepResponse response) {
         double stepWatts = Math.abs(toWatts - fromWatts);
-        double turnMillis = response.delayMillis(StepResponse.PARTS - 1, stepWatts) - response.delayMillis(0, stepWatts);
+        double turnMillis =
+                response.delayMillis(StepResponse.PARTS - 1, stepWatts) - response.delayMillis(0, stepWatts);
         double millis = UNCOUNTED_MILLIS * Math.min(1, UNCOUNTED_MILLIS / (2 * turnMillis));
         return Math.round(Math.abs(fromWatts * toWatts) / stepWatts * millis);
     }

@@ -1,9 +1,9 @@
 package tidewell.settlement.statement;
 
-import tidewell.protocol.Commanding;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import tidewell.protocol.Commanding;
 import tidewell.settlement.query.Scanner;
 import tidewell.settlement.query.Selection;
 import tidewell.settlement.query.Unmatched;
@@ -38,8 +38,10 @@ final class UnmatchedEnergy {
         if (row.possibleWattMillis() == 0) {
             return false;
         }
-        long millis = claimedMillis.merge(new Gap(row.unit(), row.placedMicros()), (long) row.inForceMillis(), Long::sum);
-        return millis * (1 - Commanding.CLOCK_DRIFT) <= row.lostMillis() + Arrivals.LATEST_ARRIVAL_MILLIS + Commanding.LONGEST_HOLD_MILLIS;
+        long millis =
+                claimedMillis.merge(new Gap(row.unit(), row.placedMicros()), (long) row.inForceMillis(), Long::sum);
+        return millis * (1 - Commanding.CLOCK_DRIFT)
+                <= row.lostMillis() + Arrivals.LATEST_ARRIVAL_MILLIS + Commanding.LONGEST_HOLD_MILLIS;
     }
 
     /** Quarter 0 is the day's first. */
