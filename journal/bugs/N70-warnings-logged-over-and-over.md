@@ -14,6 +14,6 @@ Found by: a reader of the design, on real processes.
 
 A tester of this fix found that a cut-off node then offered its files to its own replica, and wrote them again, up to 20 times. A replica with no leader now takes none.
 
-**Test.** `LateWarningsTest`, `WarningsComeToRestTest`.
+**Test.** `LateWarningsTest`, `WarningsComeToRestTest`. The tester's scripts for this and for [N71](N71-flipped-bit-becomes-a-verdict.md) read only the old format of `notices/`. Taught the new one, both fail on 0.6.0 and pass now.
 
 **Cost.** One more kind of message. `notices/` can grow to 1,024 files, which is eleven days of a cut with up to 32 pools. Beyond that a node keeps only each pool's newest 2,048 warnings, in memory.

@@ -6,7 +6,9 @@ Found by: a reader of the manual (K67).
 
 **Cause.** Targets that are refused under an order take no `seq`, so nothing showed that newer ones had come.
 
-**Fix.** The coordinator logs the highest `seq` that it refuses under the order, so a successor knows it. Lower ones are refused too, until a target is accepted, or for two periods from the first of them, since that `seq` may be a mistake.
+**Fix.** The coordinator logs the highest `seq` that it refuses under the order, so a successor knows it. Lower ones are refused too, until a target is accepted, but for two periods at most, since that `seq` may be a mistake. A successor counts those from the first lower one.
+
+**Wrong at first.** Every coordinator counted so. A tester of the fix had fresh targets refused 12 s after a resume, from a client that had restarted. After a failover such a client still loses two periods.
 
 **What no rule can tell.** If no newer target reached a coordinator that lived to log it, the request is byte for byte that of a fresh target. `age_ms` is the only way to tell them apart.
 

@@ -22,10 +22,10 @@ final class ControlRoom {
     private final PoolState state;
     private final Proposer proposer;
     private long toldNumber;
-    /** The operator's newest under an order, and since when lower ones have been refused for it. */
+    /** The operator's newest under an order, and since when it counts. An inherited one does from the first lower seq. */
     private long refusedSeq;
 
-    private long doubtedMillis = Long.MAX_VALUE;
+    private long refusedMillis = Long.MAX_VALUE;
     private boolean refusedSeqIsUnlogged;
 
     ControlRoom(Parts parts, Proposer proposer) {
@@ -58,10 +58,10 @@ final class ControlRoom {
         long nowMillis = parts.world().nowMillis();
         boolean overtaken = isOvertaken(target, nowMillis);
         if (Orders.overrides(order)) {
-            if (!overtaken && !target.isSetpoint() && target.seq() != refusedSeq) {
+            if (!overtaken && !target.isSetpoint()) {
+                refusedSeqIsUnlogged |= target.seq() != refusedSeq;
                 refusedSeq = target.seq();
-                doubtedMillis = Long.MAX_VALUE;
-                refusedSeqIsUnlogged = true;
+                refusedMillis = nowMillis;
                 logRefusedSeq();
             }
             target.refuse(
@@ -82,8 +82,8 @@ final class ControlRoom {
         if (target.isSetpoint() || target.seq() >= refusedSeq) {
             return false;
         }
-        doubtedMillis = Math.min(doubtedMillis, nowMillis);
-        return nowMillis - doubtedMillis
+        refusedMillis = Math.min(refusedMillis, nowMillis);
+        return nowMillis - refusedMillis
                 < (long) REFUSED_SEQ_PERIODS * state.settings().getPeriodMs();
     }
 

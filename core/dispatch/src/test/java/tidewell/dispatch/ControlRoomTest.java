@@ -62,6 +62,17 @@ class ControlRoomTest {
     }
 
     @Test
+    void aSeqThatWasRefusedLongAgoCountsAgainstNoFreshTarget() {
+        bench.answer(0, 1, 10_000);
+        give(order(Order.Kind.STOP));
+        assertRefused(bench.answer(0, 9, 10_000), Answer.Cause.OVERRIDDEN);
+        give(order(Order.Kind.RESUME));
+        bench.run(12_000);
+
+        assertThat(bench.answer(1, 2, 10_000)).isInstanceOf(Answer.Accepted.class);
+    }
+
+    @Test
     void aTargetThatWasHeldUpThroughAStopIsRefusedThoughItStatesNoAge() {
         bench.answer(0, 1, 10_000);
         give(order(Order.Kind.STOP));
