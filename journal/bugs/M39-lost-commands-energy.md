@@ -8,3 +8,5 @@ Found by: a tester of the fix that first stated it, on real processes.
 | A restore lost 10 s, and one home battery was stated 100 kWh. | Each record was bounded, but not their number. | A unit's records count only as far as they fit into the lost time and one hold. All are still listed. |
 
 **Test.** `StatementTest.lostCommandsFillNoMoreThanTheLostTimeAndAreTheSellers`.
+
+A day that an older release had issued got no correction for such energy, since new columns are no reason for one. It now does (`CorrectionAfterARestoreTest.anOlderIssueThatLacksTheEnergyOfLostCommandsIsCorrected`).

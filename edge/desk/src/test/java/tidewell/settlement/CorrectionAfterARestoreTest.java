@@ -185,6 +185,21 @@ class CorrectionAfterARestoreTest {
         assertThat(issuePastRetention(books)).contains(outcome);
     }
 
+    @ParameterizedTest
+    @CsvSource({"9000, true", "0, false"})
+    void anOlderIssueThatLacksTheEnergyOfLostCommandsIsCorrected(int watts, boolean corrected) throws IOException {
+        Books books = record(1, 1, true);
+        books.command(1_000, 60_000, 4_000, 0);
+        books.report(0, 2, watts, 2_000);
+        issue(books);
+        for (String table : List.of("statement.csv", "owners.csv")) {
+            Path issued = root.resolve("out/p01/2027-01-15_UTC/statement").resolve(table);
+            Files.writeString(issued, Files.readString(issued).replaceAll("(,[^,\\r\\n]*){2}(\\R)", "$2"));
+        }
+
+        assertThat(issue(books).text().contains("correction-1")).isEqualTo(corrected);
+    }
+
     private String issuePastRetention(Books books) throws IOException {
         books.replicas.folder(2).cutToStub(books.replicas.view(2).link(1));
         books.replicas.folder(2).cutToStub(books.replicas.view(2).link(2));

@@ -65,6 +65,7 @@ record Issues(Path folder) {
                 Outputs.file(file, out -> tables.write(table, asOf, out));
                 changed = changed || !sameFigures(latest.resolve(table.path()), file);
             }
+            changed = changed || (statesLostCommands(next) && !statesLostCommands(latest));
             if (ofADay && changed) {
                 new IssuedGrounds(next).write(tables, asOf);
             }
@@ -114,6 +115,19 @@ record Issues(Path folder) {
         return !row.header().contains("unmatched_up_kwh")
                 && row.figure("scheduled_up_kwh").signum() == 0
                 && row.figure("scheduled_down_kwh").signum() == 0;
+    }
+
+    /** An older release had no columns for their energy. */
+    private static boolean statesLostCommands(Path issue) throws IOException {
+        var any = new AtomicBoolean();
+        IssuedRow.forEachIn(issue.resolve(Document.STATEMENT.path()), row -> {
+            for (String column : List.of("unmatched_up_kwh", "unmatched_down_kwh")) {
+                if (!row.isUnknown(column) && row.figure(column).signum() != 0) {
+                    any.set(true);
+                }
+            }
+        });
+        return any.get();
     }
 
     /** If so, the chain that it was issued from has only grown. */
