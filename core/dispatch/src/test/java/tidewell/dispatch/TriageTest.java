@@ -117,6 +117,7 @@ class TriageTest {
     @Test
     void theTicksOfServedPoolsGoBeforeAllWorkOfThoseSetAside() {
         loseAllUntilTheCut(3_000);
+        triage.ticked(POOLS.getLast(), true, 3_000, nowMillis);
 
         assertThat(askedOfTheLoop(false)).containsExactly("gives way: false", "pressing");
         assertThat(askedOfTheLoop(true)).startsWith("gives way: true", "routine");

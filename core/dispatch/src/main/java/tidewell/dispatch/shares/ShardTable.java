@@ -25,6 +25,9 @@ public final class ShardTable {
     /** A grant is up to half a second old by the time that it is renewed, and must still leave a window then. */
     public static final int SHORTEST_GRANT_MILLIS = 1_500;
 
+    /** One comes about each second. */
+    private static final int STATUS_HOLDS_MILLIS = 3_000;
+
     private final long processId;
     private final Map<Integer, ShardView> views = new TreeMap<>();
     private PoolSettings settings = PoolSettings.getDefaultInstance();
@@ -184,7 +187,9 @@ public final class ShardTable {
         var statuses = new ArrayList<ShardStatus>();
         for (ShardView view : steering) {
             view.status()
-                    .map(last -> isLost(view, nowMillis) ? Statuses.lost(last, view.runDownWatts(nowMillis)) : last)
+                    .map(last -> isLost(view, nowMillis) || view.statusAgeMillis(nowMillis) > STATUS_HOLDS_MILLIS
+                            ? Statuses.lost(last, view.runDownWatts(nowMillis))
+                            : last)
                     .or(() -> Optional.of(unheard()).filter(_ -> view.number != Shards.NONE))
                     .ifPresent(statuses::add);
         }

@@ -62,6 +62,7 @@ final class ShardView {
     private long summedMillis = NEVER;
     private long loadedUntilMillis = NEVER;
     private Optional<ShardStatus> status = Optional.empty();
+    private long statusMillis = NEVER;
     private long grantedMillis;
     private int lastGrantMillis;
     private double upWeight;
@@ -108,6 +109,7 @@ final class ShardView {
         }
         if (news.hasStatus()) {
             status = Optional.of(news.getStatus());
+            statusMillis = heardMillis;
         }
     }
 
@@ -236,6 +238,11 @@ final class ShardView {
 
     Sums sums() {
         return sums;
+    }
+
+    /** Most news has no status, so a shard that is heard again may have only one from before its silence. */
+    long statusAgeMillis(long nowMillis) {
+        return nowMillis - statusMillis;
     }
 
     Optional<ShardStatus> status() {
