@@ -30,3 +30,10 @@ The other two were missed by just 1.5 bands. Eight more cases were lapses of lit
 In seed 645 of the market's world, the counters of twelve units with no lag showed a finished jump as 7 kW more to come. That correction carried the estimate through a target that power missed by two bands.
 
 **Test.** One case of `UnalarmedMissTest` holds the share under 3%, and the other is expected to fail. The audit's `3s` checks the same on real processes.
+
+## Why none is not reached
+
+The second witness has [since changed](P62-false-alarms-of-tiny-pools.md). In 1,200 runs of 40 units, 2 of 3,932 plainly missed targets had no alarm near them. A few lapses of little over a band have none either.
+A doubt wide enough for those two raised false alarms to 10%. At 30%, two targets still had no alarm of their own.
+
+A unit that stalls after its last report sends the same as one that goes on, and some report every 3 s. So only an alarm for every unproved target would miss none, and on real hardware no target is proved by its deadline.

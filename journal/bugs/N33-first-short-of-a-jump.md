@@ -16,3 +16,7 @@ In 68, 207 and 235 the units state enough, or nearly, so nothing rules the targe
 Seed 261 states 74%, and comes right if units whose reversal was never seen count as not moving.
 
 **Tried for 261.** Counting such units as nothing stated up to 160% in other seeds. Counting them at four fifths gave 76%, and 122% in another. A rest of 1 or 2 s, or the wait for a unit's next command, gained a point at most.
+
+**Why no `short` is possible there.** Units that state enough may set out at any moment. Fleets that rest for 1.6 and for 20 s before they reverse give the same power for 1.5 s, and only the first meets its target.
+So an early `short` is false of one, and no early size fits both. The bound that holds is an alarm by the deadline, with bounds that hold the lack:
+`TwinFleetsTest`, and `ShortSizeTest.thoseHaveAnAlarmByTheirDeadlineWhoseBoundsHoldTheLack`.

@@ -18,3 +18,5 @@ With 300 real units under the lab's calm signal it took under 15 s. Under a stea
 So up to 136 kW were still offered, of which none came. `howeverLightTheirLoadsWere` is expected to fail.
 
 **Tests.** `OfferedPowerTest.aReversalThatNoUnitHasShownIsNotOfferedInTime`, `norJustAfterTheyHaveStopped` and `oneThatTheirLikeHaveShownIs`.
+
+**Targets of zero.** That promise was not put back. One unit of a kind could vouch for it, but its trial must outweigh its house, and fits half the band of zero only from about 1 MW sold. That was not built. `status` now advises targets of both signs.

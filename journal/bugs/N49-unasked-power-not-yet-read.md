@@ -15,3 +15,5 @@ With a standby draw that begins at once in a real pool of 200 units, 48 runs had
 Nor is a unit waited for while it was itself asked to report seldom. That is a trade for speed, and has no test. With the wait, of the targets of 3,000 ideal units, 30% had their `met` in time, and not 97%.
 
 **Tests.** `UnaskedPowerTest.noTargetIsMetBeforeLateMetersCouldShowPowerOfAUnitsOwn`. `norWhileTheUnitsThatBeginToGiveItAreSilent` is expected to fail.
+
+`TwinFleetsTest` shows that the two silent fleets get the very same notices, and holds the bound: once the units report, no `met` is false, and an alarm comes within a deadline.

@@ -11,3 +11,5 @@ from failed ones whose repeated zero may be a frozen meter, and from retests. Wh
 Leaving the retests' doubt out gave 2 to 11, which is not worth a bound that may be false.
 
 **Test.** `ShortSizeTest.soIsASmallOne` again demands a `short` of every seed.
+
+**Still open.** A lack that is nearer to the band still gets only `unconfirmed` alarms, since readings cannot rule the band out. `aLastingLackOfAnySizeGetsItsShort` is expected to fail.

@@ -14,3 +14,5 @@ as before the upgrade. Power differs between the two by that load, so any rule t
 **Not chosen.** Taking such a unit, or a suspended one, to be at rest. That is N40's false `met` again, which is worse.
 
 **Test.** `UnaskedPowerTest.norDoesItAfterARestartOfAllNodes`.
+
+`TwinFleetsTest` has inverters that are lost while no node runs, at rest and under load. It holds the bound: no `met` is false, and the alarm ends once they are read.

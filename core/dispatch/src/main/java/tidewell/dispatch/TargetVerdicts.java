@@ -1,5 +1,6 @@
 package tidewell.dispatch;
 
+import java.util.function.LongPredicate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -126,10 +127,15 @@ final class TargetVerdicts {
     private Outlook outlook(Open target, Sitting sitting, boolean lastCall) {
         Outlook outlook = parts.planner().outlook(target.epoch(), sitting.nowMillis(), lastCall);
         long deadlineMillis = target.due.earliestMillis() + target.first.getDeadlineMs();
-        return outlook instanceof Outlook.Met
-                        && !parts.planner().wasMetBy(target.epoch(), deadlineMillis, sitting.nowMillis())
-                ? new Outlook.Unconfirmed(0, "the meters show the target, but not that it was reached in time")
-                : sitting.temper(outlook);
+        if (!(outlook instanceof Outlook.Met)) {
+            return sitting.temper(outlook);
+        }
+        LongPredicate wasMetBy = millis -> parts.planner().wasMetBy(target.epoch(), millis, sitting.nowMillis());
+        if (wasMetBy.test(deadlineMillis - target.heldUpMillis())) {
+            return outlook;
+        }
+        // That it may have been held up is no alarm.
+        return new Outlook.Unconfirmed(0, "the meters show the target, but not that it was reached in time", wasMetBy.test(deadlineMillis));
     }
 
     static boolean isOnTrack(Outlook outlook) {

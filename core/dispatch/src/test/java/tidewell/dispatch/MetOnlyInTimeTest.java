@@ -85,4 +85,17 @@ class MetOnlyInTimeTest {
     private List<Notice.Kind> kinds() {
         return bench.heard.stream().map(Notice::getKind).toList();
     }
+
+    /** Its {@code seq} shows that it may have been due 3 s before it came. */
+    @Test
+    void notIfItWasHeldUpOnItsWayToTheFirstNode() {
+        bench.answer(0, 1, 30_000);
+        bench.run(7_000);
+        bench.node(0).planner.outlook = DOUBT;
+        bench.node(0).planner.zeroSinceMillis = bench.node(0).nowMillis() + 2_000;
+        bench.answer(0, 3, 0);
+        bench.run(8_000);
+
+        assertThat(bench.heard).filteredOn(notice -> notice.getSeq() == 3).isNotEmpty().noneMatch(notice -> notice.getKind() == Notice.Kind.MET);
+    }
 }

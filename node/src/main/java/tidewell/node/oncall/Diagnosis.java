@@ -243,8 +243,8 @@ final class Diagnosis {
                         pool);
             case UNTESTED ->
                 Finding.warning(
-                        "no load has shown yet that the idle units are awake",
-                        "Send the pool targets for two minutes. Targets of zero will do.",
+                        "no load has shown yet that the idle units are awake, and reverse at once",
+                        "Send the pool targets of both signs for two minutes, up to what it has sold.",
                         pool);
         };
     }
