@@ -82,8 +82,8 @@ final class OpenTargets {
         }
 
         /** Its doubt, if that is more than a target that is sent by hand can be off the beat. */
-        long heldUpMillis() {
-            return doubtMillis > first.getDeadlineMs() / 2 ? doubtMillis : 0;
+        long heldUpMillis(int periodMillis) {
+            return doubtMillis > Math.min(periodMillis, first.getDeadlineMs() / 2) ? doubtMillis : 0;
         }
 
         long latestDeadlineMillis() {

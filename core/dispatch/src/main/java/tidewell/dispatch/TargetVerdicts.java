@@ -1,10 +1,10 @@
 package tidewell.dispatch;
 
-import java.util.function.LongPredicate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import tidewell.dispatch.Judge.Sitting;
 import tidewell.dispatch.OpenTargets.Open;
 import tidewell.dispatch.notices.Outlet;
@@ -131,11 +131,13 @@ final class TargetVerdicts {
             return sitting.temper(outlook);
         }
         LongPredicate wasMetBy = millis -> parts.planner().wasMetBy(target.epoch(), millis, sitting.nowMillis());
-        if (wasMetBy.test(deadlineMillis - target.heldUpMillis())) {
+        if (wasMetBy.test(
+                deadlineMillis - target.heldUpMillis(parts.state().settings().getPeriodMs()))) {
             return outlook;
         }
         // That it may have been held up is no alarm.
-        return new Outlook.Unconfirmed(0, "the meters show the target, but not that it was reached in time", wasMetBy.test(deadlineMillis));
+        return new Outlook.Unconfirmed(
+                0, "the meters show the target, but not that it was reached in time", wasMetBy.test(deadlineMillis));
     }
 
     static boolean isOnTrack(Outlook outlook) {

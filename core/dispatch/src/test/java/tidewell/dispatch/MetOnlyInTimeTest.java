@@ -96,6 +96,9 @@ class MetOnlyInTimeTest {
         bench.answer(0, 3, 0);
         bench.run(8_000);
 
-        assertThat(bench.heard).filteredOn(notice -> notice.getSeq() == 3).isNotEmpty().noneMatch(notice -> notice.getKind() == Notice.Kind.MET);
+        assertThat(bench.heard)
+                .filteredOn(notice -> notice.getSeq() == 3)
+                .isNotEmpty()
+                .noneMatch(notice -> notice.getKind() == Notice.Kind.MET);
     }
 }

@@ -24,7 +24,9 @@ class TwinFleetsTest {
     void powerThatSilentUnitsBeginToGiveIsToldOnceTheyReport() {
         String keys = "units: 200, duration_s: 90, events: [{at_s: 20, do: silence, units: {maker: m1}, for_s: 40}%s]";
         Hearing still = Hearing.of(keys.formatted(""), _ -> 0).run();
-        Hearing giving = Hearing.of(keys.formatted(", {at_s: 40, do: own_power, to_pct: -80, units: {maker: m1}}"), _ -> 0).run();
+        Hearing giving = Hearing.of(
+                        keys.formatted(", {at_s: 40, do: own_power, to_pct: -80, units: {maker: m1}}"), _ -> 0)
+                .run();
 
         assertThat(toldBefore(60_000, giving)).isEqualTo(toldBefore(60_000, still));
         assertThat(List.of(reached(still, 25), reached(giving, 25))).containsExactly(true, false);
@@ -33,8 +35,10 @@ class TwinFleetsTest {
     }
 
     private static Hearing firstReversalAfterARestOf(int millis) {
-        String keys = "units: 120, duration_s: 44, drops_per_h: 0, slow_share: 0, columns: {sim_house_kw: 0.5, sim_reverse_ms: %d}";
-        return Hearing.of(keys.formatted(millis), seconds -> seconds < 29.9 ? 0.2 : -0.8).run();
+        String keys =
+                "units: 120, duration_s: 44, drops_per_h: 0, slow_share: 0, columns: {sim_house_kw: 0.5, sim_reverse_ms: %d}";
+        return Hearing.of(keys.formatted(millis), seconds -> seconds < 29.9 ? 0.2 : -0.8)
+                .run();
     }
 
     @Test
@@ -42,7 +46,8 @@ class TwinFleetsTest {
         Hearing brief = firstReversalAfterARestOf(1_600);
         Hearing lasting = firstReversalAfterARestOf(20_000);
 
-        assertThat(lasting.kw(0, 31_500).toArray()).isEqualTo(brief.kw(0, 31_500).toArray());
+        assertThat(lasting.kw(0, 31_500).toArray())
+                .isEqualTo(brief.kw(0, 31_500).toArray());
         assertThat(List.of(reached(brief, 15), reached(lasting, 15))).containsExactly(true, false);
         assertThat(brief.told).noneMatch(told -> told.target() == 15 && told.is(Notice.Kind.SHORT));
         assertThat(toldBefore(34_000, lasting)).anyMatch(told -> told.target() == 15 && isAlarm(told));
@@ -50,9 +55,11 @@ class TwinFleetsTest {
 
     /** No node runs from 30 to 50 s, and every hold has ended by 45 s. */
     private static Hearing unreadUntil90From(int seconds) {
-        String keys = "units: 200, duration_s: 130, drops_per_h: 0, events: [{at_s: 30, do: kill, node: [0, 1, 2], for_s: 20}, "
-                + "{at_s: %d, do: inverter_lost, units: {maker: m1}, for_s: %d}]";
-        return Hearing.of(keys.formatted(seconds, 90 - seconds), at -> at < 40 ? 0.9 : 0.2).run();
+        String keys =
+                "units: 200, duration_s: 130, drops_per_h: 0, events: [{at_s: 30, do: kill, node: [0, 1, 2], for_s: 20}, "
+                        + "{at_s: %d, do: inverter_lost, units: {maker: m1}, for_s: %d}]";
+        return Hearing.of(keys.formatted(seconds, 90 - seconds), at -> at < 40 ? 0.9 : 0.2)
+                .run();
     }
 
     @Test

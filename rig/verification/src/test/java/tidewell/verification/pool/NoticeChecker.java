@@ -299,7 +299,15 @@ final class NoticeChecker {
         Allocation standing = targetByDueMicros.lastEntry().getValue();
         // One node's met answers another's doubt about that target, whichever came first.
         boolean met = truth.told(MET).stream().anyMatch(told -> told.notice().getSeq() == standing.getSeq());
+        // One that came off the beat may have less time for its proof. Only its verdict's mark is then closed by that
+        // word.
+        boolean unproved = standing.getOffBeatMs() > 0
+                && truth.told(Notice.Kind.UNPROVED).stream()
+                        .anyMatch(told -> told.notice().getEpoch() == standing.getEpoch());
         truth.told(SHORT, UNCONFIRMED, MET, RESTORED).stream()
+                .filter(told -> !(unproved
+                        && told.notice().getAwaitingMeters()
+                        && told.notice().getRepeat() == 0))
                 .filter(told -> !met
                         || told.notice().getKind() != UNCONFIRMED
                         || told.notice().getRepeat() > 1)
