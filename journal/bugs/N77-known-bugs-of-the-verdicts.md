@@ -27,3 +27,9 @@ Found by: a review of the documents, the journal and the audit's runs of 0.6.0, 
 
 **Seeds that are left.** Seven of the market's seeds 50000 to 52999 failed. N81 to N83 mend three. In 50715 and 52076 a sound target's last word was `unproved`, which the check now accepts of one that came off the beat.
 In 51047 the check took a schedule's ripple for a target of 376 W that came back, and in 50732 an overshoot of 4.4 kW during a split.
+
+Nine of the seeds 60000 to 62999 failed after those fixes. Four ended in `unproved`. In 62176, and by its words in 62092, the check took a late verdict for a repeat. In 61100 a `short` had the size of a ramp's step.
+In 62329 one stated -43 kW for -15 after ten units had tripped, which is K23 and is open. In 61333 a miss was only `unproved`, which was not traced.
+
+**Seen, and not traced.** In the node world an alarm ended and stood again (1000515411), one had two ids (1000505132), and a late `short` had false bounds (500003).
+On starved nodes the audit saw live delivery 4.5 s behind with good quality, and a coordinator's own timer give a second id to an alarm that its followers already showed.

@@ -1,4 +1,4 @@
-# N86: A target that was held up on its way was falsely `met`
+# N86: A target that was held up on its way was falsely `met` (partly open)
 
 Found by: the node world, seed 520207.
 
@@ -10,6 +10,6 @@ Found by: the node world, seed 520207.
 
 **Cost.** If an operator sends nothing for a while and the coordinator changes, its next target is `unproved`.
 
-**Left.** A smaller doubt is not counted, since any target that is sent by hand has one.
+**Left.** A smaller doubt is not counted, since any target that is sent by hand has one, and would often lose its `met`. Seed 520207 itself still fails with this fix. `evenForLessThanAPeriod` is expected to fail.
 
 **Test.** `MetOnlyInTimeTest.notIfItWasHeldUpOnItsWayToTheFirstNode`.

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import tidewell.dispatch.notices.Repeats;
 import tidewell.planner.Outlook;
 import tidewell.protocol.log.Notice;
+import tidewell.testkit.ExpectedToFail;
 
 /** A replica that cannot date a target closely takes no power for proof that may have come after its deadline. */
 class MetOnlyInTimeTest {
@@ -89,16 +90,26 @@ class MetOnlyInTimeTest {
     /** Its {@code seq} shows that it may have been due 3 s before it came. */
     @Test
     void notIfItWasHeldUpOnItsWayToTheFirstNode() {
+        assertNotMet(3, 7_000, 2_000);
+    }
+
+    private void assertNotMet(long seq, int afterTheFirstMillis, int reachedInMillis) {
         bench.answer(0, 1, 30_000);
-        bench.run(7_000);
+        bench.run(afterTheFirstMillis);
         bench.node(0).planner.outlook = DOUBT;
-        bench.node(0).planner.zeroSinceMillis = bench.node(0).nowMillis() + 2_000;
-        bench.answer(0, 3, 0);
+        bench.node(0).planner.zeroSinceMillis = bench.node(0).nowMillis() + reachedInMillis;
+        bench.answer(0, seq, 0);
         bench.run(8_000);
 
         assertThat(bench.heard)
-                .filteredOn(notice -> notice.getSeq() == 3)
+                .filteredOn(notice -> notice.getSeq() == seq)
                 .isNotEmpty()
                 .noneMatch(notice -> notice.getKind() == Notice.Kind.MET);
+    }
+
+    @Test
+    @ExpectedToFail("N86")
+    void evenForLessThanAPeriod() {
+        assertNotMet(2, 3_900, 2_400);
     }
 }

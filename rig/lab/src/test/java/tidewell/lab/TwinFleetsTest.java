@@ -36,9 +36,9 @@ class TwinFleetsTest {
 
     private static Hearing firstReversalAfterARestOf(int millis) {
         String keys =
-                "units: 120, duration_s: 44, drops_per_h: 0, slow_share: 0, columns: {sim_house_kw: 0.5, sim_reverse_ms: %d}";
-        return Hearing.of(keys.formatted(millis), seconds -> seconds < 29.9 ? 0.2 : -0.8)
-                .run();
+                "units: 120, duration_s: 44, drops_per_h: 0, slow_share: 0, columns: {sim_house_kw: 0.5, sim_reverse_ms: "
+                        + millis + "}";
+        return Hearing.of(keys, seconds -> seconds < 29.9 ? 0.2 : -0.8).run();
     }
 
     @Test
@@ -57,9 +57,9 @@ class TwinFleetsTest {
     private static Hearing unreadUntil90From(int seconds) {
         String keys =
                 "units: 200, duration_s: 130, drops_per_h: 0, events: [{at_s: 30, do: kill, node: [0, 1, 2], for_s: 20}, "
-                        + "{at_s: %d, do: inverter_lost, units: {maker: m1}, for_s: %d}]";
-        return Hearing.of(keys.formatted(seconds, 90 - seconds), at -> at < 40 ? 0.9 : 0.2)
-                .run();
+                        + "{at_s: %d, do: inverter_lost, units: {maker: m1}, for_s: %d}]"
+                                .formatted(seconds, 90 - seconds);
+        return Hearing.of(keys, at -> at < 40 ? 0.9 : 0.2).run();
     }
 
     @Test
