@@ -13,4 +13,4 @@ A node that reaches no other cannot learn of the change at all. With TLS its war
 
 **Test.** `NoticeRouteTest`, `FollowingTest.aNodeThatStartsAlone...`.
 
-**Cost.** That wait. A node that starts alone warns with a `kw` of 0, also on a sound disk. Two old disks that reach only each other still agree on the old sign, as in [K7](X12-known-faults-of-the-log.md#no-fix-is-possible).
+**Cost.** That wait. A node that starts alone warns with a `kw` of 0, also on a sound disk. By reading, a client that hears that first drops another node's sized copy as a repeat. Two old disks that reach only each other still agree on the old sign, as in [K7](X12-known-faults-of-the-log.md#no-fix-is-possible).

@@ -15,4 +15,4 @@ No log knows which of a unit's retired slots is its last, so each unit counts it
 
 **Cost.** A slot that a unit has left takes twice the memory. There are two more fields of a unit, and one route.
 
-**Test.** `BackupTest.aMoveThatOnlyThePoolsLogKnowsIsFinished`, `SavedFleetTest.thePoolsLogsAloneTellWhereAUnitWentLast`.
+**Test.** `BackupTest.aMoveThatOnly...` (also with shards), `SavedFleetTest.thePoolsLogsAloneTellWhereAUnitWentLast`.

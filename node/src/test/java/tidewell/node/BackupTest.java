@@ -310,19 +310,38 @@ class BackupTest extends BackupFixture {
     }
 
     @Test
-    void aMoveThatOnlyThePoolsLogKnowsIsFinished() throws Exception {
+    void aMoveThatOnlyAShardsLogKnowsIsFinished() throws Exception {
+        backUpAPoolWithShards();
+        loseFromTheCatalog(() -> apply("units?move=true", "unit,pool,standing\ns-3,b,active\n"));
+
+        assertThat(fail(new BackupCommand(), backup())).contains("own roster is saved");
+        loseEverything();
+        succeed(new RestoreCommand(), backup());
+
+        Eventually.holds(
+                "it is in its new pool", () -> read("/v1/pools/b/roster.csv").contains("s-3,b,"));
+    }
+
+    private void loseFromTheCatalog(Runnable changes) throws Exception {
         Path catalog = NodeConfig.read(cluster.config(0)).data().resolve("catalog");
         cluster.stop(0);
         copy(catalog, folder.resolve("old"));
         cluster.start(0);
-        apply("units?move=true", "unit,pool,owner,standing\na-1,b,Cy,active\na-2,b,,suspended\na-3,b,,active\n");
-        apply("units", "unit,standing\na-3,retired\n");
+        changes.run();
         cluster.stop(0);
         Folders.delete(catalog);
         copy(folder.resolve("old"), catalog);
         cluster.start(0);
         Eventually.holds(
                 "it is noticed", () -> cluster.get(0, "/v1/fleet").body().contains("the catalog has lost"));
+    }
+
+    @Test
+    void aMoveThatOnlyThePoolsLogKnowsIsFinished() throws Exception {
+        loseFromTheCatalog(() -> {
+            apply("units?move=true", "unit,pool,owner,standing\na-1,b,Cy,active\na-2,b,,suspended\na-3,b,,active\n");
+            apply("units", "unit,standing\na-3,retired\n");
+        });
 
         assertThat(fail(new BackupCommand(), backup())).contains("own roster is saved");
         loseEverything();
