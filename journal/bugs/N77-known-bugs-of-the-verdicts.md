@@ -25,7 +25,7 @@ Found by: a review of the documents, the journal and the audit's runs of 0.6.0, 
 
 **A test helper had lost its effect.** The lab's `Agents` took counters out of reports only in a form that planners no longer get. So its five kinds of agent were all the same. It works again, and its tests pass.
 
-**Seeds that are left.** Seven of the market's seeds 50000 to 52999 failed. N81 to N83 mend three. In 50715 and 52076 a sound target's last word was `unproved`, which the check now accepts of one that came off the beat.
+**Seeds that are left.** Seven of the market's seeds 50000 to 52999 failed. N81 to N83 mend three. In 50715 and 52076 a sound target's last word was `unproved`, which the check does not accept. That is open.
 In 51047 the check took a schedule's ripple for a target of 376 W that came back, and in 50732 an overshoot of 4.4 kW during a split.
 
 Nine of the seeds 60000 to 62999 failed after those fixes. Four ended in `unproved`. In 62176, and by its words in 62092, the check took a late verdict for a repeat. In 61100 a `short` had the size of a ramp's step.

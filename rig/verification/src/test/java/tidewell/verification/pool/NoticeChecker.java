@@ -299,9 +299,9 @@ final class NoticeChecker {
         Allocation standing = targetByDueMicros.lastEntry().getValue();
         // One node's met answers another's doubt about that target, whichever came first.
         boolean met = truth.told(MET).stream().anyMatch(told -> told.notice().getSeq() == standing.getSeq());
-        // One that came off the beat may have less time for its proof. Only its verdict's mark is then closed by that
+        // One that may have been held up has less time for its proof. Only its verdict's mark is then closed by that
         // word.
-        boolean unproved = standing.getOffBeatMs() > 0
+        boolean unproved = standing.getOffBeatMs() > Math.min(pool.getPeriodMs(), pool.getDeadlineMs() / 2)
                 && truth.told(Notice.Kind.UNPROVED).stream()
                         .anyMatch(told -> told.notice().getEpoch() == standing.getEpoch());
         truth.told(SHORT, UNCONFIRMED, MET, RESTORED).stream()
