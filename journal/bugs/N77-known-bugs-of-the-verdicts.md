@@ -10,7 +10,7 @@ Found by: a review of the documents, the journal and the audit's runs of 0.6.0, 
 | K23 | A wrong size after a restart or a falling award, and a late `restored` | Beside an award a size was wrong: [N82](N82-a-short-too-small.md). The audit's case was not reproduced, and the market's world checks no size of an `unconfirmed`. One after a jump did state 177% (N33). `restored` needs readings, so it is as late as the meters. |
 | K24 | A late `short` when all units fail | Not reproduced. In 20 runs of 150 real units the alarm came within 2.6 s, and the `short` within 7.6. Ideal ones took 1.0 and 2.8 s. The late listing is [a choice](../decisions/untested.md). |
 | K25 | A woken coordinator states other power than units were told | Not reproduced in 90 runs of 120 units, with one, two or all nodes paused for 4, 11 or 33 s, by the check of `AllocatedPowerTest`. |
-| K28 | A marked notice though power stays off | Fixed. A gap in a target's setpoints was marked at once, whatever its outlook. That notice now waits until the target is on track, or else its alarm comes at the last call (`MarkedNoticeTest.aTargetFarBeyondAllShardsGetsNone`, `UnallocatedTargetTest`). See also [N80](N80-a-mark-as-all-units-trip.md). |
+| K28 | A marked notice though power stays off | Fixed. A gap in a target's setpoints was marked at once, whatever its outlook. That notice now waits until the target is on track, or else its alarm comes at the last call (`MarkedNoticeTest.aTargetFarBeyondAllShardsGetsNone`, `UnallocatedTargetTest`). Under a long deadline it can now come after over 4 s. See also [N80](N80-a-mark-as-all-units-trip.md). |
 | K31 | Bounds too narrow after trips just before a target | Not reproduced in 200 runs of 20 units, of which 30% tripped 18 to 318 ms before one. Like `SizeBoundsTest`, they allowed 1% of the sold power. |
 | K32 | False `met` or `short` at the margins | 3,000 fresh seeds of the market had one false `short`, [N81](N81-a-first-load-spread-over-the-past.md), and no false `met`. For meters that read wrong and limits that rise, see [what no proof can see](../../docs/concepts/proof.md#what-it-cannot-see). |
 | K33 | False alarms | Fewer by [P62](P62-false-alarms-of-tiny-pools.md), [N74](N74-frozen-meters-cost-proofs.md), [N76](N76-alarm-at-the-first-target.md) and [N84](N84-a-cloud-in-step-passed-for-silent.md). The rest is the price of [N30](N30-misses-with-no-alarm.md). |

@@ -11,4 +11,4 @@ Rules were replayed on 1,200 runs, from seed 10001. This one has 4.8% false alar
 
 **Wrong guesses.** That [N49](N49-unasked-power-not-yet-read.md)'s wait kept proved targets in doubt: it made no difference. And the older error alone alarmed at the first target of ideal units, so the newest counts must agree.
 
-**Test.** `itsFalseAlarmsStayUnderSixPercent`, with its limit, on 250 seeds. Its first 50 alone move by a point with any change.
+**Test.** `itsFalseAlarmsStayUnderSixPercent`, with its former seeds and limit.

@@ -29,8 +29,10 @@ class LongDeadlineTest {
         return run.told.stream()
                 .filter(told -> told.isWarning()
                         && run.score().verdicts().get(told.target()).reached())
-                .filter(told ->
-                        told.is(Notice.Kind.SHORT) || !told.notice().getCause().contains("do not sum"))
+                .filter(told -> told.is(Notice.Kind.SHORT)
+                        || !told.notice().getCause().contains("do not sum")
+                        || (!told.notice().getAwaitingMeters()
+                                && told.atMillis() > run.pool.dueMillis(told.target()) + 1_000))
                 .toList();
     }
 

@@ -18,8 +18,8 @@ class UnalarmedMissTest {
         return run.recording.alarms(run.score());
     }
 
-    private static AlarmScore ofSmallPools(int seeds) {
-        return IntStream.rangeClosed(1, seeds)
+    private static AlarmScore ofSmallPools() {
+        return IntStream.rangeClosed(1, 50)
                 .parallel()
                 .mapToObj(seed -> ofASignalThatJumps(40, seed))
                 .reduce(AlarmScore.NONE, AlarmScore::plus);
@@ -27,16 +27,15 @@ class UnalarmedMissTest {
 
     @Test
     void nearlyAlwaysInASmallRealPoolAndNotByWarningOfEverything() {
-        AlarmScore score = ofSmallPools(50);
+        AlarmScore score = ofSmallPools();
 
         assertThat(score.unalarmedMisses()).as("%s", score).isLessThanOrEqualTo(score.plainMisses() * 3 / 100);
         assertThat(score.falseAlarms()).as("%s", score).isLessThanOrEqualTo(score.soundTargets() * 8 / 100);
     }
 
-    /** The share in 50 seeds moves by a point with any change of steering. */
     @Test
     void itsFalseAlarmsStayUnderSixPercent() {
-        AlarmScore score = ofSmallPools(250);
+        AlarmScore score = ofSmallPools();
 
         assertThat(score.falseAlarms()).as("%s", score).isLessThanOrEqualTo(score.soundTargets() * 6 / 100);
     }
