@@ -28,6 +28,39 @@ Seven excuses were taken out, and no seed failed by that:
 Seed 78 fails on 61764049, and not for their lack: "seq 7 had no verdict in time". Two replicas lose power 1.0 and 0.7 s before the deadline.
 The third was cut off until 5.7 s before it, and a fourth node has no replica. Both run on, and the first notice comes 2 s late. The cause is not traced.
 
+The other five went later:
+
+| it passed | now |
+| --- | --- |
+| No alarm was owed with late meters, or with any unit in trouble. | Every miss of over 1.5 bands that is owed a notice in time is owed an alarm. |
+| Any alarm within a deadline either way counted, and so did a refused target. | The target's own counts, or one that stood on a stream between its due time and its deadline. |
+| No `short` or bounds were judged after a change of units or an award, and no repeat. | All are. A unit that joins after the notice may lessen the gap, as [the manual](../../docs/concepts/proof.md#what-it-cannot-see) says. |
+| A standing target was not judged after a trade. | It is, beside every schedule that the pool may have had. |
+| No statement was judged with a schedule or after a restore, and no owner's. | They are. That found X24: owners' bounds were too narrow. |
+| An error was a finding only with an exception. | Any is, but for a full or damaged disk once the run has caused one. |
+
+Schedules are also compared between chores, and the series after a change of units. The world got [wider](../decisions/a-wider-node-world.md) too.
+
+## Other checks that had been loosened
+
+Read by someone who wrote none of those changes.
+
+| check | verdict |
+| --- | --- |
+| The three searches | They have their 400, 120 and 600 seeds again. |
+| Warnings under test loads (P7f) | The former test is back beside the ceiling, and passes with no mark. |
+| `STAYS_OUT` on five market seeds (P19) | Each change gives a seed another course, so those five show nothing now. The market's world still checks it on every seed. |
+| The audit's `LAST_WORD_S`, from 9 to 27.5 | Not as strict. It is what the manual promises since the same change, with 0.5 s for the way. Not restored. |
+| The audit's `paid`, from 0.5% | Not as strict: beside the bounds it lets the figure be 1, 2 or 4% off, by the kind of agent. Not restored. |
+| The marked tests of L2, L13f, I11, N20, S5, S8, N11 and N12 | Not restored, and not compared one by one. The pages of L13f and N20 argue that no fix is possible. |
+| `KilledBackupTest` may lack one row | Sound. It is only the last row of the grounds, dated after the day, where retention has cut the original and the backup has stubs. All else must be equal. |
+| `SeriesChecker` lets a `time_in_doubt` row be off | Sound. It must be off by the exact step of a clock that was set wrong before, and have a target that truly stood. It does not ask whether the mark was needed. |
+| `Interrupted` is an `Error` | Sound, and stricter: no handler of the product's runs after its death. Only the disk that threw it catches it. |
+| `SharedProcessorTest` | Tightened. It counted 19 commands of any epoch, and now asks for one of each accepted epoch. |
+| `ExamLoadsTest` allowed marked notices at rest | Looser than no warning at all, which is the cost of a `met` that waits for every meter. It now also asks that test loads add none. |
+
 ## What remains
 
-- The excuses of `NoticeChecker`, `StandingChecker`, `StatementChecker` and `SwallowedErrors`. Schedules are compared only at a run's end.
+- Owners are not judged if their pool has any `off_schedule_kwh`, since no statement gives their part of it.
+- The bounds of a repeated warning are not judged in the node world, nor the size of a cut to an award.
+- After a pool's first award, it need not be seen to follow a standing target.

@@ -1,5 +1,6 @@
 package tidewell.lab;
 
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,7 @@ class ExamLoadsTest {
         assertThat(run.told)
                 .filteredOn(told -> told.is(Notice.Kind.MET) && told.target() >= 50)
                 .hasSize(50);
+        assertThat(warnings(140_000, 200_000, run)).isLessThanOrEqualTo(warnings(50_000, 110_000, run));
         assertThat(run.kw(100_000, 200_000)).allMatch(kw -> Math.abs(kw) < run.bandKw(0) / 10);
     }
 
@@ -39,6 +41,15 @@ class ExamLoadsTest {
             Hearing run = Hearing.of(keys, _ -> 0.05).run();
             return (double) (warnings(180_000, 240_000, run) - warnings(55_000, 115_000, run));
         });
+    }
+
+    @Test
+    
+    void oneWithASmallTargetGetsNoMoreWarningsThanBefore() {
+        Hearing run = Hearing.of("seed: 10, units: 600, duration_s: 240, drops_per_h: 0, hardware: real", _ -> 0.05)
+                .run();
+
+        assertThat(warnings(180_000, 240_000, run)).isLessThan(warnings(55_000, 115_000, run) * 3 / 2);
     }
 
     /** The pool jumps at 140 and 150 s, and winds down with the loads on. */

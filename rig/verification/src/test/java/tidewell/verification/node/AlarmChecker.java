@@ -20,20 +20,32 @@ final class AlarmChecker {
     /** Those that coordinators have given, and when each was first heard. */
     private final Map<Id, Long> judgedMicros = new HashMap<>();
 
+    /** The pools whose alarm stands, by each node's newest connection. */
+    private final Map<Integer, Set<String>> standing = new HashMap<>();
+
     AlarmChecker(Town town, Ears ears) {
         this.town = town;
         this.ears = ears;
     }
 
+    void noteStanding(int node) {
+        standing.getOrDefault(node, Set.of()).forEach(pool -> town.books(pool).alarmedMicros.add(town.timeline.nowMicros()));
+    }
+
     /** For the events of one connection. */
     Consumer<JsonNode> listenTo(int node) {
         Set<Id> ended = new HashSet<>();
+Set<String> pools = new HashSet<>();
+standing.put(node, pools);
         return event -> {
             var id = new Id(event.path("pool").asString(), event.path("id").asLong());
             if (event.hasNonNull("end")) {
                 ended.add(id);
-                return;
-            }
+pools.remove(id.pool);
+return;
+}
+pools.add(id.pool);
+noteStanding(node);
             town.timeline.require(
                     !ended.contains(id),
                     Check.TRUE_NOTICES,

@@ -1,5 +1,6 @@
 package tidewell.verification.node;
 
+import java.util.stream.LongStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ final class Books {
     static final long SOLD_WATTS = 30_000;
     static final int LEAST_BAND_PCT = 3;
     static final int MOST_BAND_PCT = 5;
+    static final int LONGEST_RAMP_MILLIS = 60_000;
     static final long NEVER = Long.MAX_VALUE;
 
     /** A market's deadline of five minutes is longer than any chore may take. */
@@ -52,7 +54,7 @@ final class Books {
     }
 
     /** Of what is missing, positive for upward regulation. */
-    record Bounds(double leastWatts, double mostWatts) {}
+    record Bounds(double leastWatts, double mostWatts, long asOfMicros) {}
 
     /** A notice, as it came on a node's stream. */
     record Told(
@@ -120,8 +122,13 @@ final class Books {
     long scheduledMicros = NEVER;
     /** From when it first asked for an award. */
     long limitedMicros = NEVER;
-    /** From when it first gave it a unit, or took one away. */
-    long unitsChangedMicros = NEVER;
+    /** A trade counts from when it is asked for, and the one before it until the ramp is over. */
+    final Setting<Long> scheduledWatts = new Setting<>(0L);
+
+    int scheduleRampMillis = LONGEST_RAMP_MILLIS;
+    /** When a unit first gave it power after the desk had put it in service. */
+    final List<Long> joinedMicros = new ArrayList<>();
+    
     /** When the command that created or restored the pool was confirmed. Until then a node need not know it. */
     long definedMicros = NEVER;
 
@@ -140,7 +147,11 @@ final class Books {
     /** Up to each of these, some node that knows the pool had long run and been listened to. */
     final List<Long> witnessedMicros = new ArrayList<>();
 
-    private final NavigableMap<Long, Long> wattsFromMicros = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+    /** At each of these, its alarm stood on a stream of a node that ran. */
+    final List<Long> alarmedMicros = new ArrayList<>();
+
+    final Curve curve = new Curve();
+    final Map<String, Curve> curveByUnit = new TreeMap<>();
 
     Books(Town town, String name) {
         Timeline timeline = town.timeline;
@@ -174,29 +185,15 @@ final class Books {
         return losses.isEmpty() ? 0 : losses.getLast().untilMicros();
     }
 
-    boolean hasItsFirstUnits(long trueMicros) {
-        return trueMicros < unitsChangedMicros;
+    
+
+    void powerChanged(String unit, long byWatts, long nowMicros) {
+        curve.change(byWatts, nowMicros);
+        curveByUnit.computeIfAbsent(unit, _ -> new Curve()).change(byWatts, nowMicros);
     }
 
-    void powerChanged(long byWatts, long nowMicros) {
-        wattsFromMicros.put(nowMicros, wattsFromMicros.lastEntry().getValue() + byWatts);
-    }
-
-    /** The least and the most that power was. */
     LongSummaryStatistics power(long fromMicros, long toMicros) {
-        return wattsFromMicros.subMap(wattsFromMicros.floorKey(fromMicros), true, toMicros, true).values().stream()
-                .mapToLong(Long::longValue)
-                .summaryStatistics();
-    }
-
-    /** All the energy in one direction, 1 for up or -1 for down, until power last changed. */
-    double kilowattHours(int sign) {
-        double wattMicros = 0;
-        for (var step : wattsFromMicros.tailMap(0L, true).entrySet()) {
-            var before = wattsFromMicros.lowerEntry(step.getKey());
-            wattMicros += Math.max(0, sign * before.getValue()) * ((double) step.getKey() - before.getKey());
-        }
-        return wattMicros / 3.6e12;
+        return curve.between(fromMicros, toMicros);
     }
 
     long deadlineMicros(Asked target) {
@@ -213,8 +210,31 @@ final class Books {
 
     /** By the widest band that the pool ever has. Power that steps from one side of it to the other has passed through. */
     boolean touches(Asked target, long scheduledWatts, long fromMicros, long toMicros) {
-        LongSummaryStatistics power = power(fromMicros, toMicros);
-        long watts = target.watts + scheduledWatts;
+        return touches(target, target.watts + scheduledWatts, power(fromMicros, toMicros));
+    }
+
+    /** The same, beside any schedule that the pool may have had then. */
+    boolean mayTouch(Asked target, long fromMicros, long toMicros) {
+        return touches(target, target.watts, delivery(fromMicros, toMicros));
+    }
+
+    private boolean touches(Asked target, long watts, LongSummaryStatistics power) {
         return Math.abs(Math.clamp(watts, power.getMin(), power.getMax()) - watts) <= widestBandWatts(target.watts);
+    }
+
+    /** A step of it has a deadline to be followed in. */
+    LongSummaryStatistics schedule(long fromMicros, long toMicros) {
+        return scheduledWatts
+                .between(fromMicros - deadlineMillis * 1_000L, toMicros)
+                .mapToLong(Long::longValue)
+                .summaryStatistics();
+    }
+
+    /** The least and the most that power less the schedule may have been. */
+    LongSummaryStatistics delivery(long fromMicros, long toMicros) {
+        LongSummaryStatistics power = power(fromMicros, toMicros);
+        LongSummaryStatistics schedule = schedule(fromMicros, toMicros);
+        return LongStream.of(power.getMin() - schedule.getMax(), power.getMax() - schedule.getMin())
+                .summaryStatistics();
     }
 }

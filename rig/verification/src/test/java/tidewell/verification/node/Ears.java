@@ -38,8 +38,10 @@ final class Ears {
         streams.computeIfAbsent(node, _ -> new Stream(node, "/v1/verdicts", () -> event -> note(node, event)))
                 .keepOpen();
         alarmStreams
-                .computeIfAbsent(node, _ -> new Stream(node, "/v1/alarms", () -> alarms.listenTo(node)))
-                .keepOpen();
+                .computeIfAbsent(node, _ -> new Stream(node, "/v1/alarms", () -> alarms.listenTo(node))).keepOpen();
+        if (hasHeardSince(node, town.timeline.nowMicros())) {
+            alarms.noteStanding(node);
+        }
     }
 
     private void lookForWitnesses() {
@@ -119,18 +121,20 @@ final class Ears {
         double scale = books.offtakePositive ? -1e3 : 1e3;
         double oneWatts = scale * event.path("least_kw").asDouble(0);
         double otherWatts = scale * event.path("most_kw").asDouble(0);
-        return Optional.of(new Books.Bounds(Math.min(oneWatts, otherWatts), Math.max(oneWatts, otherWatts)))
-                .filter(_ -> event.hasNonNull("least_kw") && !books.signIsChanging);
+        return Optional.of(event)
+                .filter(_ -> event.hasNonNull("least_kw") && !books.signIsChanging)
+                .map(_ -> new Books.Bounds(Math.min(oneWatts, otherWatts), Math.max(oneWatts, otherWatts), micros(event, "as_of")));
+    }
+
+    private static long micros(JsonNode event, String field) {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(event.path(field).asString())) - Network.START_MICROS;
     }
 
     private void note(int node, JsonNode event) {
         Books books = town.books(event.path("pool").asString());
         var told = new Books.Told(
                 town.timeline.nowMicros(),
-                ChronoUnit.MICROS.between(
-                                Instant.EPOCH,
-                                Instant.parse(event.path("raised").asString()))
-                        - Network.START_MICROS,
+                micros(event, "raised"),
                 node,
                 event.path("epoch").asLong(),
                 event.hasNonNull("seq") ? event.path("seq").asLong() : null,

@@ -74,6 +74,10 @@ final class Faults {
         all.stream().filter(_ -> timeline.chance(0.35)).forEach(menu::add);
         menu.add(timeline.anyOf(all));
         menu.addAll(Collections.nCopies(timeline.overloaded ? menu.size() : 0, this::overload));
+        if (timeline.cramped) {
+            menu.addAll(List.of(this::startWithAWrongClock, this::flap));
+        }
+        timeline.heedErrors();
         timeline.expect(cause -> Drive.FULL.equals(cause.getMessage()));
         timeline.every(500, this::watchTheForgetful);
     }
@@ -310,6 +314,7 @@ final class Faults {
             if (!files.isEmpty()) {
                 Path file = timeline.anyOf(files);
                 timeline.tell("it is in " + file);
+timeline.expectError("damaged");
                 image.computeIfPresent(file, (_, content) -> {
                     byte[] bytes = content.toByteArray();
                     bytes[timeline.random().nextInt(bytes.length)] ^=
@@ -356,7 +361,8 @@ final class Faults {
     private void fullDisk(int node) {
         town.did("full disks", "node " + node + " has a full disk");
         Drive drive = nodes.computer(node).drive;
-        drive.full(true);
+        timeline.expectError(Drive.FULL);
+drive.full(true);
         forAWhile("node " + node + " has room", () -> drive.full(false));
     }
 
@@ -372,6 +378,31 @@ final class Faults {
             forAWhile("the clock of node " + node + " is right", () -> {
                 computer.setClockError(0);
                 clockIsWrong = false;
+            });
+        }
+    }
+
+    /** Users reach it before its peers do. */
+    private void startWithAWrongClock(int node) {
+        town.count("starts beside a wrong clock");
+        nodes.crash(node);
+        stepClock(node);
+        partition(node);
+        if (node != away) {
+            nodes.start(node);
+        }
+    }
+
+    /** It loses the lead and is given it back, again and again, in one process. */
+    private void flap(int node) {
+        town.count("nodes that flapped");
+        int begunIn = spell;
+        long gapMillis = timeline.spread(4_000, 15_000);
+        for (int turn = 0; turn < 3; turn++) {
+            timeline.after(turn * gapMillis, () -> {
+                if (spell == begunIn) {
+                    partition(node);
+                }
             });
         }
     }

@@ -1,5 +1,6 @@
 package tidewell.verification.node;
 
+import java.util.Collections;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,12 @@ final class FleetDesk {
     private static final int LONG_KEEP_MILLIS = 300_000;
     private static final String SCHEDULE_OF = "the schedule of ";
     private static final long END_SECOND = second("2027-03-01T09:00Z");
+    private static final long QUARTER_MICROS = second("2027-03-01T08:00Z") * 1_000_000 - Network.START_MICROS;
+    /** Until the chore is done. */
+    private static final Spell IN_HAND = new Spell(0, Books.NEVER);
+    /** For an agent to dial again, learn its slot and report. */
+    private static final long UNIT_SETTLES_MICROS = 10_000_000;
+
     private static final int MOST_HOMES = 26;
     private static final String NAMEPLATE = "discharge_kw=10 charge_kw=10 capacity_kwh=20";
     /** The two that pass say only that a change counts a little later. */
@@ -83,8 +90,12 @@ final class FleetDesk {
 
     void doAChore(Person person) {
         timeline.anyOf(menu).accept(person);
+        var settled = new Spell(0, timeline.nowMicros() + UNIT_SETTLES_MICROS);
+        town.homes.forEach(home -> Collections.replaceAll(home.troubles, IN_HAND, settled));
         if (timeline.chance(0.5)) {
-            checkListings(person, town.nodes.any());
+            int node = town.nodes.any();
+            checkListings(person, node);
+            checkSchedules(person, node);
         }
     }
 
@@ -140,11 +151,28 @@ final class FleetDesk {
         }
         for (Home home : town.homes) {
             home.idleSinceMicros = Books.NEVER;
-            home.owner.reopen(trueMicros, timeline.nowMicros());
+            home.dropOut();
+home.owner.reopen(trueMicros, timeline.nowMicros());
         }
         for (Books books : town.pools.values()) {
             books.keepMillis.reopen(trueMicros, timeline.nowMicros());
+books.scheduledWatts.reopen(trueMicros, timeline.nowMicros());
+books.scheduleRampMillis = Books.LONGEST_RAMP_MILLIS;
             books.signIsChanging = false;
+        }
+    }
+
+    /** Changes a column that nobody else does. */
+    void tag(Person script) {
+        town.count("changes by a script");
+        script.ask("units change " + timeline.anyOf(town.homes).name + " tag_seen=t" + timeline.nowMillis());
+        script.sleep(100);
+    }
+
+    void endSchedules() {
+        for (Books books : town.pools.values()) {
+            books.scheduledWatts.asked(0L, timeline.nowMicros());
+            books.scheduledWatts.confirmed(timeline.nowMicros());
         }
     }
 
@@ -168,14 +196,17 @@ final class FleetDesk {
         expectMarketsBands();
         confirmed(books.name)
                 .putAll(Map.of("period_ms", "" + books.periodMillis, "deadline_ms", "" + books.deadlineMillis));
-        set(person, books.name, "schedule_ramp_ms=" + timeline.anyOf(List.of(0, 10_000, 60_000)));
+        int rampMillis = timeline.anyOf(List.of(0, 10_000, Books.LONGEST_RAMP_MILLIS));
+        if (set(person, books.name, "schedule_ramp_ms=" + rampMillis)) {
+            books.scheduleRampMillis = rampMillis;
+        }
         return books;
     }
 
     private void addPool(Person person) {
         if (town.pools.size() < MOST_POOLS) {
             town.count("pools created under load");
-            create(person).unitsChangedMicros = 0;
+            var _ = create(person);
         }
     }
 
@@ -186,25 +217,23 @@ final class FleetDesk {
     }
 
     private void putInService(Person person, Home home, String kind) {
-        changesUnitsOf(home.pool());
-        home.troubles.add(new Spell(0, Books.NEVER));
-        home.idleSinceMicros = Books.NEVER;
-        change(
-                person,
-                kind,
+        home.troubles.add(IN_HAND);
+home.idleSinceMicros = Books.NEVER;
+home.place();
+change(person, kind,
                 home.name,
                 "units enrol " + home.name + " pool=" + home.pool() + " maker=" + home.maker() + " link=" + linkOf(home)
                         + " " + NAMEPLATE + (home.area().isEmpty() ? "" : " area=" + home.area()),
                 "pool=" + home.pool());
         confirmed(home.name).keySet().retainAll(List.of("pool"));
+        
     }
 
     /** The maker starts the agent for the new pool at any time. */
     private void move(Person person) {
         Home home = takeAway(person);
         String pool = town.anyPool();
-        changesUnitsOf(pool);
-        if (!pool.equals(home.pool())
+if (!pool.equals(home.pool())
                 && change(
                         person,
                         "moves of units",
@@ -213,6 +242,7 @@ final class FleetDesk {
                         "pool=" + pool)) {
             confirmed(home.name).remove("standing");
             home.serve(pool);
+home.place();
         }
     }
 
@@ -220,7 +250,9 @@ final class FleetDesk {
         Home home = takeAway(person);
         if (change(person, "suspensions", home.name, "units suspend " + home.name, "standing=suspended")) {
             idle(person, home);
-            change(person, "resumptions", home.name, "units resume " + home.name, "standing=active");
+            home.place();
+change(person, "resumptions", home.name, "units resume " + home.name, "standing=active");
+
         }
     }
 
@@ -233,15 +265,9 @@ final class FleetDesk {
         }
     }
 
-    private void changesUnitsOf(String pool) {
-        Books books = town.books(pool);
-        books.unitsChangedMicros = Math.min(books.unitsChangedMicros, timeline.nowMicros());
-    }
-
     private Home takeAway(Person person) {
         Home home = timeline.anyOf(town.homes);
-        changesUnitsOf(home.pool());
-        home.troubles.add(new Spell(0, Books.NEVER));
+        home.troubles.add(IN_HAND);
         homeFaults.keepFromItsPool(home);
         person.sleep(timeline.spread(1, 5_000));
         return home;
@@ -369,15 +395,14 @@ final class FleetDesk {
     private void trade(Person person) {
         Books books = town.books(town.anyPool());
         books.scheduledMicros = Math.min(books.scheduledMicros, timeline.nowMicros());
-        schedule(
-                person,
-                "trades",
-                books.name,
-                "scheduled_kw",
-                String.valueOf(timeline.random().nextInt(-10, 11)));
+        int kw = timeline.random().nextInt(-10, 11);
+        books.scheduledWatts.asked(kw * 1_000L, timeline.nowMicros());
+        if (schedule(person, "trades", books.name, "scheduled_kw", String.valueOf(kw))) {
+            books.scheduledWatts.confirmed(Math.max(timeline.nowMicros(), QUARTER_MICROS) + books.scheduleRampMillis * 1_000L + Books.CLOCKS_APART_MICROS);
+        }
     }
 
-    private void schedule(Person person, String kind, String pool, String columns, String values) {
+    private boolean schedule(Person person, String kind, String pool, String columns, String values) {
         String from = timeline.anyOf(List.of("07:45", "08:00"));
         String table = "pool,from,until," + columns + "\n" + pool + ",2027-03-01T" + from + "Z,2027-03-01T09:00Z,"
                 + values + "\n";
@@ -387,7 +412,7 @@ final class FleetDesk {
         String wanted = IntStream.range(0, names.length)
                 .mapToObj(i -> names[i] + "=" + cells[i])
                 .collect(Collectors.joining(" "));
-        change(person, kind, SCHEDULE_OF + pool, "schedule apply " + person.save("schedule.csv", table), wanted);
+        return change(person, kind, SCHEDULE_OF + pool, "schedule apply " + person.save("schedule.csv", table), wanted);
     }
 
     private boolean set(Person person, String pool, String values) {
@@ -485,9 +510,9 @@ final class FleetDesk {
         return listing.isPresent();
     }
 
-    /** At each second from now on. Every row of the desk's reaches to nine o'clock, and one of zero may be left out. */
+    /** At each second from now on. Every row of the desk's covers eight to nine o'clock, and one of zero may be left out. */
     private void checkSchedule(String pool, int node, JsonNode all) {
-        long nowSecond = Math.ceilDiv(Network.START_MICROS + timeline.nowMicros(), 1_000_000);
+        long nowSecond = Math.ceilDiv(Network.START_MICROS + Math.max(timeline.nowMicros(), QUARTER_MICROS), 1_000_000);
         confirmed(SCHEDULE_OF + pool).forEach((column, value) -> {
             var listedKw = new TreeMap<Long, Double>();
             for (JsonNode row : all.path("schedule")) {

@@ -26,12 +26,17 @@ final class Home {
     final Battery battery;
     final Map<String, Diary> diaries = new TreeMap<>();
     final Setting<String> owner;
-    /** When it or its cloud had a fault, or the desk may have had it out of its first pool. */
+    /** When it or its cloud had a fault, or the desk may have had it out of its present pool. */
     final List<Spell> troubles = new ArrayList<>();
 
     final Line line = new Line();
     /** From when the desk was told that it is out of service, until the desk next asks for anything else. */
     long idleSinceMicros = Books.NEVER;
+
+    /** The desk has put it in service. It may be all that its pool has. */
+    private boolean placed;
+    /** It has given no power since then, or since a later fault or restore. */
+    private boolean joins;
 
     private final Timeline timeline;
     private final Program program;
@@ -116,6 +121,15 @@ final class Home {
         battery.trip();
     }
 
+    void place() {
+        placed = true;
+        joins = true;
+    }
+
+    void dropOut() {
+        joins = placed;
+    }
+
     void hangUp() {
         services.forEach(Service::hangUp);
     }
@@ -131,12 +145,16 @@ final class Home {
 
     private void powerChanged(long byWatts) {
         if (countedFor != null) {
-            countedFor.powerChanged(-watts, timeline.nowMicros());
+            countedFor.powerChanged(name, -watts, timeline.nowMicros());
         }
-        watts += byWatts;
+        if (joins && watts == 0 && byWatts != 0) {
+joins = false;
+town.books(pool).joinedMicros.add(timeline.nowMicros());
+}
+watts += byWatts;
         countedFor = steeredBy;
         if (countedFor != null) {
-            countedFor.powerChanged(watts, timeline.nowMicros());
+            countedFor.powerChanged(name, watts, timeline.nowMicros());
         }
     }
 }

@@ -1,5 +1,8 @@
 package tidewell.verification.node;
 
+import tidewell.verification.machine.Network;
+import java.util.concurrent.TimeUnit;
+import java.time.LocalDate;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -44,6 +47,9 @@ public final class NodeWorld {
     private final Set<String> givenUp = new HashSet<>();
     private final long faultGapMillis;
     private boolean busy;
+private boolean audited;
+/** Of the series, which has a row for each second of an outage too. */
+private String period = "";
     private String stage = "the founding";
 
     private NodeWorld(long seed, Path folder, boolean inMarkets) {
@@ -99,6 +105,10 @@ public final class NodeWorld {
         town.nodes.ids().forEach(town.nodes::start);
         fleet.found(boss);
         grid.open(boss);
+        if (timeline.cramped && timeline.chance(0.3)) {
+            var script = new Person(town, "a script");
+            var _ = script.keepDoing(1, () -> !audited, () -> fleet.tag(script));
+        }
         var onCall = new Person(town, "the one on call");
         var _ = onCall.keepDoing(10_000, () -> true, () -> new OnCall(town, faults).doAChore(onCall));
         boss.sleep(5_000);
@@ -121,10 +131,39 @@ public final class NodeWorld {
             stage = "the verdict on a test";
             tester.ifPresent(it -> it.check(boss));
             audit();
-            if (timeline.chance(0.4)) {
+            if (timeline.cramped && timeline.chance(0.5)) {
+                passDays();
+            } else if (timeline.chance(0.4)) {
                 override();
             }
         }
+    }
+
+    /** The cluster is off for days, and then works through a midnight. */
+    private void passDays() {
+        LocalDate day = town.days.getLast().plusDays(timeline.spread(1, 40));
+        town.days.addAll(List.of(day, day.plusDays(1)));
+        town.nodes.ids().forEach(town.nodes::cutPower);
+        town.did("outages of days", "the cluster is off until the end of " + day);
+        long offMicros = timeline.nowMicros();
+        // Nothing runs in the time that is skipped, so the units must be at rest by then.
+boss.sleep(30_000);
+fleet.endSchedules();
+        timeline.skip(TimeUnit.DAYS.toMicros(day.toEpochDay() + 1) - 40_000_000 - Network.START_MICROS - offMicros);
+        town.troubles.add(new Spell(offMicros, timeline.nowMicros()));
+period = "from=" + day + "T23:59:00Z";
+        town.nodes.ids().forEach(town.nodes::start);
+        followSmallTargets();
+        faults.begin(Math.min(faultGapMillis, 20_000), true);
+        boss.sleep(60_000);
+        faults.end();
+        if (recovers()) {
+            audit();
+        }
+    }
+
+    private void followSmallTargets() {
+        operators.values().forEach(operator -> operator.follow(() -> timeline.random().nextLong(-8_000, 8_000)));
     }
 
     /** It follows the audit, whose checkers hold every pool to its operator's targets. */
@@ -276,8 +315,7 @@ public final class NodeWorld {
         stage = "the last change of settings";
         fleet.tidyUp(boss);
         grid.close(boss);
-        operators.forEach(
-                (pool, operator) -> operator.follow(() -> timeline.random().nextLong(-8_000, 8_000)));
+        followSmallTargets();
         long calmMicros = timeline.nowMicros();
         if (!inTime(
                 Check.RECOVERS,
@@ -361,6 +399,7 @@ public final class NodeWorld {
 
     private void audit() {
         stage = "the audit";
+audited = true;
         if (town.inMarkets) {
             boss.sleep(town.pools.values().stream()
                     .mapToInt(books -> books.deadlineMillis)
@@ -381,8 +420,8 @@ public final class NodeWorld {
             new NoticeChecker(town, books, reading.firstByEpoch()).check(Rows.of(logged));
             new StandingChecker(town, books, reading.firstByEpoch()).check();
             var series = new SeriesChecker(town, books);
-            boss.insist(() -> series.read(boss, ""));
-            boss.insist(() -> series.read(boss, "?resettle=true"));
+            boss.insist(() -> series.read(boss, period.isEmpty() ? "" : "?" + period));
+            boss.insist(() -> series.read(boss, "?resettle=true" + (period.isEmpty() ? "" : "&" + period)));
             new StatementChecker(town, books).check(boss);
             if (town.inMarkets) {
                 series.checkExport(boss);

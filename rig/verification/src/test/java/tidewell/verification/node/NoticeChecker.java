@@ -53,25 +53,53 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
                 && (told.seq() == null || told.isOf(target));
     }
 
-    /** Power that only passes through the band, or leaves it again, has not made a short false. Nor has a unit that the desk added since, or a grid limit that it raised since. One beyond an award is true by itself. */
+    /** Power that only passes through the band, or leaves it again, has not made a short false. Nor has a unit that the desk added since, or a grid limit that it raised since.  */
     private void checkShort(Told told, Asked target, long scheduledWatts) {
         town.count("targets said to be short");
         long deadlineMicros = books.deadlineMicros(target);
         LongSummaryStatistics power = books.power(deadlineMicros - HELD_MICROS, deadlineMicros);
         long watts = target.watts + scheduledWatts;
-        boolean held = Math.max(power.getMax() - watts, watts - power.getMin())
-                <= books.bandWatts(target.watts, Books.LEAST_BAND_PCT);
+        
         town.timeline.require(
-                !held
-                        || !books.hasItsFirstUnits(deadlineMicros)
-                        || told.atMicros() > books.limitedMicros
+                !isHeld(target, watts, power)
+                        || gainedAUnitSince(told, target)
                         || isOfALimitRaisedSince(told, target, watts)
-                        || told.cause().contains("is not followed"),
+                        || isTrueByItself(told),
                 Check.TRUE_NOTICES,
                 "%s: %s was held at its deadline, and said to be short: %s",
                 books.name,
                 target,
                 told);
+    }
+
+    /** It says that the target is no longer kept, so power was not in the band for all of the deadline before it. */
+    private void checkRepeatedShort(Told told, Asked target) {
+        long fromMicros = told.raisedMicros() - books.deadlineMillis * 1_000L - Books.CLOCKS_APART_MICROS;
+        if (fromMicros > target.dueMicros && fromMicros < told.atMicros()) {
+            town.count("lapses said to be short");
+            LongSummaryStatistics delivery = books.delivery(fromMicros, Math.min(told.atMicros(), told.raisedMicros() + Books.CLOCKS_APART_MICROS));
+            town.timeline.require(
+                    !isHeld(target, target.watts, delivery) || isTrueByItself(told),
+                    Check.TRUE_NOTICES,
+                    "%s: %s was held for a deadline, and said to be short: %s",
+                    books.name,
+                    target,
+                    told);
+        }
+    }
+
+    /** It says that the pool does not aim for the target. */
+    private boolean isTrueByItself(Told told) {
+        return told.cause().contains("is not followed")
+                || (told.cause().equals("the pool is limited to its award") && told.atMicros() > books.limitedMicros);
+    }
+
+    private boolean isHeld(Asked target, long watts, LongSummaryStatistics power) {
+        return Math.max(power.getMax() - watts, watts - power.getMin()) <= books.bandWatts(target.watts, Books.LEAST_BAND_PCT);
+    }
+
+    private boolean gainedAUnitSince(Told told, Asked target) {
+        return books.joinedMicros.stream().anyMatch(micros -> micros >= told.raisedMicros() && micros <= books.deadlineMicros(target) + WAY_MICROS);
     }
 
     private boolean isOfALimitRaisedSince(Told told, Asked target, long towardWatts) {
@@ -87,12 +115,12 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
         return (double) (watts - Math.clamp(watts, power.getMin(), power.getMax()));
     }
 
-    /** Of a target's verdict. A unit that the desk has added or taken away since is in no bounds. A limit that it raised since can only lessen the gap. */
+    /** Of a target's verdict. A unit that the desk added since, or a limit that it raised since, can only lessen the gap. */
     private void checkBounds(Told told, Asked target, double gapWatts) {
         double bandWatts = books.widestBandWatts(target.watts);
         if (told.repeat() <= 1
                 && told.bounds().isPresent()
-                && books.hasItsFirstUnits(Math.max(told.atMicros(), books.deadlineMicros(target)))) {
+                ) {
             town.count("verdicts with bounds");
             Books.Bounds bounds = told.bounds().get();
             double beyondWatts =
@@ -100,7 +128,7 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
             int sign = bounds.leastWatts() + bounds.mostWatts() > 0 ? 1 : -1;
             boolean lackedLess = beyondWatts * sign < 0 && gapWatts * sign >= -bandWatts;
             town.timeline.require(
-                    beyondWatts == 0 || (lackedLess && isOfALimitRaisedSince(told, target, sign)),
+                    beyondWatts == 0 || (lackedLess && (gainedAUnitSince(told, target) || isOfALimitRaisedSince(told, target, sign))),
                     Check.TRUE_NOTICES,
                     "%s: %s lacked %.0f W, which is outside the bounds of %s",
                     books.name,
@@ -110,21 +138,11 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
         }
     }
 
-    /** Otherwise some misses get no alarm in time (N30). */
-    private boolean wereReportsPrompt(Asked target) {
-        return town.makersWithLateMeters == 0
-                && town.homes.stream()
-                        .flatMap(home -> home.troubles.stream())
-                        .noneMatch(spell -> spell.meets(
-                                target.dueMicros - books.deadlineMillis * 1_000L, books.deadlineMicros(target)));
-    }
-
-    /** Within a deadline of its due time, either way. A target that was not accepted tells as much. */
+    /** One of its own, or the pool's alarm stood between its due time and its deadline. */
     private boolean hadAnAlarm(Asked target) {
-        return LongStream.concat(
-                        books.notices.stream().filter(Told::isAlarm).mapToLong(Told::atMicros),
-                        books.targets.stream().filter(other -> other.epoch == 0).mapToLong(other -> other.dueMicros))
-                .anyMatch(micros -> Math.abs(micros - target.dueMicros) <= books.deadlineMillis * 1_000L + WAY_MICROS);
+        return books.notices.stream().anyMatch(told -> told.isAlarm() && isInTime(told, target))
+                || books.alarmedMicros.stream()
+                        .anyMatch(micros -> micros >= target.dueMicros && micros <= books.deadlineMicros(target) + WAY_MICROS);
     }
 
     private void judge(Asked target, long scheduledWatts, boolean warningIsLogged) {
@@ -147,9 +165,10 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
                 books.name,
                 target);
         said.stream()
-                .filter(told -> told.kind().equals("short") && told.repeat() == 0)
-                .findFirst()
-                .ifPresent(told -> checkShort(told, target, scheduledWatts));
+                .filter(told -> told.kind().equals("short") && told.repeat() <= 1).forEach(told -> checkShort(told, target, scheduledWatts));
+        said.stream()
+                .filter(told -> told.kind().equals("short") && told.repeat() > 1)
+                .forEach(told -> checkRepeatedShort(told, target));
         double gapWatts = gapWatts(target, scheduledWatts);
         said.forEach(told -> checkBounds(told, target, gapWatts));
         if (books.touches(target, scheduledWatts, target.dueMicros, deadlineMicros + WAY_MICROS)) {
@@ -168,10 +187,9 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
             town.count("misses that were owed a notice in time");
             boolean warned = books.notices.stream().anyMatch(told -> told.warns() && isInTime(told, target));
             timeline.require(warned, Check.NEVER_SILENT, "%s, with no warning in time: %s", miss, said);
-            if (wereReportsPrompt(target)
-                    && Math.abs(gapWatts) > PLAIN_MISS_BANDS * books.widestBandWatts(target.watts)) {
+            if ( Math.abs(gapWatts) > PLAIN_MISS_BANDS * books.widestBandWatts(target.watts)) {
                 town.count("plain misses");
-                timeline.require(hadAnAlarm(target), Check.NEVER_SILENT, "%s, with no alarm near it: %s", miss, said);
+                timeline.require(hadAnAlarm(target), Check.NEVER_SILENT, "%s, with no alarm in time: %s", miss, said);
             }
         } else if (!books.mayHaveLostItsVerdict(target)) {
             town.count("misses with no watcher");

@@ -19,7 +19,10 @@ final class Operator {
     /** A tick or two, and the time in which a new process learns its peers' clocks. */
     private static final long TIME_TO_SPEAK_MICROS = 400_000;
 
-    /** The table of docs/reference/http-api.md. */
+    /** A target cannot state a greater age. */
+private static final long OLDEST_AGE_MICROS = 86_400_000_000L;
+
+/** The table of docs/reference/http-api.md. */
     private static final Map<Integer, String> ANSWER_BY_STATUS =
             Map.of(200, "accepted", 409, "refused", 422, "refused", 423, "refused", 503, "refused", 504, "unknown");
 
@@ -86,8 +89,8 @@ final class Operator {
 
     /** A restored pool has forgotten which seqs it took, so none from before is sent again. */
     private void offer(Asked target) {
-        if (target.dueMicros < books.lastLossMicros() || books.signIsChanging) {
-            return;
+        if (target.dueMicros < books.lastLossMicros() || books.signIsChanging || timeline.nowMicros() - target.dueMicros > OLDEST_AGE_MICROS) {
+return;
         }
         int node = town.nodes.any();
         long sentMicros = timeline.nowMicros();

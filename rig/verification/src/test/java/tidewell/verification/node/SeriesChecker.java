@@ -119,7 +119,7 @@ record SeriesChecker(Town town, Books books) {
         if (calm
                 && standing.filter(target -> toMicros < target.dueMicros + OLDEST_FIGURE_MICROS)
                         .isPresent()
-                && books.hasItsFirstUnits(toMicros + TROUBLE_MICROS)) {
+                ) {
             require(
                     !row.text("target_kw").isEmpty()
                             && !row.text("quality").equals("unknown")

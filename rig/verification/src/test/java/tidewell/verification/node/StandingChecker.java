@@ -9,7 +9,7 @@ import tidewell.verification.node.Books.Asked;
 import tidewell.verification.node.Rows.Row;
 import tidewell.verification.world.Check;
 
-/** Checks what becomes of a target until the next that the record has, in a pool with no energy schedule. */
+/** Checks what becomes of a target until the next that the record has. */
 record StandingChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
     private static final long SECOND = 1_000_000;
     private static final long LONGEST_RAMP_MICROS = 8 * SECOND;
@@ -25,9 +25,7 @@ record StandingChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
         firstByEpoch.values().forEach(first -> recorded.add(first.whole("seq")));
         for (Asked target : books.targets) {
             Long next = recorded.higher(target.seq);
-            long endMicros = Math.min(
-                    books.scheduledMicros,
-                    next == null ? town.timeline.nowMicros() : books.targets.get(next.intValue()).dueMicros);
+            long endMicros = next == null ? town.timeline.nowMicros() : books.targets.get(next.intValue()).dueMicros;
             if (target.epoch > 0
                     && endMicros > target.dueMicros
                     && books.losses.stream().noneMatch(loss -> loss.meets(target.dueMicros, endMicros))) {
@@ -57,7 +55,7 @@ record StandingChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
             long fromMicros = toMicros - lengthMicros;
             if (fromMicros >= standsMicros
                     && toMicros <= untilMicros
-                    && !books.touches(target, 0, fromMicros, toMicros)) {
+                    && !books.mayTouch(target, fromMicros, toMicros)) {
                 town.count("deadlines off a standing target");
                 boolean warned = books.notices.stream()
                         .anyMatch(told -> told.warns() && told.atMicros() >= fromMicros && told.atMicros() <= toMicros);
@@ -88,10 +86,10 @@ record StandingChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
         long fromMicros = raisedMicros(told, target) - books.deadlineMillis * 1_000L - OLDEST_PROOF_MICROS;
         if (told.kind().equals("restored")
                 && fromMicros > books.deadlineMicros(target)
-                && raisedMicros(told, target) < books.limitedMicros) {
+                ) {
             town.count("lapses said to have ended");
             require(
-                    books.touches(target, 0, fromMicros, told.atMicros()),
+                    books.mayTouch(target, fromMicros, told.atMicros()),
                     Check.TRUE_NOTICES,
                     target,
                     "was said to be restored",
@@ -156,7 +154,7 @@ record StandingChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
         if (fromMicros < endMicros) {
             town.count("targets that ran out");
             require(
-                    !books.touches(target, 0, fromMicros, endMicros),
+                    !isFollowed(target, fromMicros, endMicros),
                     Check.STAYS_OUT,
                     target,
                     "had run out, and was followed",
@@ -165,8 +163,22 @@ record StandingChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
         }
     }
 
+    /** While a schedule ramps, its power alone can pass for the target. */
+    private boolean isFollowed(Asked target, long fromMicros, long toMicros) {
+        return LongStream.iterate(fromMicros, at -> at < toMicros, at -> at + SECOND).anyMatch(at -> {
+            long endMicros = Math.min(at + SECOND, toMicros);
+            LongSummaryStatistics schedule = books.schedule(at, endMicros);
+            long watts = target.watts + schedule.getMin();
+            // A fault leaves any part of a schedule.
+            long beyondWatts = watts - Math.clamp(watts, Math.min(0, schedule.getMin()), Math.max(0, schedule.getMax()));
+            return schedule.getMin() == schedule.getMax()
+                    && Math.abs(beyondWatts) > PLAIN_WATTS
+                    && books.touches(target, schedule.getMin(), at, endMicros);
+        });
+    }
+
     private boolean rests(long fromMicros, long toMicros) {
-        LongSummaryStatistics power = books.power(fromMicros, toMicros);
+        LongSummaryStatistics power = books.delivery(fromMicros, toMicros);
         return Math.max(power.getMax(), -power.getMin()) < PLAIN_WATTS / 10;
     }
 

@@ -1,5 +1,6 @@
 package tidewell.verification.node;
 
+import java.time.LocalDate;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,9 @@ final class Town {
 
     /** Pools take their settings from a market, awards come as bids, and each record is exported. */
     boolean inMarkets;
+
+    /** Those on which the cluster has run. */
+    final List<LocalDate> days = new ArrayList<>(List.of(LocalDate.parse("2027-03-01")));
 
     Runnable onCommand = () -> {};
 

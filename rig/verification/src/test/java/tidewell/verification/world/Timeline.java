@@ -1,5 +1,7 @@
 package tidewell.verification.world;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -25,10 +27,13 @@ public final class Timeline {
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final List<Finding> findings = new ArrayList<>();
     private final List<String> story = new ArrayList<>();
-    private final SplittableRandom random;
+    private final Set<String> expectedErrors = new HashSet<>();
+private final SplittableRandom random;
     private long nowMicros;
-    private long scheduled;
-    private long fingerprint;
+    private boolean heedsErrors;
+private long scheduled;
+    private long skippedMicros;
+private long fingerprint;
     private String speaker = "";
     private Predicate<Throwable> expected = _ -> false;
 
@@ -45,10 +50,16 @@ public final class Timeline {
 
     public final boolean limited;
 
+    /** Seeds from this one on have small bounds, a script that never pauses, and days that pass. */
+    public static final long FIRST_CRAMPED_SEED = 3 * FIRST_OVERLOADED_SEED;
+
+    public final boolean cramped;
+
     public Timeline(long seed) {
         crowded = seed < 0;
-        limited = seed >= FIRST_LIMITED_SEED;
-        overloaded = seed >= FIRST_OVERLOADED_SEED && !limited;
+        cramped = seed >= FIRST_CRAMPED_SEED;
+limited = seed >= FIRST_LIMITED_SEED && !cramped;
+        overloaded = seed >= FIRST_OVERLOADED_SEED && seed < FIRST_LIMITED_SEED;
         random = new SplittableRandom(seed);
     }
 
@@ -92,21 +103,27 @@ public final class Timeline {
         });
     }
 
+    /** Time passes in which nothing runs. It counts toward no limit of a run. */
+    public void skip(long micros) {
+        nowMicros += micros;
+        skippedMicros += micros;
+    }
+
     public void run(long millis) {
         runUntil(() -> false, millis);
     }
 
     /** Says whether the condition came true in time. It is tried after every event. */
     public boolean runUntil(BooleanSupplier condition, long limitMillis) {
-        long endMicros = nowMicros + limitMillis * 1_000;
+        long endMicros = nowMicros - skippedMicros + limitMillis * 1_000;
         SwallowedErrors.reportTo(this);
         while (!condition.getAsBoolean()) {
-            if (events.isEmpty() || events.element().atMicros > endMicros) {
-                nowMicros = endMicros;
+            if (events.isEmpty() || events.element().atMicros > endMicros + skippedMicros) {
+nowMicros = endMicros + skippedMicros;
                 return false;
             }
             Event event = events.remove();
-            nowMicros = event.atMicros;
+            nowMicros = Math.max(nowMicros, event.atMicros);
             fingerprint = fingerprint * 31 + nowMicros;
             try {
                 event.action.run();
@@ -130,6 +147,20 @@ public final class Timeline {
             cause = cause.getCause();
         }
         require(expected.test(cause), Check.NO_EXCEPTION, "%s at %s", cause, List.of(cause.getStackTrace()));
+    }
+
+    void loggedAnError(String line) {
+        require(!heedsErrors || expectedErrors.stream().anyMatch(line::contains), Check.NO_EXCEPTION, "%s logged the error: %s", speaker, line);
+    }
+
+    /** From now on any error that is logged is a finding, unless it is expected. */
+    public void heedErrors() {
+        heedsErrors = true;
+    }
+
+    /** From now on an error with these words is true. */
+    public void expectError(String words) {
+        expectedErrors.add(words);
     }
 
     /** What the product logs of a fault that the run has caused is no finding. */
