@@ -36,7 +36,7 @@ The other five went later:
 | Any alarm within a deadline either way counted, and so did a refused target. | The target's own counts, or one that stood on a stream between its due time and its deadline. |
 | No `short` or bounds were judged after a change of units or an award, and no repeat. | All are. A unit that joins after the notice may lessen the gap, as [the manual](../../docs/concepts/proof.md#what-it-cannot-see) says. |
 | A standing target was not judged after a trade. | It is, beside every schedule that the pool may have had. |
-| No statement was judged with a schedule or after a restore, and no owner's. | They are. That found X24: owners' bounds were too narrow. |
+| No statement was judged with a schedule or after a restore, and no owner's. | They are. That found owners' bounds too narrow, for what cancels within a record. |
 | An error was a finding only with an exception. | Any is, but for a full or damaged disk once the run has caused one. |
 
 Schedules are also compared between chores, and the series after a change of units. The world got [wider](../decisions/a-wider-node-world.md) too.

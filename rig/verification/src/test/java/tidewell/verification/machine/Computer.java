@@ -14,6 +14,7 @@ public final class Computer {
     long clockErrorMicros;
     long backlogMillis;
     private long backlogSetMicros;
+private long drainedMicros;
     private long longestWaitMillis;
 
     public Computer(Network network, int id, String name, Path data) {
@@ -34,8 +35,14 @@ public final class Computer {
 
     /** Routine work waits this long, behind all other. Zero ends that. */
     public void setBacklog(long millis) {
-        backlogMillis = millis;
+        drainedMicros = Math.max(drainedMicros, network.timeline.nowMicros() + backlogMillis * 1_000);
+backlogMillis = millis;
         backlogSetMicros = network.timeline.nowMicros();
+    }
+
+    /** Until all has run that was queued behind an earlier backlog. */
+    public long millisToDrain() {
+        return Math.max(0, drainedMicros - network.timeline.nowMicros()) / 1_000;
     }
 
     public boolean hasHadItsBacklogSince(long trueMicros) {

@@ -1,5 +1,7 @@
 package tidewell.verification.node;
 
+import java.util.Map;
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.List;
 import tidewell.dispatch.Strain;
@@ -23,26 +25,33 @@ record SheddingChecker(Town town) {
         long fromMicros = town.timeline.nowMicros();
         boolean all = starved.equals(town.nodes.ids()) && watched.size() == starved.size();
         watched.removeIf(node -> !hasReplicas(node));
-        var drained = new ArrayList<Nodes.Running>();
         long noticeMillis = ROUNDS_TO_NOTICE * (backlogMillis + TICK_MILLIS);
-        // One that is drained meanwhile has no tick to notice by, so its time begins again.
-        for (long millis = 0; millis < noticeMillis; millis += TICK_MILLIS) {
-            town.timeline.after(
-                    millis,
-                    () -> watched.stream().filter(node -> !hasReplicas(node)).forEach(drained::add));
+        var dueMillis = new HashMap<Nodes.Running, Long>();
+        for (Nodes.Running node : watched) {
+            // Its first round may still wait behind an earlier and longer backlog.
+            long earlierMillis = Math.max(0, node.program().computer.millisToDrain() - backlogMillis);
+            dueMillis.put(node, town.timeline.nowMillis() + earlierMillis + noticeMillis);
+            // While it has no replica it has no tick to notice by.
+            for (long millis = 0; millis < noticeMillis; millis += TICK_MILLIS) {
+                town.timeline.after(millis, () -> {
+                    if (!hasReplicas(node)) {
+                        dueMillis.merge(node, town.timeline.nowMillis() + noticeMillis, Math::max);
+                    }
+                });
+            }
         }
-        town.timeline.after(
-                noticeMillis,
-                () -> town.timeline.after(
-                        drained.isEmpty() ? 0 : noticeMillis, () -> look(watched, backlogMillis, fromMicros, all)));
+        town.timeline.after(noticeMillis, () -> look(watched, dueMillis, backlogMillis, fromMicros, all));
     }
 
-    private void look(List<Nodes.Running> watched, long backlogMillis, long fromMicros, boolean all) {
+    private void look(List<Nodes.Running> watched, Map<Nodes.Running, Long> dueMillis, long backlogMillis, long fromMicros, boolean all) {
         if (watched.isEmpty() || !watched.stream().allMatch(node -> hasOnlyStarved(node, fromMicros))) {
             return;
         }
         for (Nodes.Running node : watched) {
-            town.count("looks at a starved node");
+            if (town.timeline.nowMillis() < dueMillis.getOrDefault(node, 0L)) {
+continue;
+}
+town.count("looks at a starved node");
             List<Strain.Work> shed =
                     node.program().metronome().strain().shed(node.program().nowMillis());
             town.timeline.require(
@@ -56,7 +65,7 @@ record SheddingChecker(Town town) {
             town.count("looks at a blind cluster");
             town.pools.values().forEach(this::checkNothingIsLoaded);
         }
-        town.timeline.after(LOOK_MILLIS, () -> look(watched, backlogMillis, fromMicros, all));
+        town.timeline.after(LOOK_MILLIS, () -> look(watched, dueMillis, backlogMillis, fromMicros, all));
     }
 
     private static boolean hasOnlyStarved(Nodes.Running node, long fromMicros) {
