@@ -1,6 +1,5 @@
 package tidewell.dispatch;
 
-import tidewell.protocol.unit.Commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import tidewell.protocol.unit.Commands;
 import tidewell.protocol.unit.Report;
 
 /** Whole replicas of twelve pools on three nodes, whose commits take the longer the more pools have a target. */
@@ -72,9 +72,12 @@ class SharedProcessorTest {
         assertThat(pools.subList(0, 2)).allSatisfy(pool -> {
             assertThat(pool.answers.subList(0, 19)).allMatch(its -> its.getFirst() instanceof Answer.Accepted);
             assertThat(pool.link.commands().stream().map(Commands::getEpoch))
-                    .containsAll(pool.answers.subList(0, 19).stream().map(its -> ((Answer.Accepted) its.getFirst()).epoch()).toList());
+                    .containsAll(pool.answers.subList(0, 19).stream()
+                            .map(its -> ((Answer.Accepted) its.getFirst()).epoch())
+                            .toList());
         });
-        assertThat(pools).allSatisfy(pool -> assertThat(pool.answers.subList(0, 18)).allMatch(its -> its.size() == 1));
+        assertThat(pools)
+                .allSatisfy(pool -> assertThat(pool.answers.subList(0, 18)).allMatch(its -> its.size() == 1));
         assertThat(pools.subList(6, 12)).allSatisfy(pool -> {
             assertThat(pool.answers).allMatch(its -> its.getFirst() instanceof Answer.Refused);
             assertThat(pool.bench.node(1).status().conditions()).doesNotContain(Condition.OPERATOR_SILENT);

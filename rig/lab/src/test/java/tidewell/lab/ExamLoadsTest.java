@@ -1,6 +1,5 @@
 package tidewell.lab;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -44,7 +43,6 @@ class ExamLoadsTest {
     }
 
     @Test
-    
     void oneWithASmallTargetGetsNoMoreWarningsThanBefore() {
         Hearing run = Hearing.of("seed: 10, units: 600, duration_s: 240, drops_per_h: 0, hardware: real", _ -> 0.05)
                 .run();

@@ -42,7 +42,8 @@ class CrampedNodesTest {
             bound.compileInto(folder);
         }
         var world = new NodeSeeds(Optional.of(folder));
-        Seeds seeds = Seeds.run("cramped nodes", seed -> world.apply(FIRST_CRAMPED_SEED + seed % FIRST_CRAMPED_SEED), 12);
+        Seeds seeds =
+                Seeds.run("cramped nodes", seed -> world.apply(FIRST_CRAMPED_SEED + seed % FIRST_CRAMPED_SEED), 12);
 
         Stream.of(Check.values()).forEach(seeds::assertKept);
         Stream.of("outages of days", "changes by a script", "starts beside a wrong clock", "nodes that flapped")

@@ -14,7 +14,7 @@ public final class Computer {
     long clockErrorMicros;
     long backlogMillis;
     private long backlogSetMicros;
-private long drainedMicros;
+    private long drainedMicros;
     private long longestWaitMillis;
 
     public Computer(Network network, int id, String name, Path data) {
@@ -36,7 +36,7 @@ private long drainedMicros;
     /** Routine work waits this long, behind all other. Zero ends that. */
     public void setBacklog(long millis) {
         drainedMicros = Math.max(drainedMicros, network.timeline.nowMicros() + backlogMillis * 1_000);
-backlogMillis = millis;
+        backlogMillis = millis;
         backlogSetMicros = network.timeline.nowMicros();
     }
 

@@ -29,23 +29,24 @@ final class AlarmChecker {
     }
 
     void noteStanding(int node) {
-        standing.getOrDefault(node, Set.of()).forEach(pool -> town.books(pool).alarmedMicros.add(town.timeline.nowMicros()));
+        standing.getOrDefault(node, Set.of())
+                .forEach(pool -> town.books(pool).alarmedMicros.add(town.timeline.nowMicros()));
     }
 
     /** For the events of one connection. */
     Consumer<JsonNode> listenTo(int node) {
         Set<Id> ended = new HashSet<>();
-Set<String> pools = new HashSet<>();
-standing.put(node, pools);
+        Set<String> pools = new HashSet<>();
+        standing.put(node, pools);
         return event -> {
             var id = new Id(event.path("pool").asString(), event.path("id").asLong());
             if (event.hasNonNull("end")) {
                 ended.add(id);
-pools.remove(id.pool);
-return;
-}
-pools.add(id.pool);
-noteStanding(node);
+                pools.remove(id.pool);
+                return;
+            }
+            pools.add(id.pool);
+            noteStanding(node);
             town.timeline.require(
                     !ended.contains(id),
                     Check.TRUE_NOTICES,

@@ -1,15 +1,14 @@
 package tidewell.verification.node;
 
-import java.util.stream.LongStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.DeliveryRecord;
@@ -128,7 +127,7 @@ final class Books {
     int scheduleRampMillis = LONGEST_RAMP_MILLIS;
     /** When a unit first gave it power after the desk had put it in service. */
     final List<Long> joinedMicros = new ArrayList<>();
-    
+
     /** When the command that created or restored the pool was confirmed. Until then a node need not know it. */
     long definedMicros = NEVER;
 
@@ -184,8 +183,6 @@ final class Books {
     long lastLossMicros() {
         return losses.isEmpty() ? 0 : losses.getLast().untilMicros();
     }
-
-    
 
     void powerChanged(String unit, long byWatts, long nowMicros) {
         curve.change(byWatts, nowMicros);

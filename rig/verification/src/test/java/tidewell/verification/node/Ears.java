@@ -38,7 +38,8 @@ final class Ears {
         streams.computeIfAbsent(node, _ -> new Stream(node, "/v1/verdicts", () -> event -> note(node, event)))
                 .keepOpen();
         alarmStreams
-                .computeIfAbsent(node, _ -> new Stream(node, "/v1/alarms", () -> alarms.listenTo(node))).keepOpen();
+                .computeIfAbsent(node, _ -> new Stream(node, "/v1/alarms", () -> alarms.listenTo(node)))
+                .keepOpen();
         if (hasHeardSince(node, town.timeline.nowMicros())) {
             alarms.noteStanding(node);
         }
@@ -123,11 +124,14 @@ final class Ears {
         double otherWatts = scale * event.path("most_kw").asDouble(0);
         return Optional.of(event)
                 .filter(_ -> event.hasNonNull("least_kw") && !books.signIsChanging)
-                .map(_ -> new Books.Bounds(Math.min(oneWatts, otherWatts), Math.max(oneWatts, otherWatts), micros(event, "as_of")));
+                .map(_ -> new Books.Bounds(
+                        Math.min(oneWatts, otherWatts), Math.max(oneWatts, otherWatts), micros(event, "as_of")));
     }
 
     private static long micros(JsonNode event, String field) {
-        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(event.path(field).asString())) - Network.START_MICROS;
+        return ChronoUnit.MICROS.between(
+                        Instant.EPOCH, Instant.parse(event.path(field).asString()))
+                - Network.START_MICROS;
     }
 
     private void note(int node, JsonNode event) {

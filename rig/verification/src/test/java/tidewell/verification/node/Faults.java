@@ -314,7 +314,7 @@ final class Faults {
             if (!files.isEmpty()) {
                 Path file = timeline.anyOf(files);
                 timeline.tell("it is in " + file);
-timeline.expectError("damaged");
+                timeline.expectError("damaged");
                 image.computeIfPresent(file, (_, content) -> {
                     byte[] bytes = content.toByteArray();
                     bytes[timeline.random().nextInt(bytes.length)] ^=
@@ -362,7 +362,7 @@ timeline.expectError("damaged");
         town.did("full disks", "node " + node + " has a full disk");
         Drive drive = nodes.computer(node).drive;
         timeline.expectError(Drive.FULL);
-drive.full(true);
+        drive.full(true);
         forAWhile("node " + node + " has room", () -> drive.full(false));
     }
 

@@ -1,8 +1,8 @@
 package tidewell.verification.node;
 
-import java.util.Collections;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -152,12 +152,12 @@ final class FleetDesk {
         for (Home home : town.homes) {
             home.idleSinceMicros = Books.NEVER;
             home.dropOut();
-home.owner.reopen(trueMicros, timeline.nowMicros());
+            home.owner.reopen(trueMicros, timeline.nowMicros());
         }
         for (Books books : town.pools.values()) {
             books.keepMillis.reopen(trueMicros, timeline.nowMicros());
-books.scheduledWatts.reopen(trueMicros, timeline.nowMicros());
-books.scheduleRampMillis = Books.LONGEST_RAMP_MILLIS;
+            books.scheduledWatts.reopen(trueMicros, timeline.nowMicros());
+            books.scheduleRampMillis = Books.LONGEST_RAMP_MILLIS;
             books.signIsChanging = false;
         }
     }
@@ -218,22 +218,23 @@ books.scheduleRampMillis = Books.LONGEST_RAMP_MILLIS;
 
     private void putInService(Person person, Home home, String kind) {
         home.troubles.add(IN_HAND);
-home.idleSinceMicros = Books.NEVER;
-home.place();
-change(person, kind,
+        home.idleSinceMicros = Books.NEVER;
+        home.place();
+        change(
+                person,
+                kind,
                 home.name,
                 "units enrol " + home.name + " pool=" + home.pool() + " maker=" + home.maker() + " link=" + linkOf(home)
                         + " " + NAMEPLATE + (home.area().isEmpty() ? "" : " area=" + home.area()),
                 "pool=" + home.pool());
         confirmed(home.name).keySet().retainAll(List.of("pool"));
-        
     }
 
     /** The maker starts the agent for the new pool at any time. */
     private void move(Person person) {
         Home home = takeAway(person);
         String pool = town.anyPool();
-if (!pool.equals(home.pool())
+        if (!pool.equals(home.pool())
                 && change(
                         person,
                         "moves of units",
@@ -242,7 +243,7 @@ if (!pool.equals(home.pool())
                         "pool=" + pool)) {
             confirmed(home.name).remove("standing");
             home.serve(pool);
-home.place();
+            home.place();
         }
     }
 
@@ -251,8 +252,7 @@ home.place();
         if (change(person, "suspensions", home.name, "units suspend " + home.name, "standing=suspended")) {
             idle(person, home);
             home.place();
-change(person, "resumptions", home.name, "units resume " + home.name, "standing=active");
-
+            change(person, "resumptions", home.name, "units resume " + home.name, "standing=active");
         }
     }
 
@@ -398,7 +398,9 @@ change(person, "resumptions", home.name, "units resume " + home.name, "standing=
         int kw = timeline.random().nextInt(-10, 11);
         books.scheduledWatts.asked(kw * 1_000L, timeline.nowMicros());
         if (schedule(person, "trades", books.name, "scheduled_kw", String.valueOf(kw))) {
-            books.scheduledWatts.confirmed(Math.max(timeline.nowMicros(), QUARTER_MICROS) + books.scheduleRampMillis * 1_000L + Books.CLOCKS_APART_MICROS);
+            books.scheduledWatts.confirmed(Math.max(timeline.nowMicros(), QUARTER_MICROS)
+                    + books.scheduleRampMillis * 1_000L
+                    + Books.CLOCKS_APART_MICROS);
         }
     }
 

@@ -148,10 +148,10 @@ final class Home {
             countedFor.powerChanged(name, -watts, timeline.nowMicros());
         }
         if (joins && watts == 0 && byWatts != 0) {
-joins = false;
-town.books(pool).joinedMicros.add(timeline.nowMicros());
-}
-watts += byWatts;
+            joins = false;
+            town.books(pool).joinedMicros.add(timeline.nowMicros());
+        }
+        watts += byWatts;
         countedFor = steeredBy;
         if (countedFor != null) {
             countedFor.powerChanged(name, watts, timeline.nowMicros());

@@ -101,7 +101,7 @@ final class HomeFaults {
         struck.forEach(
                 home -> home.troubles.add(new Spell(timeline.nowMicros(), timeline.nowMicros() + millis * 1_000)));
         struck.forEach(Home::dropOut);
-return millis;
+        return millis;
     }
 
     private void hangUp(Home home) {

@@ -1,12 +1,10 @@
 package tidewell.verification.node;
 
-import tidewell.verification.machine.Network;
-import java.util.concurrent.TimeUnit;
-import java.time.LocalDate;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -16,12 +14,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import tidewell.input.Folders;
+import tidewell.verification.machine.Network;
 import tidewell.verification.world.Check;
 import tidewell.verification.world.Run;
 import tidewell.verification.world.Timeline;
@@ -47,9 +47,10 @@ public final class NodeWorld {
     private final Set<String> givenUp = new HashSet<>();
     private final long faultGapMillis;
     private boolean busy;
-private boolean audited;
-/** Of the series, which has a row for each second of an outage too. */
-private String period = "";
+    private boolean audited;
+    /** Of the series, which has a row for each second of an outage too. */
+    private String period = "";
+
     private String stage = "the founding";
 
     private NodeWorld(long seed, Path folder, boolean inMarkets) {
@@ -147,11 +148,11 @@ private String period = "";
         town.did("outages of days", "the cluster is off until the end of " + day);
         long offMicros = timeline.nowMicros();
         // Nothing runs in the time that is skipped, so the units must be at rest by then.
-boss.sleep(30_000);
-fleet.endSchedules();
+        boss.sleep(30_000);
+        fleet.endSchedules();
         timeline.skip(TimeUnit.DAYS.toMicros(day.toEpochDay() + 1) - 40_000_000 - Network.START_MICROS - offMicros);
         town.troubles.add(new Spell(offMicros, timeline.nowMicros()));
-period = "from=" + day + "T23:59:00Z";
+        period = "from=" + day + "T23:59:00Z";
         town.nodes.ids().forEach(town.nodes::start);
         followSmallTargets();
         faults.begin(Math.min(faultGapMillis, 20_000), true);
@@ -163,7 +164,9 @@ period = "from=" + day + "T23:59:00Z";
     }
 
     private void followSmallTargets() {
-        operators.values().forEach(operator -> operator.follow(() -> timeline.random().nextLong(-8_000, 8_000)));
+        operators
+                .values()
+                .forEach(operator -> operator.follow(() -> timeline.random().nextLong(-8_000, 8_000)));
     }
 
     /** It follows the audit, whose checkers hold every pool to its operator's targets. */
@@ -399,7 +402,7 @@ period = "from=" + day + "T23:59:00Z";
 
     private void audit() {
         stage = "the audit";
-audited = true;
+        audited = true;
         if (town.inMarkets) {
             boss.sleep(town.pools.values().stream()
                     .mapToInt(books -> books.deadlineMillis)

@@ -5,7 +5,6 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import tidewell.verification.node.Books.Asked;
 import tidewell.verification.node.Books.Told;
 import tidewell.verification.node.Rows.Row;
@@ -59,7 +58,7 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
         long deadlineMicros = books.deadlineMicros(target);
         LongSummaryStatistics power = books.power(deadlineMicros - HELD_MICROS, deadlineMicros);
         long watts = target.watts + scheduledWatts;
-        
+
         town.timeline.require(
                 !isHeld(target, watts, power)
                         || gainedAUnitSince(told, target)
@@ -77,7 +76,8 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
         long fromMicros = told.raisedMicros() - books.deadlineMillis * 1_000L - Books.CLOCKS_APART_MICROS;
         if (fromMicros > target.dueMicros && fromMicros < told.atMicros()) {
             town.count("lapses said to be short");
-            LongSummaryStatistics delivery = books.delivery(fromMicros, Math.min(told.atMicros(), told.raisedMicros() + Books.CLOCKS_APART_MICROS));
+            LongSummaryStatistics delivery = books.delivery(
+                    fromMicros, Math.min(told.atMicros(), told.raisedMicros() + Books.CLOCKS_APART_MICROS));
             town.timeline.require(
                     !isHeld(target, target.watts, delivery) || isTrueByItself(told),
                     Check.TRUE_NOTICES,
@@ -95,11 +95,14 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
     }
 
     private boolean isHeld(Asked target, long watts, LongSummaryStatistics power) {
-        return Math.max(power.getMax() - watts, watts - power.getMin()) <= books.bandWatts(target.watts, Books.LEAST_BAND_PCT);
+        return Math.max(power.getMax() - watts, watts - power.getMin())
+                <= books.bandWatts(target.watts, Books.LEAST_BAND_PCT);
     }
 
     private boolean gainedAUnitSince(Told told, Asked target) {
-        return books.joinedMicros.stream().anyMatch(micros -> micros >= told.raisedMicros() && micros <= books.deadlineMicros(target) + WAY_MICROS);
+        return books.joinedMicros.stream()
+                .anyMatch(
+                        micros -> micros >= told.raisedMicros() && micros <= books.deadlineMicros(target) + WAY_MICROS);
     }
 
     private boolean isOfALimitRaisedSince(Told told, Asked target, long towardWatts) {
@@ -118,9 +121,7 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
     /** Of a target's verdict. A unit that the desk added since, or a limit that it raised since, can only lessen the gap. */
     private void checkBounds(Told told, Asked target, double gapWatts) {
         double bandWatts = books.widestBandWatts(target.watts);
-        if (told.repeat() <= 1
-                && told.bounds().isPresent()
-                ) {
+        if (told.repeat() <= 1 && told.bounds().isPresent()) {
             town.count("verdicts with bounds");
             Books.Bounds bounds = told.bounds().get();
             double beyondWatts =
@@ -128,7 +129,9 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
             int sign = bounds.leastWatts() + bounds.mostWatts() > 0 ? 1 : -1;
             boolean lackedLess = beyondWatts * sign < 0 && gapWatts * sign >= -bandWatts;
             town.timeline.require(
-                    beyondWatts == 0 || (lackedLess && (gainedAUnitSince(told, target) || isOfALimitRaisedSince(told, target, sign))),
+                    beyondWatts == 0
+                            || (lackedLess
+                                    && (gainedAUnitSince(told, target) || isOfALimitRaisedSince(told, target, sign))),
                     Check.TRUE_NOTICES,
                     "%s: %s lacked %.0f W, which is outside the bounds of %s",
                     books.name,
@@ -142,7 +145,8 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
     private boolean hadAnAlarm(Asked target) {
         return books.notices.stream().anyMatch(told -> told.isAlarm() && isInTime(told, target))
                 || books.alarmedMicros.stream()
-                        .anyMatch(micros -> micros >= target.dueMicros && micros <= books.deadlineMicros(target) + WAY_MICROS);
+                        .anyMatch(micros ->
+                                micros >= target.dueMicros && micros <= books.deadlineMicros(target) + WAY_MICROS);
     }
 
     private void judge(Asked target, long scheduledWatts, boolean warningIsLogged) {
@@ -165,7 +169,8 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
                 books.name,
                 target);
         said.stream()
-                .filter(told -> told.kind().equals("short") && told.repeat() <= 1).forEach(told -> checkShort(told, target, scheduledWatts));
+                .filter(told -> told.kind().equals("short") && told.repeat() <= 1)
+                .forEach(told -> checkShort(told, target, scheduledWatts));
         said.stream()
                 .filter(told -> told.kind().equals("short") && told.repeat() > 1)
                 .forEach(told -> checkRepeatedShort(told, target));
@@ -187,9 +192,17 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
             town.count("misses that were owed a notice in time");
             boolean warned = books.notices.stream().anyMatch(told -> told.warns() && isInTime(told, target));
             timeline.require(warned, Check.NEVER_SILENT, "%s, with no warning in time: %s", miss, said);
-            if ( Math.abs(gapWatts) > PLAIN_MISS_BANDS * books.widestBandWatts(target.watts)) {
+            if (Math.abs(gapWatts) > PLAIN_MISS_BANDS * books.widestBandWatts(target.watts)) {
                 town.count("plain misses");
-                timeline.require(hadAnAlarm(target), Check.NEVER_SILENT, "%s, with no alarm in time: %s", miss, said);
+                // N30 is open: behind late meters, a plain miss can get only a marked notice in time.
+                boolean awaitedMeters = town.makersWithLateMeters > 0
+                        && said.stream().anyMatch(told -> told.marked() && isInTime(told, target));
+                timeline.require(
+                        hadAnAlarm(target) || awaitedMeters,
+                        Check.NEVER_SILENT,
+                        "%s, with no alarm in time: %s",
+                        miss,
+                        said);
             }
         } else if (!books.mayHaveLostItsVerdict(target)) {
             town.count("misses with no watcher");

@@ -20,9 +20,9 @@ final class Operator {
     private static final long TIME_TO_SPEAK_MICROS = 400_000;
 
     /** A target cannot state a greater age. */
-private static final long OLDEST_AGE_MICROS = 86_400_000_000L;
+    private static final long OLDEST_AGE_MICROS = 86_400_000_000L;
 
-/** The table of docs/reference/http-api.md. */
+    /** The table of docs/reference/http-api.md. */
     private static final Map<Integer, String> ANSWER_BY_STATUS =
             Map.of(200, "accepted", 409, "refused", 422, "refused", 423, "refused", 503, "refused", 504, "unknown");
 
@@ -89,8 +89,10 @@ private static final long OLDEST_AGE_MICROS = 86_400_000_000L;
 
     /** A restored pool has forgotten which seqs it took, so none from before is sent again. */
     private void offer(Asked target) {
-        if (target.dueMicros < books.lastLossMicros() || books.signIsChanging || timeline.nowMicros() - target.dueMicros > OLDEST_AGE_MICROS) {
-return;
+        if (target.dueMicros < books.lastLossMicros()
+                || books.signIsChanging
+                || timeline.nowMicros() - target.dueMicros > OLDEST_AGE_MICROS) {
+            return;
         }
         int node = town.nodes.any();
         long sentMicros = timeline.nowMicros();

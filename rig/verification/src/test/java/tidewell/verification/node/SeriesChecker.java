@@ -118,8 +118,7 @@ record SeriesChecker(Town town, Books books) {
         }
         if (calm
                 && standing.filter(target -> toMicros < target.dueMicros + OLDEST_FIGURE_MICROS)
-                        .isPresent()
-                ) {
+                        .isPresent()) {
             require(
                     !row.text("target_kw").isEmpty()
                             && !row.text("quality").equals("unknown")

@@ -1,9 +1,9 @@
 package tidewell.verification.node;
 
-import java.util.Map;
-import java.util.HashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import tidewell.dispatch.Strain;
 import tidewell.verification.world.Check;
 
@@ -43,15 +43,20 @@ record SheddingChecker(Town town) {
         town.timeline.after(noticeMillis, () -> look(watched, dueMillis, backlogMillis, fromMicros, all));
     }
 
-    private void look(List<Nodes.Running> watched, Map<Nodes.Running, Long> dueMillis, long backlogMillis, long fromMicros, boolean all) {
+    private void look(
+            List<Nodes.Running> watched,
+            Map<Nodes.Running, Long> dueMillis,
+            long backlogMillis,
+            long fromMicros,
+            boolean all) {
         if (watched.isEmpty() || !watched.stream().allMatch(node -> hasOnlyStarved(node, fromMicros))) {
             return;
         }
         for (Nodes.Running node : watched) {
             if (town.timeline.nowMillis() < dueMillis.getOrDefault(node, 0L)) {
-continue;
-}
-town.count("looks at a starved node");
+                continue;
+            }
+            town.count("looks at a starved node");
             List<Strain.Work> shed =
                     node.program().metronome().strain().shed(node.program().nowMillis());
             town.timeline.require(

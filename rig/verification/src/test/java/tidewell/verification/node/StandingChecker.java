@@ -84,9 +84,7 @@ record StandingChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
     /** It was raised while the target stood. */
     private void checkNotice(Books.Told told, Asked target) {
         long fromMicros = raisedMicros(told, target) - books.deadlineMillis * 1_000L - OLDEST_PROOF_MICROS;
-        if (told.kind().equals("restored")
-                && fromMicros > books.deadlineMicros(target)
-                ) {
+        if (told.kind().equals("restored") && fromMicros > books.deadlineMicros(target)) {
             town.count("lapses said to have ended");
             require(
                     books.mayTouch(target, fromMicros, told.atMicros()),
@@ -165,16 +163,18 @@ record StandingChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
 
     /** While a schedule ramps, its power alone can pass for the target. */
     private boolean isFollowed(Asked target, long fromMicros, long toMicros) {
-        return LongStream.iterate(fromMicros, at -> at < toMicros, at -> at + SECOND).anyMatch(at -> {
-            long endMicros = Math.min(at + SECOND, toMicros);
-            LongSummaryStatistics schedule = books.schedule(at, endMicros);
-            long watts = target.watts + schedule.getMin();
-            // A fault leaves any part of a schedule.
-            long beyondWatts = watts - Math.clamp(watts, Math.min(0, schedule.getMin()), Math.max(0, schedule.getMax()));
-            return schedule.getMin() == schedule.getMax()
-                    && Math.abs(beyondWatts) > PLAIN_WATTS
-                    && books.touches(target, schedule.getMin(), at, endMicros);
-        });
+        return LongStream.iterate(fromMicros, at -> at < toMicros, at -> at + SECOND)
+                .anyMatch(at -> {
+                    long endMicros = Math.min(at + SECOND, toMicros);
+                    LongSummaryStatistics schedule = books.schedule(at, endMicros);
+                    long watts = target.watts + schedule.getMin();
+                    // A fault leaves any part of a schedule.
+                    long beyondWatts =
+                            watts - Math.clamp(watts, Math.min(0, schedule.getMin()), Math.max(0, schedule.getMax()));
+                    return schedule.getMin() == schedule.getMax()
+                            && Math.abs(beyondWatts) > PLAIN_WATTS
+                            && books.touches(target, schedule.getMin(), at, endMicros);
+                });
     }
 
     private boolean rests(long fromMicros, long toMicros) {

@@ -63,9 +63,9 @@ public final class SwallowedErrors implements SLF4JServiceProvider {
             }
             if (thrown != null && level == Level.ERROR) {
                 RUN.get().threw(thrown);
-} else if (level == Level.ERROR) {
-RUN.get().loggedAnError(MessageFormatter.basicArrayFormat(message, arguments));
-}
+            } else if (level == Level.ERROR) {
+                RUN.get().loggedAnError(MessageFormatter.basicArrayFormat(message, arguments));
+            }
         }
 
         @Override

@@ -1,10 +1,10 @@
 package tidewell.verification.world;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -28,12 +28,12 @@ public final class Timeline {
     private final List<Finding> findings = new ArrayList<>();
     private final List<String> story = new ArrayList<>();
     private final Set<String> expectedErrors = new HashSet<>();
-private final SplittableRandom random;
+    private final SplittableRandom random;
     private long nowMicros;
     private boolean heedsErrors;
-private long scheduled;
+    private long scheduled;
     private long skippedMicros;
-private long fingerprint;
+    private long fingerprint;
     private String speaker = "";
     private Predicate<Throwable> expected = _ -> false;
 
@@ -58,7 +58,7 @@ private long fingerprint;
     public Timeline(long seed) {
         crowded = seed < 0;
         cramped = seed >= FIRST_CRAMPED_SEED;
-limited = seed >= FIRST_LIMITED_SEED && !cramped;
+        limited = seed >= FIRST_LIMITED_SEED && !cramped;
         overloaded = seed >= FIRST_OVERLOADED_SEED && seed < FIRST_LIMITED_SEED;
         random = new SplittableRandom(seed);
     }
@@ -119,7 +119,7 @@ limited = seed >= FIRST_LIMITED_SEED && !cramped;
         SwallowedErrors.reportTo(this);
         while (!condition.getAsBoolean()) {
             if (events.isEmpty() || events.element().atMicros > endMicros + skippedMicros) {
-nowMicros = endMicros + skippedMicros;
+                nowMicros = endMicros + skippedMicros;
                 return false;
             }
             Event event = events.remove();
@@ -150,7 +150,12 @@ nowMicros = endMicros + skippedMicros;
     }
 
     void loggedAnError(String line) {
-        require(!heedsErrors || expectedErrors.stream().anyMatch(line::contains), Check.NO_EXCEPTION, "%s logged the error: %s", speaker, line);
+        require(
+                !heedsErrors || expectedErrors.stream().anyMatch(line::contains),
+                Check.NO_EXCEPTION,
+                "%s logged the error: %s",
+                speaker,
+                line);
     }
 
     /** From now on any error that is logged is a finding, unless it is expected. */
