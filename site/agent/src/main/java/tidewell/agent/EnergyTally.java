@@ -54,6 +54,7 @@ final class EnergyTally {
 
     private final Warnings warnings = new Warnings();
     private final LateCounter late = new LateCounter();
+    private final Arrears arrears = new Arrears();
     private final Fading fadingUp = new Fading();
     private final Fading fadingDown = new Fading();
     private int setpointWatts;
@@ -186,7 +187,11 @@ final class EnergyTally {
                             ? shapeDoubt()
                             : 1);
         }
-        records.count(byReadings ? joules + readJoules : joules, byReadings || readingsUsed, doubtJoules, nowMillis);
+        records.count(
+                (byReadings ? joules + readJoules : joules) - arrears.joules(),
+                byReadings || readingsUsed,
+                doubtJoules,
+                nowMillis);
         readingsUsed = false;
         doubtJoules = 0;
     }
@@ -220,7 +225,10 @@ final class EnergyTally {
         }
         double unseenJoules = late.judge(movedJoules, readJoules, ratedSpanWatts);
         if (late.isLate()) {
-            readJoules += nowMillis < suspectUntilMillis ? 0 : unseenJoules;
+            if (nowMillis >= suspectUntilMillis) {
+                arrears.add(unseenJoules + (bridging ? 0 : readJoules));
+                readJoules += unseenJoules;
+            }
             suspect(nowMillis);
         }
         double caughtUpJoules =
@@ -298,6 +306,7 @@ final class EnergyTally {
         missedJoules += Math.clamp(watts, Math.min(0, setpointWatts), Math.max(0, setpointWatts)) * seconds;
         readJoules += fit == null ? newJoules : fit.gain() * newJoules;
         unborneJoules += Math.abs(newJoules);
+        doubtJoules += seconds > 0 ? arrears.payWith(newJoules) : 0;
         late.read(newJoules, nowMillis > freshUntilMillis ? 0 : seconds, ratedSpanWatts);
         seenJoules += Math.abs((double) watts) * seconds;
         double mostJoules = Math.max(highestWatts, -lowestWatts) * ((nowMillis - summedMillis) / 1_000.0);

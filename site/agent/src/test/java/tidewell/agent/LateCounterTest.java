@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.protocol.Stamp;
@@ -53,6 +54,29 @@ class LateCounterTest implements Inverter {
                         .sum())
                 .as("of 1 MJ, to the counter's last digit")
                 .isCloseTo(joulesByStep.getLast(), within(digitJoules + 1_000.0));
+    }
+
+    /** Its noise keeps the counter moving, so it is found late only some seconds into the load. */
+    @Test
+    void whatItHadNotShownGivesNoRecordAnImpossiblePower() {
+        var agent = new Agent(1, this, journal);
+        for (int nowMillis = 0; nowMillis < 20_000; nowMillis += STEP_MILLIS) {
+            shownJoules += nowMillis % 2_000 == 0 ? 10 : 0;
+            if (nowMillis >= 4_200 && nowMillis % 200 == 0) {
+                var command = Command.newBuilder()
+                        .setBootId(1)
+                        .setApplyByMs(nowMillis + 1)
+                        .setSetpointW(1_500)
+                        .setHoldMs(10_000);
+                agent.handle(1, Stamp.of(nowMillis + 1, 0), command.build(), nowMillis);
+            }
+            agent.look(nowMillis);
+            if (nowMillis % Agent.REPORT_PERIOD_MILLIS == 0 && agent.takeTurn(nowMillis)) {
+                agent.report(0, nowMillis);
+            }
+        }
+
+        assertThat(journal.records()).isNotEmpty().allMatch(record -> record.getDeliveredW() <= 5_000);
     }
 
     @Override
