@@ -1,4 +1,4 @@
-# P3: Power strayed as a pool wound down (partly open)
+# P3: Power strayed as a pool wound down
 
 Found by: the outside review of 0.4.0.
 
@@ -19,11 +19,15 @@ It now comes off ahead of time (`alsoWithNoQuickUnits`). On 60 seeds such a pool
 
 **What is left.** A shard that is paused while its units oppose each other strays by up to 1.2%, where it was 3.3% before [holds were fitted](P3d-holds-that-end-unevenly.md).
 A pause of 10 s just after a jump on the real fleet went from 5.3 to 2.2% at worst. On starved nodes five shards strayed by 1.3%.
-The measure also counts the time from the last target's deadline until its ramp. Power is steered to the band then, which for a large target is 3% of what was sold, and a small pool is up to 2.3% beyond it.
-No planner knows by then that the target is the last, so [no planner can rule that out](../decisions/a-bound-on-opposed-loads.md#what-no-planner-can-do). `alsoWithNoQuickUnits` is expected to fail. With the bound on loads, none of its pools gives 3% of unasked power, where the worst gave 4.2%.
-Eight of 40 pools whose shards were paused still revise 9 s after the ramp, and the last for 12.3 s.
 
 **Cost.** No target is affected. After a jump, setpoints that cancel each other last up to 30 s beyond the ramp, where all were zero after 7 s.
 
 **The pace is now 2% a second.** At 1%, 16 of 40 pools whose shards had been paused were not at rest 9 s after the ramp. At 1.5% it was 12, and at 2% it is 9.
 Stray power is the same: 12 of 200 pools with no quick units pass 1%, and 14 of 200 small real ones, at either pace. The worst of the former, 2.8%, is still inside the band of its last target.
+
+**Beyond a last target.** It was argued that no planner can prevent this, since none knows which target is the last. That was wrong: it need only keep to the inner half of the band.
+With no quick units, power now does so after every rise (`Settling`, [and its cost](../decisions/overdrive.md)). `alsoWithNoQuickUnits` holds 200 seeds under 1%, where 10 were over. The tail is near that limit, so other seeds may pass it.
+
+**Late to rest.** Pools with a paused shard still revised 9 s after the ramp. That was put down to opposed loads, but all setpoints had long been zero. `ShardView` took the tails in a shard's last run-down for load, and now gives it one hold.
+A share too small to be worth a new split also outlasted the ramp, by 30 s. At a target of zero none is too small.
+One more pool still had 0.52% of its power 5 s after the ramp, so slow units with prompt meters are now unloaded first. `aShardThatComesBackDuringTheRampKeepsNoLoad` allows no seed to fail.

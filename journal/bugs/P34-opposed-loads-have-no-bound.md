@@ -1,4 +1,4 @@
-# P34: Opposed loads have no bound (partly open)
+# P34: Opposed loads had no bound
 
 Found by: a tester of power.
 
@@ -8,7 +8,8 @@ Found by: a tester of power.
 
 **Fix.** [A bound on the load in each direction](../decisions/a-bound-on-opposed-loads.md), which has the cost and what else was tried. It is 4% of the sold power in a small log, and grows with the units.
 
-**Left.** A large log of homes with late meters may still have 60%. Its stray power is bounded by [its holds](P3d-holds-that-end-unevenly.md) alone.
+**True power** against the target was still up to 6.7% in a small pool, with setpoints of 4%. It peaked 4 s after the fall, as homes that ring swung past zero. Their learned swing now comes off the load that may cancel tails, which leaves about 4%.
 
-**Test.** `HarmlessAsTheLastTest.opposedLoadsHaveABoundWithProcessorToSpareToo`. It sums setpoints. True power against the target is up to 6.7%, most likely since homes that were told to stop rest or swing on their way.
-So `soHasTruePowerAgainstTheTarget` is still expected to fail.
+**A large log** of homes with late meters keeps its bound of 60%, since a lower one cost it 7 to 10 points of delivery. Nothing new was tried. The harm is stray power when the majority is lost, which [P3d](P3d-holds-that-end-unevenly.md) keeps open.
+
+**Tests.** `opposedLoadsHaveABoundWithProcessorToSpareToo` and `soHasTruePowerAgainstTheTarget` in `HarmlessAsTheLastTest`.

@@ -1,4 +1,4 @@
-# P57: A jump can bring over 3% of unasked power (open)
+# P57: A jump can bring over 3% of unasked power (partly open)
 
 Found by: judging [the ceilings' cases](../decisions/ceilings.md) by unasked power.
 
@@ -14,4 +14,21 @@ Staying short by 1.5 times the readings' errors, up to 35% of what is on its way
 Doing so only after errors of 8% of the sold power left 4%. Less overdrive changed nothing.
 On real processes, a tester of the fixes saw 24 such homes pass their first large reversal by 30%, and once a first target behind slow meters by 39%.
 
-**Tests.** `noJumpBringsUnaskedPower` and `aPoolsFirstTargetBringsNoUnaskedPower` in `OvershootWithoutFaultTest`, expected to fail.
+**Traced again,** those runs had these causes. [The decision](../decisions/overdrive.md) has the costs.
+
+| cause | fix |
+| --- | --- |
+| Setpoints summed to 10 to 17% over the target, for units that were wrongly taken for slow or weak. | A bound on that sum (`Overdrive`). |
+| In a jump, moves that had only begun replaced all that a kind's fit rested on. It forgot its ringing within a second. | Only half may be open, and ringing is remembered for 15 s. |
+| Stopping short for ringing ended with the next target, and the rest came as one step, which rang too. | It lasts across targets, and the rest is a ramp. |
+| Readying loads of 15% of the sold power came at once, as rests of unknown length ended. | All but a band of them are faint until one has ended. |
+| The silence of a few units was dated early, so renewals that had landed were taken for lost. | It is dated late by two standard errors. |
+| A reversal reached a maker as it was cut off, or a large silent unit stopped 0.3 s late. | `StandingOrders` counts on both. |
+
+A rule for lone large units alone mended one run of `tiny-outage`, and not the next. Dating replaced it.
+
+**Left.** Pools of 24 homes with late meters: about one run in fifteen, by up to 6%. Steering trades load between units whose response it has wrong, which no bound on the sum sees.
+With 40 real units, or units that all ring, about one run in 400 passes 3%, by up to 5.4%. Which seed does so moves with each change of timing.
+On real processes, a tester of the fix saw 200 ringing homes pass their first target by 15% of the sold power, where it was 22%, and 40 of them by up to 9.5%. No reading has shown their ringing by then.
+
+**Tests.** `UnaskedPowerOfFamiliesTest`, and `soDoUnitsThatRing` and `aPoolsFirstTargetBringsNoUnaskedPower` in `OvershootWithoutFaultTest`. Its `noJumpBringsUnaskedPower` is expected to fail.

@@ -20,4 +20,5 @@ Tried again after later changes to the planner, the same cap passed those two ca
 
 **Cost.** A weak unit that states more than its rating has that much less usable power.
 
-**Left.** The 1.1% (`notEvenByOnePercent`, expected to fail). The unit's own limit keeps its power within the rating. Without that slack the test passes, but a new pool states 1% too little usable power, and too large a shortfall.
+**The last 1.1%.** Taking that slack out of usable power had a new pool state 1% too little. So it stays there, and each setpoint is cut to the rating as it is made (`Leeway`, and `Outreach` for silent units).
+A weak unit at its limit gives 1.1% less. Test: `notEvenByOnePercent`.

@@ -48,14 +48,9 @@ Overshoot in `tiny-pools` went from 0.5 to 2.1%, and over all families from 0.50
 
 ## What no planner can do
 
-Two tests asked for more than any bound gives, since their scores count power that a target did ask for.
+One test asked for more than any bound gives, since its score counts power that a target did ask for.
 
 - **A fall while commands are late (P1).** 60% of the units hear of it 1.6 s late, and slow ones then take seconds. Told to stop at once, they still give about 5% of the sold power at the deadline.
   Only a load against them takes that to the 0.6% that `overshoot` allowed, and its own end may come as late. [That is forbidden](harmless-as-the-last.md). By the whole score it still fails. The test now excuses power that only falls and is told of, and keeps its limit for all else.
-- **A last target that still stands (P3).** Its band is up to 3% of the sold power, and stray power counted from 1% beyond the target itself. No planner knows which target is the last, so it would have to deliver every one short.
-  Of 15 runs that were near or over the limit, 14 were inside their band. This test is as it was, and is still expected to fail.
 
-## What this one cannot
-
-**Shards that are paused after a fall (P3d).** The test allows 0.6% of the sold power from the deadline on. Homes with late meters have then made most of the fall unread, and the forecast is off by more than that.
-The same pool misses the limit in about half of its runs with no pause. This test is as it was, and is still expected to fail. `butTheirPoolDoesNotPassZero` has the bound that holds.
+The same was claimed of the tests of [P3](../bugs/P3-stray-power.md) and [P3d](../bugs/P3d-holds-that-end-unevenly.md), wrongly. They pass now.

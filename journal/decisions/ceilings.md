@@ -19,4 +19,12 @@ The worst run's is half as much again as the worst seen. Three are tighter: P23 
 P4d's ceiling alone is set from the code that has its fix.
 
 **Judged again by unasked power.** The jumps of 120 real units, the falls of shards, and units that follow again stay under 3% of it on every seed, and their tests now ask for that too.
-Units that ring do not ([P57](../bugs/P57-unasked-power-at-a-jump.md)).
+Since [the bound on overdrive](overdrive.md) the same holds for units that ring, and for sleepers. The others, by their worst run:
+
+| case | % of the sold power | verdict |
+| --- | --- | --- |
+| Past a first target, no lag | 2.2 beyond the band | a figure |
+| Past a schedule's step, and off a schedule | 2.9 each, with the band | a figure |
+| Stray with two coordinators lost | 1.0 | a figure |
+| Past the award, with shards | 0 to 2.3, by the timing | Within the band, but not within the award. Not mended. |
+| Short of the award, turning targets, a maker's trip | none unasked | late: a figure |

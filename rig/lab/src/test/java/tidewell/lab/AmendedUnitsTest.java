@@ -13,7 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Unit;
-import tidewell.testkit.ExpectedToFail;
 
 /** The fleet desk corrects what is enrolled of units while they are under load. */
 class AmendedUnitsTest {
@@ -86,7 +85,6 @@ class AmendedUnitsTest {
     }
 
     @Test
-    @ExpectedToFail("P9b")
     void notEvenByOnePercent() {
         assertThat(highestShareOfTheFormerRating(100)).isBetween(0.95, 1.001);
     }

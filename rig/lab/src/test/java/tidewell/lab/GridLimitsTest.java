@@ -210,6 +210,24 @@ class GridLimitsTest {
         assertThat(limited.longestExcessMillis()).isLessThanOrEqualTo(DEADLINE_MILLIS);
     }
 
+    /** What is left is the inverters' own tail. */
+    @Test
+    void itsUnitsAreAllStoppedAtOnceAndStayStopped() {
+        var limited = new LimitedRun(pool(105, "hardware: real"), new Limits(10, 4, 0, 60, 65, 200));
+        int[] setpointWatts = new int[300];
+
+        for (Recording.Revision revision : limited.run().recording().revisions) {
+            var sent = revision.allocation().getSetpoints();
+            for (int row = 0; row < sent.getSlotsCount(); row++) {
+                setpointWatts[sent.getSlots(row)] = limited.isLimited(sent.getSlots(row)) ? sent.getWatts(row) : 0;
+            }
+            if (revision.atMillis() > 61_000) {
+                assertThat(setpointWatts).as("at %d ms", revision.atMillis()).containsOnly(0);
+            }
+        }
+        assertThat(limited.longestExcessMillis()).isLessThan(20_000);
+    }
+
     /** Idle units are examined after two minutes, and sleepers are woken. */
     @Test
     void anAreaWithALimitOfZeroGetsNoTestLoad() {

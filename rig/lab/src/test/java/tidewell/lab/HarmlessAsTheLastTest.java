@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.Metronome;
 import tidewell.protocol.Shards;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** While the next revision is in doubt, none asks for power that only a later one would take back. */
@@ -95,14 +94,8 @@ class HarmlessAsTheLastTest {
     }
 
     @Test
-    @ExpectedToFail("P34")
     void soHasTruePowerAgainstTheTarget() {
         ManySeeds.upTo(12).allPass(seed -> assertThat(trulyOpposedShare(seed)).isLessThan(0.05));
-    }
-
-    @Test
-    void whichIsLittleMore() {
-        ManySeeds.upTo(12).allPass(seed -> assertThat(trulyOpposedShare(seed)).isLessThan(0.08));
     }
 
     private static double trulyOpposedShare(int seed) {

@@ -74,6 +74,11 @@ final class LimitedRun {
                 .orElse(0);
     }
 
+    /** Whether a unit lies in an area that has a limit. */
+    boolean isLimited(int slot) {
+        return watches.stream().flatMap(watch -> watch.units.stream()).anyMatch(unit -> unit.getSlot() == slot);
+    }
+
     /** The share of their limits that the areas use now. */
     double usedShare(int sign) {
         return watches.stream().mapToDouble(watch -> sign * watch.watts()).sum()

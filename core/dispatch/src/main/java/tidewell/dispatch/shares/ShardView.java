@@ -20,6 +20,9 @@ import tidewell.protocol.log.ClockEcho;
 
 /** One shard, as one of its pool's replicas knows it from the news of its leaders. */
 final class ShardView {
+    /** A unit that missed its zero keeps its load for a hold. The tails in the last run-down are no load. */
+    private static final int UNLOADING_MILLIS = 4_000;
+
     private static final int MAX_STARTS = 16;
 
     /** The revisions of the longest grant, at one a tick. An older share can no longer be taken. */
@@ -122,6 +125,8 @@ final class ShardView {
         summedMillis = heardMillis;
         if (next.getRunDownWCount() > 0) {
             loadedUntilMillis = heardMillis + (long) next.getRunDownWCount() * RunDown.STEP_MILLIS;
+        } else {
+            loadedUntilMillis = Math.min(loadedUntilMillis, heardMillis + UNLOADING_MILLIS);
         }
     }
 

@@ -115,8 +115,9 @@ final class Sharing {
                 Math.min(excessWatts, roomWatts) + Math.min(loadWatts(shards, 1), loadWatts(shards, -1));
         boolean stepDue = nowMillis >= drawnMillis + SHIFT_STEP_MILLIS
                 && shards.stream().anyMatch(view -> view.isGivingUp() && wattsOf(view) != 0);
-        if (shards.isEmpty()
-                || (!stepDue && Math.abs(unplacedWatts) + misplacedWatts <= NEGLIGIBLE_BANDS * bandWatts)) {
+        // However small a share is, it would keep its units loaded after the ramp.
+        double negligibleWatts = targetWatts == 0 ? 0 : NEGLIGIBLE_BANDS * bandWatts;
+        if (shards.isEmpty() || (!stepDue && Math.abs(unplacedWatts) + misplacedWatts <= negligibleWatts)) {
             return false;
         }
         drawUp(epoch, targetWatts, nowMillis);

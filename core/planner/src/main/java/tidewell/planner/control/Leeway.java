@@ -77,6 +77,15 @@ public final class Leeway {
      */
     double readyingWatts(int slot, int sign) {
         double totalWatts = MIN_MARGIN * Math.max(prudentMinWatts(slot), table.value(slot, UnitTable.MIN_WATTS));
+        return goalOnSide(slot, sign, totalWatts);
+    }
+
+    /** The same, if it need only keep its rest going, and no meter need show the end of that. */
+    double faintWatts(int slot, int sign) {
+        return goalOnSide(slot, sign, WAKING_WATTS);
+    }
+
+    private double goalOnSide(int slot, int sign, double totalWatts) {
         return sign * Math.max(WAKING_WATTS, totalWatts - sign * table.value(slot, UnitTable.BASELINE_WATTS));
     }
 
@@ -89,15 +98,20 @@ public final class Leeway {
         return onStepWatts(slot, clearOfMinimumWatts(slot, wantedWatts, prudent));
     }
 
-    /** The nearest goal whose setpoint is a whole number of steps. Rounding takes none beyond its usable power. */
+    /**
+     * The nearest goal whose setpoint is within the unit's rating, and a whole number of steps. Rounding takes none beyond
+     * its usable power.
+     */
     double onStepWatts(int slot, double goalWatts) {
+        int sign = goalWatts > 0 ? 1 : -1;
+        double ratedWatts =
+                table.value(slot, UnitTable.GAIN) * table.unit(slot).charge.ratedWatts(sign);
         double stepWatts = table.is(slot, UnitTable.STEPPED) ? table.unit(slot).stepWatts() : 0;
         if (stepWatts == 0) {
-            return goalWatts;
+            return sign * Math.min(sign * goalWatts, ratedWatts);
         }
-        int sign = goalWatts > 0 ? 1 : -1;
         double givenWatts = stepWatts * table.value(slot, UnitTable.GAIN);
-        double mostSteps = Math.floor((usableWatts(slot, sign) + 0.5) / givenWatts);
+        double mostSteps = Math.floor((Math.min(ratedWatts, usableWatts(slot, sign)) + 0.5) / givenWatts);
         return sign * givenWatts * Math.min(Math.rint(sign * goalWatts / givenWatts), mostSteps);
     }
 

@@ -25,6 +25,9 @@ final class LoadBounds {
     private static final double RINGING_SHARE = 0.02;
     /** So much more may cancel the power of units that have been told to stop, and are slow to. */
     private static final double TAIL_SHARE = 0.035;
+    /** A small shard keeps no load standing, so its tails are long. The errors of a larger pool's shards partly cancel. */
+    private static final double SMALL_SHARDS_TAIL_SHARE = 0.045;
+
     /** And as much of it as prompt meters show will outlast a hold, which is this long on average. */
     private static final double HOLD_SECONDS = 2.6;
     /** But no more than this for each unit. A few would only be turned against their own power. */
@@ -33,6 +36,9 @@ final class LoadBounds {
     private static final int TAIL_STEP = 10;
     /** With this share of the units out of reach or on probation, nobody knows when the load that is cancelled will end. */
     private static final double UNSURE_SHARE = 0.25;
+    /** A log that is being split has handed its share on once that is under this much of the sold power. */
+    private static final double LEAVING_SHARE = 0.01;
+
     /** Each second, the bound of loads that stand falls by this share at most. Quick units would else stop before slow ones. */
     private static final double FALLING_SHARE = 0.02;
 
@@ -53,6 +59,7 @@ final class LoadBounds {
     private final Side up = new Side();
     private final Side down = new Side();
     private double soldWatts = 1;
+    private int shardsInPool = 1;
     private boolean beingSplit;
     private double standingShare;
     private double takenSeconds;
@@ -64,6 +71,7 @@ final class LoadBounds {
 
     void settings(PoolSettings settings) {
         soldWatts = (double) Math.max(1, settings.getSoldW());
+        shardsInPool = Shards.slotsOf(settings).getModulus();
         beingSplit = !Shards.heirsOf(settings).isEmpty();
     }
 
@@ -77,12 +85,11 @@ final class LoadBounds {
                 Math.min(fallenShare, Tier.opposedWatts(tiers) / soldWatts));
         takenSeconds = survey.nowSeconds();
         // Units that ring would swing past the target, if their load came off in one step.
-        double ringingWatts =
-                Ringing.of(survey.tiers, targets).bandsAt(survey.nowSeconds()) * targets.newest().bandWatts;
+        double ringingWatts = Ringing.of(survey, targets).bandsAt(survey.nowSeconds()) * targets.newest().bandWatts;
         for (int sign = -1; sign <= 1; sign += 2) {
             side(sign).loadedWatts = Tier.loadedWatts(tiers, sign);
             side(sign).mostWatts = standingShare * soldWatts
-                    + (unsure ? 0 : cancellingWatts(sign))
+                    + (unsure || isLeaving() ? 0 : cancellingWatts(sign))
                     + Math.max(0, -sign * ringingWatts)
                     + askedWatts(sign);
         }
@@ -92,6 +99,11 @@ final class LoadBounds {
     private double askedWatts(int sign) {
         double watts = Math.max(0, sign * (targets.newest().watts - survey.rest.watts()));
         return sign * (survey.watts()[0] - survey.rest.watts()) > OVERDRIVE * watts ? watts : OVERDRIVE * watts;
+    }
+
+    /** A log that has handed its share on is released at any moment, and a load would then outlast what it cancels. */
+    private boolean isLeaving() {
+        return beingSplit && Math.abs(targets.newest().watts) < LEAVING_SHARE * soldWatts;
     }
 
     private double allowedShare() {
@@ -125,17 +137,30 @@ final class LoadBounds {
     }
 
     /** The load in the direction of the sign that may cancel power which is yet to die away. */
-    private double cancellingWatts(int sign) {
+    double cancellingWatts(int sign) {
         double tailWatts =
                 survey.watts()[TAIL_STEP] - survey.rest.watts() - Tier.sum(survey.usedTiers(), Tier::loadWatts);
-        double outlastingWatts = Tier.sum(
-                survey.movableTiers(),
-                tier -> tier.kind == Tier.Kind.FREE
-                        ? (tier.meteredWatts - tier.levelWatts) * (1 - tier.shareAfter(HOLD_SECONDS))
-                        : 0);
+        // Units that ring are at zero far sooner than their lag says.
+        double outlastingWatts = Ringing.of(survey, targets).strong()
+                ? 0
+                : Tier.sum(
+                        survey.movableTiers(),
+                        tier -> tier.kind == Tier.Kind.FREE
+                                ? (tier.meteredWatts - tier.levelWatts) * (1 - tier.shareAfter(HOLD_SECONDS))
+                                : 0);
         return Math.min(
-                Math.clamp(-sign * tailWatts, 0, TAIL_SHARE * soldWatts) + Math.max(0, -sign * outlastingWatts),
+                Math.clamp(-sign * tailWatts, 0, mostTailWatts(sign)) + Math.max(0, -sign * outlastingWatts),
                 TAIL_SHARE_PER_UNIT * survey.table.rows() * soldWatts);
+    }
+
+    /** Homes that ring swing past zero unseen. In a small pool no load may stand against others, so that counts as some. */
+    private double mostTailWatts(int sign) {
+        if (shardsInPool * survey.table.rows() > FEW_UNITS) {
+            return (survey.table.rows() <= FEW_UNITS ? SMALL_SHARDS_TAIL_SHARE : TAIL_SHARE) * soldWatts;
+        }
+        double swingWatts =
+                Tier.sum(survey.movableTiers(), tier -> tier.overshootWatts(Math.max(0, sign * tier.unreadWatts())));
+        return Math.max(0, TAIL_SHARE * soldWatts - swingWatts);
     }
 
     private Side side(int sign) {

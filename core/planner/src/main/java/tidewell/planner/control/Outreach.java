@@ -48,6 +48,9 @@ final class Outreach {
                             unit,
                             sign * shares[survey.table.lagClass(unit.slot)] * unit.usableWatts(sign),
                             survey.nowSeconds());
+                } else if (unit.link.isDeafByAFailover(survey.nowSeconds())
+                        && !target.isOpposedBy(presumption.heldWatts())) {
+                    renewAgain(unit, survey.nowSeconds());
                 } else {
                     confirm(unit, survey, target);
                 }
@@ -76,12 +79,19 @@ final class Outreach {
     }
 
     private void askBlind(TrackedUnit unit, double goalWatts, double nowSeconds) {
-        int watts = (int) Math.rint(goalWatts / unit.response.gain());
+        int watts = (int) Math.clamp(
+                Math.rint(goalWatts / unit.response.gain()), -unit.charge.ratedWatts(-1), unit.charge.ratedWatts(1));
         double sentWatts = unit.commands.newestWatts(nowSeconds);
         boolean due =
                 Holds.renewBySeconds(unit.link, unit.commands.newestEndSeconds()) < nowSeconds + holds.roundSeconds();
         if (Math.abs(watts - sentWatts) > 0.01 * Math.abs(watts) || (due && watts != 0)) {
             commands.add(unit.slot, watts, holds.seconds(unit.slot, nowSeconds));
+        }
+    }
+
+    private void renewAgain(TrackedUnit unit, double nowSeconds) {
+        if (nowSeconds > unit.link.sentSeconds() + Holds.OVERDUE_SECONDS) {
+            commands.add(unit.slot, (int) presumption.heldWatts(), holds.seconds(unit.slot, nowSeconds));
         }
     }
 

@@ -36,6 +36,8 @@ final class Readying {
     private double lackingWatts;
     private double budgetWatts;
     private double unforeseenWatts;
+    private double restingWatts;
+    private final double bandWatts;
 
     Readying(Survey survey, Targets.Target target, double soldWatts) {
         table = survey.table;
@@ -52,6 +54,8 @@ final class Readying {
         double roomWatts =
                 Math.max(0, Math.abs(target.watts) - target.bandWatts) + PENDING_BANDS_AT_REST * target.bandWatts;
         budgetWatts = Math.min(READYING_BANDS * target.bandWatts, roomWatts - table.totals.watts(Totals.PENDING));
+        bandWatts = target.bandWatts;
+        restingWatts = table.totals.watts(Totals.RESTING);
         unforeseenWatts = table.totals.watts(Totals.UNFORESEEN);
     }
 
@@ -75,6 +79,22 @@ final class Readying {
                     draft.change(slot, watts);
                     unforeseenWatts += watts - setpointWatts;
                 }
+            }
+        }
+    }
+
+    /** Units that turned together end their rests together. Until one has shown when, only a band's worth keep a load. */
+    void lighten(Draft draft) {
+        for (int i = 0; i < draft.commanded.count() && sign * restingWatts > bandWatts; i++) {
+            int slot = draft.commanded.get(i);
+            double setpointWatts = table.value(slot, UnitTable.SETPOINT_WATTS);
+            if (leeway.isWaiting(slot)
+                    && sign * setpointWatts > 0
+                    && !table.is(slot, UnitTable.LOCKED | UnitTable.EXAMINED)
+                    && table.unit(slot).restsUnforeseen()) {
+                double watts = leeway.faintWatts(slot, sign);
+                draft.change(slot, watts);
+                restingWatts += watts - setpointWatts;
             }
         }
     }

@@ -1,5 +1,6 @@
 package tidewell.planner.control;
 
+import static tidewell.planner.control.Tuning.EARLY_SECONDS;
 import static tidewell.planner.control.Tuning.HARMLESS_OVERSHOOT_BANDS;
 import static tidewell.planner.control.Tuning.OVERSHOOT_MARGIN;
 import static tidewell.planner.control.Tuning.PEAK_LAGS;
@@ -11,37 +12,56 @@ import static tidewell.planner.control.Tuning.RELEASE_SECONDS;
  * makes such a step in two parts: it stops short by this much, and adds the rest as the swing turns back.
  *
  * @param bands with the sign of the step
- * @param untilSeconds when the swing is over, or the target can wait no longer
+ * @param fromSeconds when the swing turns back, or the target can wait no longer
+ * @param untilSeconds when all the rest has been added
+ * @param strong whether that rest would swing too far itself, so that it is added as slowly as the deadline allows
  */
-record Ringing(double bands, double untilSeconds) {
+record Ringing(double bands, double fromSeconds, double untilSeconds, boolean strong) {
+    private static final Ringing NONE = new Ringing(0, 0, 1, false);
 
-    /** The tiers are taken to share the step by their claims on a move. */
-    static Ringing of(Tier[] tiers, Targets targets) {
-        Targets.Target target = targets.newest();
-        double stepWatts = targets.newestStepWatts();
-        double pull = 0;
-        for (Tier tier : tiers) {
-            pull += tier.swingWatts() > 0 ? tier.pull() : 0;
-        }
-        double watts = 0;
-        double lagWeighted = 0;
-        for (Tier tier : tiers) {
-            if (tier.swingWatts() > 0) {
-                double tierWatts = tier.overshootWatts(Math.abs(stepWatts) * tier.pull() / pull);
-                watts += tierWatts;
-                lagWeighted += tierWatts * tier.lagSeconds();
+    /** Units that do not ring can seem to, by up to this share of the sold power beyond the band. */
+    private static final double STRONG_SHARE = 0.03;
+
+    /** That of the newest step, or a stronger one of a step before it that is still under way. */
+    static Ringing of(Survey survey, Targets targets) {
+        Ringing most = NONE;
+        for (Targets.Target target : targets.open(survey.nowSeconds())) {
+            Ringing ringing = of(survey, target, targets);
+            if ((target == targets.newest() || ringing.strong)
+                    && Math.abs(ringing.bandsAt(survey.nowSeconds())) > Math.abs(most.bandsAt(survey.nowSeconds()))) {
+                most = ringing;
             }
         }
-        double bands = OVERSHOOT_MARGIN * watts / target.bandWatts - HARMLESS_OVERSHOOT_BANDS;
-        if (bands <= 0) {
-            return new Ringing(0, target.dueSeconds);
+        return most;
+    }
+
+    /** The tiers are taken to share the step by their claims on a move. */
+    private static Ringing of(Survey survey, Targets.Target target, Targets targets) {
+        double stepWatts = targets.stepWatts(target);
+        double pull = Tier.sum(survey.movableTiers(), Tier::pull);
+        double watts = 0;
+        double lagWeighted = 0;
+        for (Tier tier : survey.movableTiers()) {
+            double tierWatts = tier.overshootWatts(Math.abs(stepWatts) * tier.pull() / pull);
+            watts += tierWatts;
+            lagWeighted += tierWatts * tier.lagSeconds();
         }
-        double peakSeconds = target.dueSeconds + PEAK_LAGS * lagWeighted / watts;
+        double bandWatts = targets.newest().bandWatts;
+        double bands = OVERSHOOT_MARGIN * watts / bandWatts - HARMLESS_OVERSHOOT_BANDS;
+        if (bands <= 0) {
+            return NONE;
+        }
+        double overSeconds =
+                Math.min(target.dueSeconds + PEAK_LAGS * lagWeighted / watts, target.deadlineSeconds - PROOF_SECONDS);
+        boolean strong = OVERSHOOT_MARGIN * watts > bandWatts + STRONG_SHARE * survey.soldWatts;
         return new Ringing(
-                Math.copySign(bands, stepWatts), Math.min(peakSeconds, target.deadlineSeconds - PROOF_SECONDS));
+                Math.copySign(bands, stepWatts),
+                overSeconds - RELEASE_SECONDS,
+                overSeconds + (strong ? PROOF_SECONDS - EARLY_SECONDS : 0),
+                strong);
     }
 
     double bandsAt(double atSeconds) {
-        return bands * Math.clamp((untilSeconds - atSeconds) / RELEASE_SECONDS, 0, 1);
+        return bands * Math.clamp((untilSeconds - atSeconds) / (untilSeconds - fromSeconds), 0, 1);
     }
 }

@@ -55,6 +55,10 @@ final class RowWriter {
         largestWatts = LARGEST_SHARE * (double) watts;
     }
 
+    double largestWatts() {
+        return largestWatts;
+    }
+
     void write(TrackedUnit unit, double nowSeconds) {
         writeReadings(unit);
         writeLimits(unit);
@@ -220,7 +224,7 @@ final class RowWriter {
     private void writeResponse(TrackedUnit unit) {
         Response response = unit.response;
         table.put(unit.slot, UnitTable.NAMEPLATE_WATTS, unit.nameplateWatts);
-        table.put(unit.slot, UnitTable.OVERSHOOT, unit.kind.overshootShare());
+        table.put(unit.slot, UnitTable.OVERSHOOT, unit.kind.recentOvershootShare());
         table.put(unit.slot, UnitTable.GAIN, response.gain());
         table.put(unit.slot, UnitTable.DELAY_SECONDS, unit.link.latencySeconds() + response.deadSeconds());
         table.put(unit.slot, UnitTable.TAU_SECONDS, response.tauSeconds());

@@ -14,6 +14,9 @@ final class Silences {
     /** Units that report less often than this date a cut too roughly to help. They take the date from the others. */
     private static final double TELLING_PERIOD_SECONDS = 1.5 * UnitLink.REPORT_PERIOD_SECONDS;
 
+    /** A silence is dated late by so many standard errors. A renewal that is wrongly taken for lost is delivered twice. */
+    private static final double LATE_ERRORS = 2;
+
     // By the middle of the period in which a unit's silence began.
     private final int[] counts = new int[BINS + 1];
     private final double[] ageSums = new double[BINS + 1];
@@ -53,9 +56,11 @@ final class Silences {
         int first = Math.min(BINS, bin(lastHeardSeconds + periodSeconds + reachSeconds));
         int end = Math.min(BINS, bin(lastHeardSeconds - reachSeconds) + 1);
         int count = counts[end] - counts[first];
-        return count == 0
-                ? beganAloneSeconds(lastHeardSeconds, periodSeconds)
-                : Math.max(lastHeardSeconds, nowSeconds - (ageSums[end] - ageSums[first]) / count);
+        if (count == 0) {
+            return beganAloneSeconds(lastHeardSeconds, periodSeconds);
+        }
+        double doubtSeconds = UnitLink.REPORT_PERIOD_SECONDS * Math.min(0.5, LATE_ERRORS / Math.sqrt(12.0 * count));
+        return Math.max(lastHeardSeconds, nowSeconds - (ageSums[end] - ageSums[first]) / count + doubtSeconds);
     }
 
     /** The same, with no other unit to go by. */

@@ -10,7 +10,14 @@ import tidewell.planner.estimate.Trajectory;
  */
 final class StandingOrders {
 
+    /** A silent unit's stop can come so many steps of the forecast later than its substitutes' start. */
+    private static final int LATE_STEPS = 4;
+
     private final Forecast beyond = new Forecast();
+
+    /** The power of silent units with a large load. Errors in timing small ones cancel. */
+    private final Forecast large = new Forecast();
+
     private final Trajectory trajectory = new Trajectory();
     private double nowSeconds;
     private int sign;
@@ -20,6 +27,7 @@ final class StandingOrders {
         this.sign = sign;
         this.nowSeconds = nowSeconds;
         beyond.clear(nowSeconds);
+        large.clear(nowSeconds);
     }
 
     /** The next revision takes back what it is asked beyond its usable power, and renews the rest. */
@@ -39,6 +47,23 @@ final class StandingOrders {
         addBelieved(unit);
         unit.commands.writeFurthest(trajectory.schedule, sign, unit.link, Double.POSITIVE_INFINITY);
         addFollowed(unit);
+    }
+
+    /** A move that left as the silence began may have got through, and then most likely to all who fell silent together. */
+    void addSilent(TrackedUnit unit, double largeWatts) {
+        double latestSeconds = Math.max(unit.cutSeconds, unit.link.latestCutSeconds());
+        double believedWatts = sign * unit.commands.watts(unit.commands.lastAppliedBefore(unit.cutSeconds));
+        double latestWatts = sign * unit.commands.watts(unit.commands.lastAppliedBefore(latestSeconds));
+        if (latestWatts > believedWatts + Tuning.STRIDE * unit.nameplateWatts) {
+            unit.commands.write(trajectory.schedule, unit.cutSeconds, Double.POSITIVE_INFINITY);
+            addBelieved(unit);
+            unit.commands.write(trajectory.schedule, latestSeconds, Double.POSITIVE_INFINITY);
+            addFollowed(unit);
+        } else if (believedWatts > largeWatts) {
+            unit.commands.write(trajectory.schedule, unit.cutSeconds, Double.POSITIVE_INFINITY);
+            unit.limit(trajectory);
+            large.add(unit.response, trajectory, unit.watts(), unit.link.reportSeconds());
+        }
     }
 
     private void takeBack(TrackedUnit unit, double atSeconds) {
@@ -68,8 +93,10 @@ final class StandingOrders {
     /** At each step of the forecast. */
     double[] watts() {
         double[] watts = beyond.watts();
+        double[] largeWatts = large.watts();
         for (int step = 0; step < watts.length; step++) {
-            watts[step] = sign * Math.max(0, sign * watts[step]);
+            double lateWatts = largeWatts[Math.max(0, step - LATE_STEPS)] - largeWatts[step];
+            watts[step] = sign * (Math.max(0, sign * watts[step]) + Math.max(0, sign * lateWatts));
         }
         return watts;
     }

@@ -15,6 +15,9 @@ final class Steering {
     private static final double CONVERGED = 0.002;
     private static final double ALLOCATION_WEIGHT = 20;
 
+    /** No deadline outweighs the bound on {@link Overdrive}. */
+    private static final double OVERDRIVE_WEIGHT = 300;
+
     /** A step that could gain no more than this share of the cost is rounding. */
     private static final double NO_GAIN = 1e-9;
 
@@ -23,6 +26,9 @@ final class Steering {
 
     private final Course course;
     private final BoxedQuadratic problem;
+    private final int sign;
+    private final double furthestBands;
+    private final boolean[] atFurthest;
     private final int count;
     private final int size;
 
@@ -38,7 +44,7 @@ final class Steering {
 
     // What the problem's curvature was made from. Most iterations change it at a few steps or at none.
     private final double[] takenCurvature = new double[STEPS + 1];
-    private double takenSumWeight;
+    private final double[] takenSumWeights;
     private boolean takenAbandonment;
 
     private final double[] path = new double[STEPS + 1];
@@ -73,8 +79,12 @@ final class Steering {
         }
     }
 
-    /** For these levers, or the same with other bounds. */
-    Steering(Course course, List<Lever> levers) {
+    /** For these levers, or the same with other bounds. No move takes their sum past {@code furthestBands}, in the direction of the sign. */
+    Steering(Course course, List<Lever> levers, int sign, double furthestBands) {
+        this.sign = sign;
+        this.furthestBands = furthestBands;
+        atFurthest = new boolean[course.moveSeconds().length];
+        takenSumWeights = new double[course.moveSeconds().length];
         this.course = course;
         this.levers = levers;
         count = levers.size();
@@ -139,6 +149,9 @@ final class Steering {
         System.arraycopy(course.free(), 0, path, 0, path.length);
         System.arraycopy(course.free(), 0, abandonedPath, 0, path.length);
         double cost = ALLOCATION_WEIGHT * Math.pow(sumExcess(trial), 2);
+        for (int from = 0; from < size; from += count) {
+            cost += OVERDRIVE_WEIGHT * Math.pow(overdriven(trial, from), 2);
+        }
         for (int lever = 0; lever < count; lever++) {
             levers.get(lever).answer().addResponse(trial, lever, count, path);
             levers.get(lever).abandoned().addResponse(trial, lever, count, abandonedPath);
@@ -161,15 +174,47 @@ final class Steering {
     }
 
     private double sumExcess(double[] trial) {
+        double sum = sum(trial, 0);
+        return sum - Math.clamp(sum, leastSum, mostSum);
+    }
+
+    private double overdriven(double[] trial, int from) {
+        return sign * Math.max(0, sign * (sum(trial, from) - furthestBands));
+    }
+
+    /** Of the move whose offsets begin at this place. */
+    private double sum(double[] trial, int from) {
         double sum = 0;
-        for (int at = 0; at < count; at++) {
+        for (int at = from; at < from + count; at++) {
             sum += trial[at];
         }
-        return sum - Math.clamp(sum, leastSum, mostSum);
+        return sum;
     }
 
     /** It comes after the cost of the present offsets. */
     private double[] newtonStep() {
+        Arrays.fill(atFurthest, false);
+        holdAtFurthest(new double[size]);
+        double[] step = minimum();
+        while (holdAtFurthest(step)) {
+            step = minimum();
+        }
+        return step;
+    }
+
+    /** A step that took no account of the bound would be halved to nothing at it. Says whether this one finds it anew. */
+    private boolean holdAtFurthest(double[] step) {
+        boolean found = false;
+        for (int move = 0; move < atFurthest.length; move++) {
+            double sum = sum(offsets, move * count) + sum(step, move * count);
+            if (!atFurthest[move] && sign * (sum - furthestBands) > 0) {
+                atFurthest[move] = found = true;
+            }
+        }
+        return found;
+    }
+
+    private double[] minimum() {
         boolean abandonment = false;
         for (int step = 0; step <= Course.LAST_ABANDONED_STEP; step++) {
             abandonment |= abandonedCurvature[step] != 0;
@@ -180,7 +225,9 @@ final class Steering {
         takenAbandonment = abandonment;
         problem.clearSlope();
         addCourse();
-        addSum();
+        for (int move = 0; move < takenSumWeights.length; move++) {
+            addSum(move);
+        }
         for (int lever = 0; lever < count; lever++) {
             addEffort(lever);
         }
@@ -207,7 +254,7 @@ final class Steering {
     private void startAfresh() {
         problem.clear();
         Arrays.fill(takenCurvature, 0);
-        takenSumWeight = 0;
+        Arrays.fill(takenSumWeights, 0);
         for (int at = 0; at < size; at++) {
             double weight = effortWeight(at % count);
             problem.addCurvature(at, at, weight);
@@ -230,16 +277,18 @@ final class Steering {
         problem.addCurvatures(effects, added);
     }
 
-    private void addSum() {
-        double excess = sumExcess(offsets);
-        double weight = excess == 0 ? 0 : ALLOCATION_WEIGHT;
-        for (int lever = 0; lever < count; lever++) {
-            problem.addSlope(lever, weight * excess);
-            for (int other = 0; other <= lever && weight != takenSumWeight; other++) {
-                problem.addCurvature(lever, other, weight - takenSumWeight);
+    private void addSum(int move) {
+        int from = move * count;
+        double excess = move == 0 ? sumExcess(offsets) : 0;
+        double overdriven = atFurthest[move] ? sum(offsets, from) - furthestBands : 0;
+        double weight = (excess == 0 ? 0 : ALLOCATION_WEIGHT) + (atFurthest[move] ? OVERDRIVE_WEIGHT : 0);
+        for (int at = from; at < from + count; at++) {
+            problem.addSlope(at, ALLOCATION_WEIGHT * excess + OVERDRIVE_WEIGHT * overdriven);
+            for (int other = from; other <= at && weight != takenSumWeights[move]; other++) {
+                problem.addCurvature(at, other, weight - takenSumWeights[move]);
             }
         }
-        takenSumWeight = weight;
+        takenSumWeights[move] = weight;
     }
 
     private void addEffort(int lever) {

@@ -230,9 +230,9 @@ public final class Targets {
         return weight == 0 ? 0 : Math.clamp(agreement / weight, 0, 1) * stepWatts(last);
     }
 
-    /** How far the newest target is from the one before. */
-    double newestStepWatts() {
-        return isNewestAmended() ? 0 : stepWatts(targets.size() - 1);
+    /** How far a target is from the one before. */
+    double stepWatts(Target target) {
+        return target.amended ? 0 : stepWatts(targets.lastIndexOf(target));
     }
 
     /** The part of the newest step that is no ramp. */

@@ -256,6 +256,11 @@ final class Tier {
         return up.loadedWatts - down.loadedWatts;
     }
 
+    /** How far it has gone, or will go, from its newest readings, if those are late or it takes few changes. */
+    double unreadWatts() {
+        return kind == Kind.FREE ? 0 : levelWatts - anchorWatts;
+    }
+
     /** The whole range, both ways, of the units that may be moved. */
     double swingWatts() {
         return swingWatts;

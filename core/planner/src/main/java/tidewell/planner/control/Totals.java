@@ -48,13 +48,16 @@ final class Totals {
     /** What units that are out of reach last gave at rest. {@link #REST} leaves it out. */
     static final int ABSENT_REST = 19;
 
+    /** The power that comes as units end their rest before a change of sign. */
+    static final int RESTING = 20;
+
     final Tier[] tiers = new Tier[Tier.Kind.values().length * Tier.CLASSES];
     final CountedSum counted = new CountedSum();
     final Paths paths;
 
     private final UnitTable table;
     private final Leeway leeway;
-    private final Tally sums = new Tally(ABSENT_REST + 1);
+    private final Tally sums = new Tally(RESTING + 1);
 
     Totals(UnitTable table) {
         this.table = table;
@@ -133,6 +136,10 @@ final class Totals {
         sums.add(WAKING_DOWN, sign, waiting && setpointWatts < 0 ? downWatts : 0);
         sums.add(UNTRIED, sign, untried ? upWatts + downWatts : 0);
         sums.add(UNFORESEEN, sign, waiting && table.is(slot, UnitTable.UNFORESEEN) ? setpointWatts : 0);
+        boolean resting = waiting
+                && !table.is(slot, UnitTable.UNFORESEEN)
+                && Leeway.isLong(table.value(slot, UnitTable.REST_SECONDS));
+        sums.add(RESTING, sign, resting ? setpointWatts + table.value(slot, UnitTable.BASELINE_WATTS) : 0);
         sums.add(PENDING, sign, waiting || untried ? Math.abs(setpointWatts) : 0);
         sums.add(EXAMS, sign, table.is(slot, UnitTable.EXAMINED) ? Math.abs(setpointWatts) : 0);
     }

@@ -193,6 +193,11 @@ public final class UnitTable {
         Arrays.setAll(flagged, _ -> new BitSet());
     }
 
+    /** A unit with more load than this is a failure domain by itself. */
+    double largeWatts() {
+        return writer.largestWatts();
+    }
+
     /** Makes room for all the units. */
     public void enrolled(long soldWatts, List<Unit> changed) {
         changed.forEach(unit -> direct.set(unit.getSlot(), unit.getDirect()));

@@ -46,6 +46,12 @@ final class WindDown {
     /** The pace is raised if the last of those loads would otherwise be left with less time than this. */
     private static final double TAIL_SECONDS = 8;
 
+    /** Units with so many times the lag of the quickest would have a tail long after the ramp. */
+    private static final double SLOW_LAGS = 3;
+
+    /** Their load comes off this much faster, if their meters are prompt. */
+    private static final double SLOW_HASTE = 3;
+
     private final List<Tier> tiers;
     private final double[] forecastWatts;
     private final Targets targets;
@@ -93,10 +99,16 @@ final class WindDown {
         Targets.Target aim = targets.newest();
         double beyondWatts = Math.min(sign * forecastWatts[ANSWER_STEP], sign * forecastWatts[Forecast.STEPS])
                 - Math.max(0, sign * aim.watts);
-        double watts = evenShare * opposedWatts + Math.max(beyondWatts, comingStrayWatts(sign));
+        double watts = evenShare * opposedWatts + Math.max(haste(tier) * beyondWatts, comingStrayWatts(sign));
         double loadedWatts = Tier.loadedWatts(tiers, sign);
         boolean last = aim.watts == 0 && loadedWatts - watts < aim.bandWatts;
         return Math.min(mostShare(tier), last ? 1 : watts / Math.max(1, loadedWatts));
+    }
+
+    private double haste(Tier tier) {
+        boolean slow = tier.kind == Tier.Kind.FREE
+                && tier.lagSeconds() > SLOW_LAGS * tiers.getLast().lagSeconds();
+        return slow ? SLOW_HASTE : 1;
     }
 
     /**

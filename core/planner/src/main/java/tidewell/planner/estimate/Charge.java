@@ -144,7 +144,7 @@ public final class Charge {
     }
 
     /** The same by its ratings. */
-    double ratedWatts(int sign) {
+    public double ratedWatts(int sign) {
         return Math.max(0, (sign > 0 ? dischargeWatts : chargeWatts) - sign * baselineWatts);
     }
 

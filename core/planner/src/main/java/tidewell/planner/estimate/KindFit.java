@@ -36,6 +36,8 @@ import java.util.Map;
  * strides, and a whole search if that finds something. See journal/decisions/one-row.md.
  */
 final class KindFit {
+    private static final double MOST_OPEN_SHARE = 0.5;
+
     /** The directions of the search, which are chosen to be nearly independent. */
     private enum Axis {
         DELAY(0.02, 0.4),
@@ -127,14 +129,19 @@ final class KindFit {
         ringingPrice = promptMeter ? RINGING_PRICE : 0;
         if (episodes.size() >= (promptMeter ? PROMPT_EPISODES : EPISODES)) {
             int spare = -1;
+            int open = 0;
             leastSize = Double.POSITIVE_INFINITY;
             for (int i = 0; i < episodes.size(); i++) {
                 double worth = worth(episodes.get(i), nowSeconds);
-                if (worth < leastSize && !episodes.get(i).isOpen(nowSeconds)) {
+                if (episodes.get(i).isOpen(nowSeconds)) {
+                    open++;
+                } else if (worth < leastSize) {
                     leastSize = worth;
                     spare = i;
                 }
             }
+            // Moves that have only begun show no ringing, and the fit would forget it just when a jump needs it.
+            leastSize = open < MOST_OPEN_SHARE * episodes.size() ? leastSize : Double.POSITIVE_INFINITY;
             lookSeconds = nowSeconds + 1;
             if (next.size() <= leastSize) {
                 return false;

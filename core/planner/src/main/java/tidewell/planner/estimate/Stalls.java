@@ -409,6 +409,11 @@ final class Stalls {
                 && isUntried(atSeconds);
     }
 
+    /** It rests before a change of sign, and none of its kind has yet shown for how long. */
+    boolean restsUnforeseen() {
+        return pause == Pause.REVERSING && isOpen() && rest.most() == Double.POSITIVE_INFINITY;
+    }
+
     /** It is waking, and none of its kind has yet shown how long that takes. */
     boolean wakesUnforeseen() {
         return pause == Pause.WAKING && isOpen() && wake.most() == Double.POSITIVE_INFINITY;
