@@ -8,6 +8,8 @@ Found by: the audit, once, on nodes that were short of CPU. The cause is by read
 
 **Fix.** They are let in in the order of their coming. One whose client has closed its side waits no longer.
 
-**Cost.** A client that closes its side and still wants its answer gets 503 if there is no room at once.
+**Regression.** A tester of the fix found that strict order let one slow download and one waiting statement hold up every small query of their identity: a checkpoint took 57 s. So a query that fits passes one that does not, until that one waits only for queries that came after it.
 
-**Test.** `ReadingRoomTest.aQueryThatWaits...` and `oneWhoseClientHangsUp...`.
+**Cost.** A client that closes its side and still wants its answer gets 503 if there is no room at once. If a query that passed is itself a slow download, and outlasts the earlier ones, its identity waits until it ends or the large query gives up, within 60 s.
+
+**Test.** `ReadingRoomTest.aQueryThatWaits...`, `smallQueriesPass...` and `oneWhoseClientHangsUp...`.

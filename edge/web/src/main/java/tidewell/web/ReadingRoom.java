@@ -88,12 +88,17 @@ public final class ReadingRoom {
             }
         }
 
-        /** It passes only another identity's that does not fit. */
+        /** It passes only those that do not fit, and none of its own identity that is due. */
         private boolean isNext() {
             return fits(reader, wantedBytes)
                     && waiting.subList(0, waiting.indexOf(this)).stream()
-                            .noneMatch(earlier ->
-                                    earlier.reader.equals(reader) || fits(earlier.reader, earlier.wantedBytes));
+                            .noneMatch(earlier -> fits(earlier.reader, earlier.wantedBytes)
+                                    || (earlier.reader.equals(reader) && earlier.isDue()));
+        }
+
+        /** It would fit but for queries that came after it. More of those could keep it out for ever. */
+        private boolean isDue() {
+            return fitsBeside(places.subList(0, places.indexOf(this)), reader, wantedBytes);
         }
 
         @Override
@@ -129,12 +134,18 @@ public final class ReadingRoom {
     }
 
     private boolean fits(Identity reader, long wantedBytes) {
-        List<Place> open = places.stream().filter(place -> place.bytes > 0).toList();
+        return fitsBeside(places, reader, wantedBytes);
+    }
+
+    /** As if all but these had ended. */
+    private boolean fitsBeside(List<Place> others, Identity reader, long wantedBytes) {
+        List<Place> open = others.stream().filter(place -> place.bytes > 0).toList();
         long freeBytes = maxBytes - wantedBytes - sum(open);
         long ownBytes =
                 sum(open.stream().filter(place -> place.reader.equals(reader)).toList());
-        boolean fits =
-                freeBytes >= (ownBytes == 0 ? 0 : ownBytes + wantedBytes) && heap.hasRoom(Kind.READING, wantedBytes);
+        long endedBytes = sum(places) - sum(open);
+        boolean fits = freeBytes >= (ownBytes == 0 ? 0 : ownBytes + wantedBytes)
+                && heap.hasRoom(Kind.READING, wantedBytes - endedBytes);
         return fits || (ownBytes == 0 && open.size() < ALWAYS_ADMITTED);
     }
 

@@ -61,29 +61,55 @@ class ReadingRoomTest {
         assertThat(fill(viewer(2), 2_000)).hasSize(1);
     }
 
+    /** Returns once the query has ended, or waits. */
+    private static Thread ask(ReadingRoom room, long bytes, List<Long> admitted) throws InterruptedException {
+        Thread query = Thread.ofPlatform()
+                .start(() -> assertDoesNotThrow(() -> {
+                    try (var place = room.enter(viewer(0))) {
+                        place.reserve(bytes);
+                        admitted.add(bytes);
+                    }
+                }));
+        while (query.isAlive() && query.getState() != Thread.State.TIMED_WAITING) {
+            Thread.sleep(1);
+        }
+        return query;
+    }
+
     @Test
     @Timeout(30)
-    void aQueryThatWaitsIsNotPassedByLaterOnesOfItsIdentity() throws InterruptedException {
+    void smallQueriesPassALargeOneThatWaitsForASlowDownload() throws InterruptedException {
         var patient = new ReadingRoom(1_000, Duration.ofMinutes(1));
-        var open = patient.enter(viewer(0));
-        open.reserve(100);
         var admitted = new CopyOnWriteArrayList<Long>();
-        var queries = new ArrayList<Thread>();
-        for (long bytes : List.of(900L, 100L, 101L)) {
-            Thread query = Thread.ofPlatform()
-                    .start(() -> assertDoesNotThrow(() -> {
-                        try (var place = patient.enter(viewer(0))) {
-                            place.reserve(bytes);
-                            admitted.add(bytes);
-                        }
-                    }));
-            queries.add(query);
-            while (query.isAlive() && query.getState() != Thread.State.TIMED_WAITING) {
-                Thread.sleep(1);
-            }
-        }
+        Thread large;
+        try (var download = patient.enter(viewer(0))) {
+            download.reserve(100);
+            large = ask(patient, 900, admitted);
+            ask(patient, 100, admitted);
+            ask(patient, 101, admitted);
 
-        open.close();
+            assertThat(admitted).containsExactly(100L, 101L);
+        }
+        large.join();
+
+        assertThat(admitted).containsExactly(100L, 101L, 900L);
+    }
+
+    @Test
+    @Timeout(30)
+    void aQueryThatWaitsOnlyForThoseThatPassedItIsPassedNoMore() throws InterruptedException {
+        var patient = new ReadingRoom(1_000, Duration.ofMinutes(1));
+        var admitted = new CopyOnWriteArrayList<Long>();
+        var download = patient.enter(viewer(0));
+        download.reserve(100);
+        Thread large = ask(patient, 900, admitted);
+        var passer = patient.enter(viewer(0));
+        passer.reserve(100, () -> true);
+        download.close();
+        var queries = List.of(large, ask(patient, 100, admitted), ask(patient, 101, admitted));
+        assertThat(admitted).isEmpty();
+
+        passer.close();
         for (Thread query : queries) {
             query.join();
         }
