@@ -13,3 +13,7 @@ Found by: a tester of clients' histories.
 **Cost.** A pool at rest is surveyed about once a second. A unit that is stuck charging at under a tenth of its nameplate passes for a draw.
 
 **Tests.** `ControlRoomTest.aStoppedPoolWhoseUnitsGoOnKeepsItsAlarm`, `WatchedAtRestTest`.
+
+**Left.** A tester of the fix restarted the only node while one unit metered 2 kW, four bands. Five of six pools then had no alarm. With 12 kW, the alarms stated 1.5 to 9.7 kW. A pool that never had a target gave 12 kW with no alarm.
+
+`UnrestTest.soDoesANewOneAsAfterARestart` shows the first, and is expected to fail: a new planner's alarm lapses again and again, while the planner that loaded the unit keeps it. It takes noisy readings. The test's first form had exact ones, and passed. The cause is not traced, and no fix was tried.

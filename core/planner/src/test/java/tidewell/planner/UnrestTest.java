@@ -1,0 +1,92 @@
+package tidewell.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tidewell.protocol.Aim;
+import tidewell.protocol.Pools;
+import tidewell.protocol.ReportRow;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Report;
+import tidewell.testkit.ExpectedToFail;
+
+/** One unit of a pool at rest goes on at its last setpoint, which is about four bands. */
+class UnrestTest {
+    private static final int UNITS = 60;
+    private static final int STUCK_WATTS = 2_000;
+    private static final int HOLD_MILLIS = 8_000;
+    private static final int NOISE_WATTS = 40;
+
+    private final Random noise = new Random(1);
+    private final Planner planner = Planner.create();
+
+    UnrestTest() {
+        var unit = Unit.newBuilder()
+                .setMaker("m")
+                .setDischargeW(5_000)
+                .setChargeW(5_000)
+                .setCapacityWh(10_000);
+        planner.enrol(
+                Pools.defaults("p", 160_000),
+                IntStream.range(0, UNITS)
+                        .mapToObj(slot -> unit.setSlot(slot).build())
+                        .toList());
+    }
+
+    private Report report(int slot, int millis) {
+        var report = Report.newBuilder()
+                .setSlot(slot)
+                .setBootId(1)
+                .setClockMs(millis)
+                .setDeliveredW(0)
+                .setChargePct(50)
+                .setDischargeLimitW(5_000)
+                .setChargeLimitW(5_000);
+        if (slot == 0 && millis > 0) {
+            report.setEpoch(1)
+                    .setAppliedAgeMs(millis)
+                    .setSetpointW(millis < HOLD_MILLIS ? STUCK_WATTS : 0)
+                    .setHoldLeftMs(Math.max(0, HOLD_MILLIS - millis))
+                    .setDeliveredW(STUCK_WATTS);
+        }
+        report.setDeliveredW(report.getDeliveredW() + (int) (NOISE_WATTS * noise.nextGaussian()));
+        return report.build();
+    }
+
+    private List<Boolean> alarmsWhileHearing(int fromMillis, int toMillis) {
+        var alarms = new ArrayList<Boolean>();
+        for (int millis = fromMillis; millis <= toMillis; millis += 500) {
+            for (int slot = 0; slot < UNITS; slot++) {
+                planner.heard(ReportRow.of(report(slot, millis)), millis);
+            }
+            alarms.add(planner.unrest(millis).isPresent());
+        }
+        return alarms;
+    }
+
+    @Test
+    void thePlannerThatLoadedItKeepsItsAlarm() {
+        var _ = alarmsWhileHearing(0, 0);
+        planner.aim(1, new Aim(STUCK_WATTS, 0), 0);
+        var load = Setpoints.newBuilder().addSlots(0).addWatts(STUCK_WATTS).addHoldMs(HOLD_MILLIS);
+        planner.commanded(Stamp.of(1, 0), load.build(), 0);
+
+        var _ = alarmsWhileHearing(500, 99_500);
+
+        assertThat(alarmsWhileHearing(100_000, 120_000)).containsOnly(true);
+    }
+
+    @Test
+    @ExpectedToFail("I74")
+    void soDoesANewOneAsAfterARestart() {
+        var _ = alarmsWhileHearing(80_000, 99_500);
+
+        assertThat(alarmsWhileHearing(100_000, 120_000)).containsOnly(true);
+    }
+}
