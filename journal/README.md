@@ -312,7 +312,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 
 ### Power
 
-- [P1: The substitute wave overshot by a quarter (partly open)](bugs/P1-substitute-wave.md)
+- [P1: The substitute wave overshot by a quarter](bugs/P1-substitute-wave.md)
 - [P1b: An allocation was not what units were told](bugs/P1b-allocated-and-told.md)
 - [P1c: A revision left out orders of silent units](bugs/P1c-orders-of-silent-units.md)
 - [P1d: Standing orders drove power past a fall](bugs/P1d-standing-orders-in-a-fall.md)
@@ -327,7 +327,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P2g: A successor gave a split's parent its load back](bugs/P2g-a-successor-in-a-split.md)
 - [P2h: An heir that was back took load that its parent still delivered (partly open as P2)](bugs/P2h-an-heir-that-comes-back.md)
 - [P2i: If the operator fell silent during a split, power fell ahead of its ramp](bugs/P2i-a-split-during-the-ramp.md)
-- [P3: Power strayed as a pool wound down (partly open)](bugs/P3-stray-power.md)
+- [P3: Power strayed as a pool wound down](bugs/P3-stray-power.md)
 - [P3b: A drill exported its record while the pool still wound down](bugs/P3b-export-before-rest.md)
 - [P3c: Power strayed after a schedule had ended](bugs/P3c-end-of-a-schedule.md)
 - [P3d: With no majority after a jump, power strayed as setpoints ran out (partly open)](bugs/P3d-holds-that-end-unevenly.md)
@@ -580,6 +580,8 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [Under overload, some pools are served in full](decisions/triage.md)
 - [A unit may give more than it was told](decisions/unasked-power.md)
 - [A hybrid is sure only of power that it has been seen to give](decisions/unseen-ceilings.md)
+- [The node world gets small bounds and days that pass](decisions/a-wider-node-world.md)
+- [A bound on overdrive, and errors toward zero](decisions/overdrive.md)
 
 ### The log, the catalog and the node
 
@@ -608,6 +610,13 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [L57: `nodes restart` gave up on a cluster of one or two, and left the node resting](bugs/L57-restart-of-a-small-cluster.md)
 - [L58: One slow disk of three delayed a target by up to 1.6 s](bugs/L58-hand-over-of-a-slow-disk.md)
 - [L59: Nodes that started together took each other for another release](bugs/L59-greeted-as-an-old-release.md)
+- [L60: A backup without the catalog brought a moving unit back retired](bugs/L60-move-lost-without-the-catalog.md)
+- [L61: After a restore, deliveries whose commands were lost were in no statement](bugs/L61-deliveries-in-no-statement.md)
+- [L62: A takeover of many large logs outlasts the fence's wait (open)](bugs/L62-slow-takeover.md)
+- [L63: Units refused the commands of a slow commit](bugs/L63-no-clock-pair-before-the-echo.md)
+- [L64: A starved pool that refused targets also dropped its schedule](bugs/L64-starved-pool-drops-its-schedule.md)
+- [L65: The restore of one shard, run again, said that it had left the pool alone](bugs/L65-restore-of-one-shard-run-again.md)
+- [L66: Units that a split had released stayed unsteered while the catalog had no majority (open)](bugs/L66-split-without-the-catalog.md)
 
 ### Verdicts, alarms and live figures
 
@@ -646,6 +655,14 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N75: Firm power was too high in pools of few or large units](bugs/N75-firm-power-of-few-units.md)
 - [N76: A pool's first target could raise an alarm at once](bugs/N76-alarm-at-the-first-target.md)
 - [N77: The older known bugs of the planner's verdicts](bugs/N77-known-bugs-of-the-verdicts.md)
+- [N80: A pool that had just gone dark was called on track](bugs/N80-a-mark-as-all-units-trip.md)
+- [N81: A unit's first load made an earlier target `short`](bugs/N81-a-first-load-spread-over-the-past.md)
+- [N82: A `short` was too small beside a cut or a lost shard](bugs/N82-a-short-too-small.md)
+- [N83: A restarted coordinator put off a warning](bugs/N83-a-restarted-coordinator-put-off-a-warning.md)
+- [N84: A cloud whose agents report together passed for silent](bugs/N84-a-cloud-in-step-passed-for-silent.md)
+- [N85: The marked notice of a wind-down had no last word](bugs/N85-a-mark-with-no-last-word.md)
+- [N86: A target that was held up on its way was falsely `met` (partly open)](bugs/N86-met-though-it-was-held-up.md)
+- [N99: A shard that was heard again brought its old figures back](bugs/N99-old-figures-of-a-shard.md)
 
 ### Power that nobody asked for
 
@@ -658,7 +675,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P31: A test of a whole pool dropped a schedule's ramp](bugs/P31-a-test-in-a-schedules-ramp.md)
 - [P32: A longer ramp revives a trade](bugs/P32-a-longer-ramp-revives-a-trade.md)
 - [P33: Targets have no priority under overload](bugs/P33-targets-have-no-priority.md)
-- [P34: Opposed loads have no bound (partly open)](bugs/P34-opposed-loads-have-no-bound.md)
+- [P34: Opposed loads had no bound](bugs/P34-opposed-loads-have-no-bound.md)
 - [P35: A lone unit is told to charge as its target falls to zero](bugs/P35-a-lone-unit-dips-at-zero.md)
 - [P36: A tiny pool swings with no fault](bugs/P36-a-tiny-pool-swings.md)
 - [P50: `limits apply` succeeded, and missed units that were about to move (fixed)](bugs/P50-limit-misses-moving-units.md)
@@ -668,18 +685,21 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P54: An inverter that resumed came on top of its substitutes](bugs/P54-a-stopped-inverter-resumes.md)
 - [P55: A shard that was lost just after a failover was replaced at once](bugs/P55-a-new-leader-had-no-run-down.md)
 - [P56: A suspended unit was sent a small load](bugs/P56-load-for-a-dismissed-unit.md)
-- [P57: A jump can bring over 3% of unasked power (open)](bugs/P57-unasked-power-at-a-jump.md)
+- [P57: A jump can bring over 3% of unasked power (partly open)](bugs/P57-unasked-power-at-a-jump.md)
 - [P58: A dark pool of homes got its critical alarm too late](bugs/P58-a-late-critical-alarm.md)
 - [P59: One direction's energy was over 0.5% short through trips](bugs/P59-trips-in-a-small-direction.md)
 - [P60: A limit of zero that is loaded late is passed (open)](bugs/P60-a-late-limit-of-zero.md)
 - [P61: Where the known faults of steering stand](bugs/P61-known-faults-of-steering.md)
-- [P62: Tiny pools have more false alarms (open)](bugs/P62-false-alarms-of-tiny-pools.md)
+- [P62: Tiny pools had more false alarms](bugs/P62-false-alarms-of-tiny-pools.md)
 - [P80: A starved pool counted on a cut that was never sent](bugs/P80-a-lost-cut.md)
-- [P81: A target that was held up through a stop was followed after the resume (partly open)](bugs/P81-held-up-through-a-stop.md)
+- [P81: A target that was held up through a stop was followed after the resume](bugs/P81-held-up-through-a-stop.md)
 - [P82: A whole pool's test and its market did not exclude each other](bugs/P82-a-test-and-a-market-at-once.md)
 - [P83: A raised grid limit revived a target that had run out](bugs/P83-a-limit-revives-a-target.md)
 - [P84: A starved pool moved load to quick units faster than slow ones gave it up](bugs/P84-quick-rises-and-slow-falls.md)
 - [P85: A node whose ticks were seconds late did not know that it was starved](bugs/P85-not-starved-between-ticks.md)
+- [P63: Power dipped after a failover with a narrow window](bugs/P63-a-dip-after-a-quick-failover.md)
+- [P64: A sound unit that starts late was listed as untested](bugs/P64-a-late-starter-is-listed.md)
+- [P90: Pools that were served waited behind those set aside](bugs/P90-served-pools-waited-in-line.md)
 
 ### Records and pay
 
@@ -697,10 +717,14 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M31: Lost links were taken for slow ones, which widened the bounds of pay](bugs/M31-lost-links-taken-for-slow-ones.md)
 - [M32: A slow unit's pay seemed to lie outside its bounds](bugs/M32-a-slow-unit-outside-its-bounds.md)
 - [M33: Most slow falls that no counter showed lay above their bounds](bugs/M33-slow-falls-that-no-counter-shows.md)
-- [M34: Behind a late energy counter, a pool's energy lay above its bounds (partly open)](bugs/M34-a-late-energy-counter.md)
+- [M34: Units whose records were late seemed to pull against the rest (partly open)](bugs/M34-a-late-energy-counter.md)
 - [M35: A doubt could be lost before it was stored](bugs/M35-doubts-lost-on-the-way.md)
 - [M36: The schedule of a time without revisions was wrong in four ways](bugs/M36-the-schedule-of-a-rest.md)
 - [M37: What became of the known faults and leads of the record, pay and the desk](bugs/M37-leads-of-the-record.md)
+- [K47: A split widens the bounds of pay (open)](bugs/K47-a-split-widens-the-bounds.md)
+- [M38: Two kinds of energy were in no bound](bugs/M38-the-fall-into-a-test.md)
+- [M39: The energy of lost commands could go to a buyer, or be invented](bugs/M39-lost-commands-energy.md)
+- [M49: A late counter's arrears gave one record an impossible power](bugs/M49-arrears-in-one-record.md)
 
 ### The record, and the desk's tools
 
@@ -741,6 +765,9 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [R79: Four small slips of the desk's commands](bugs/R79-small-slips-of-the-desk.md)
 - [R80: A sound unit's budget of records wore out](bugs/R80-a-budget-that-wore-out.md)
 - [R81: Past retention, a day's last minutes of availability read as none](bugs/R81-availability-past-retention.md)
+- [R82: Two kinds of sound export of 0.6.0 failed `verify`](bugs/R82-older-exports-that-failed.md)
+- [R83: After a restart, retention spent a second on each stub](bugs/R83-retention-walked-its-stubs.md)
+- [R84: A day that 0.6.0 had issued could never be corrected](bugs/R84-an-older-issue-could-not-be-corrected.md)
 
 ### Agents and sites
 
@@ -762,6 +789,9 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [S27: An inverter with model 124 delivered to a grid that it had lost](bugs/S27-island-counted-as-delivery.md)
 - [S28: The example agent died if it started on a full disk](bugs/S28-example-agent-on-a-full-disk.md)
 - [S29: An inverter whose rates are of DC power passed its site's limit](bugs/S29-dc-rates-passed-a-limit.md)
+- [S30: Both agents obeyed a revoked node](bugs/S30-agents-obeyed-a-revoked-node.md)
+- [S31: Mosquitto did not start with the manual's bridge to two nodes](bugs/S31-the-manuals-bridge-did-not-start.md)
+- [S32: A heater on surplus ratchets the battery up (open)](bugs/S32-a-heater-on-surplus.md)
 
 ### Clients and identities
 
@@ -790,6 +820,10 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [I71: `no_coordinator` turned critical late](bugs/I71-critical-too-late.md)
 - [I72: A lost proposal gave the next target a false alarm](bugs/I72-a-lost-epoch-left-open.md)
 - [I73: Each replica gave one alarm an id of its own](bugs/I73-an-alarm-on-each-replica.md)
+- [I74: A pool was at rest by the clock, whatever its power](bugs/I74-at-rest-by-the-clock.md)
+- [I80: A setpoint that had lain in a paused node's socket was followed, and `met`](bugs/I80-setpoint-dated-by-the-last-bytes.md)
+- [I81: A refused setpoint could take effect after the deadline was raised](bugs/I81-setpoint-in-doubt-keeps-an-old-deadline.md)
+- [I82: A backup waited for ever behind queries that were given up](bugs/I82-backup-behind-abandoned-queries.md)
 
 ### Checks
 
@@ -798,3 +832,6 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [X20: What became of the known rows and leads on alarms, orders and overload](bugs/X20-known-rows-of-alarms-and-overload.md)
 - [X21: The series had targets at a wrong time, and did not say so](bugs/X21-silence-hid-a-doubt-of-time.md)
 - [X22: A unit that missed a split stayed unheard after a restore](bugs/X22-old-buckets-after-a-restore.md)
+- [X23: The nodes of all seeds shared one count of their clients' heap](bugs/X23-one-heap-for-all-runs.md)
+- [X24: An owner's energy can lie outside its bounds (partly open)](bugs/X24-an-owners-bounds.md)
+- [X25: A starved node was given three rounds to notice, and not five](bugs/X25-a-round-behind-an-earlier-backlog.md)

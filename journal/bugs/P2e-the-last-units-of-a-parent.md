@@ -23,3 +23,5 @@ A split that Tidewell begins by itself has eleven shards or more, so its steps a
 
 **Cost.** Power errs toward too little while load is shifted: about 8 targets are missed in such a split, before and after. If the other shards cannot carry the target, the last units
 follow no change of it for the few seconds that their holds have left.
+
+**Open again.** With [the bound on overdrive](../decisions/overdrive.md), seed 50 of `evenAsWholeUnitsAreReplaced` overshoots by 3.2%, where 3% is allowed. It is not known whether that change caused it, or only shifted the run. The test is expected to fail, and another holds its other 99 seeds.

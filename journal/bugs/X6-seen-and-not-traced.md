@@ -2,7 +2,7 @@
 
 Found by: the audit.
 
-The first runs were on 01682744, with a load of 40 to 60 on 32 cores. [The list of promises](../../audit/promises.md) gives the commit and load of those from 12001 on.
+The first runs were on 01682744, with a load of 40 to 60 on 32 cores. In 0.6.0, `audit/promises.md` gives the commit and load of those from 12001 on.
 
 | promise | run | what showed | what it was |
 | --- | --- | --- | --- |

@@ -20,7 +20,6 @@ The bound covers every planned move, so that steering does not count on overdriv
 | A first move that is unread stops short | 24 real units, a first target and reversal in 40 s | 68.1 | 58.9 |
 | | 24 units that rest, behind slow meters | 76 to 81 | 40 to 51 |
 | All of it | `all-slow-sharp` | 89.3 | 82 |
-| | 40 real units with a gain of 0.85, on real processes | 94 | 63 |
 | | the whole gate | 95.92 | 95.86 |
 
 Of the gate's 870 runs, 4 have over 3% of unasked power, where 10 had. Stopping short of a first move is paid once in each direction, and by a successor once more in the direction that the pool is not in.

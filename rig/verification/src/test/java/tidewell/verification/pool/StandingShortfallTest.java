@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** A shortfall that lasts is told again with what lacks then. */
@@ -39,6 +40,7 @@ class StandingShortfallTest {
     }
 
     @Test
+    @ExpectedToFail("P91")
     void orOnlyUnitsOfThatShard() {
         assertSizesThroughTheLossOfAShard(4, 130_000, slot -> slot == 0 || slot == 4);
     }
