@@ -16,6 +16,8 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.catalog.Placement;
@@ -23,12 +25,15 @@ import tidewell.node.pool.NoticeBoard;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Notice;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.VirtualTime;
 import tidewell.web.Router;
 import tidewell.web.WebServer;
 
 @Timeout(60)
 class NoticeRouteTest {
+    private static final Pattern KEY_FIELDS = Pattern.compile("\"(epoch|kind|repeat)\":[^,]+");
+
     private final AtomicBoolean old = new AtomicBoolean(true);
     private final AtomicBoolean known = new AtomicBoolean(true);
     private final Map<NoticeBoard, Router> routers = new HashMap<>();
@@ -62,6 +67,25 @@ class NoticeRouteTest {
             known.set(true);
             assertThat(events.next()).contains("\"epoch\":1", "\"kw\":-5");
         });
+    }
+
+    @Test
+    @ExpectedToFail("L34")
+    void aClientThatDropsRepeatsStillLearnsTheSizeOfAWarning() throws Exception {
+        var board = new NoticeBoard(new VirtualTime(0), (_, _) -> {});
+        board.post("p", Notice.newBuilder().setKind(Notice.Kind.UNCONFIRMED).setEpoch(1).setWatts(5_000).build());
+        old.set(false);
+        var firstCopies = new HashMap<List<String>, String>();
+
+        for (boolean reachedAnother : List.of(false, true)) {
+            known.set(reachedAnother);
+            listen(board, request -> request.header("Last-Event-ID", "earlier-7"), events -> {
+                String event = events.next();
+                firstCopies.putIfAbsent(KEY_FIELDS.matcher(event).results().map(MatchResult::group).toList(), event);
+            });
+        }
+
+        assertThat(firstCopies.values()).anyMatch(event -> event.contains("\"kw\":-5"));
     }
 
     @Test
