@@ -671,6 +671,10 @@ class Link(mqtt.Client):
         self.failed = True
         return mqtt.MQTT_ERR_CONN_LOST
 
+    def end(self) -> None:
+        self.on_message, self.failed = None, True
+        self.disconnect()
+
 
 class Unit:
     """The links. Each has a thread of its own, so no network trouble can delay the end of a hold."""
@@ -685,7 +689,7 @@ class Unit:
         self.layout = pb.Welcome()
         self.slot: int | None = None
         self.admitted_version, self.named_since_connecting = 0, False
-        self.trust: list[bytes] = []
+        self.trust: dict[Path, bytes] = {}
 
     def read_certificates(self, context: ssl.SSLContext) -> None:
         if tls := self.options.tls:
@@ -697,13 +701,13 @@ class Unit:
 
     def follow_trust(self) -> None:
         """Only a handshake checks a node's certificate, so a new authority or list ends every link."""
-        paths = [self.options.tls / name for name in ("ca.pem", "crl.pem")] if self.options.tls else []
-        if (trust := [path.read_bytes() for path in paths if path.exists()]) != self.trust:
-            self.read_certificates(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))  # they may be half copied
-            self.trust = trust
-            for link in self.links.values():
-                link.on_message, link.failed = None, True
-                link.disconnect()
+        for path in [self.options.tls / name for name in ("ca.pem", "crl.pem")] if self.options.tls else []:
+            with going_on("read the certificates again"):
+                if path.exists() and (content := path.read_bytes()) != self.trust.get(path):
+                    ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(path)  # it may be half copied
+                    self.trust[path] = content
+                    for link in self.links.values():
+                        link.end()
 
     def link(self, address: str) -> Link:
         client = Link(client_id=self.client_id, protocol=mqtt.MQTTv5)
@@ -719,7 +723,9 @@ class Unit:
             client.tls_set_context(context)
 
         def answered(_client: object, _data: object, _flags: object, code: object, terms: object) -> None:
-            if client.is_connected():
+            if client.failed:  # Paho forgets a disconnect() that came while it dialled
+                client.disconnect()
+            elif client.is_connected():
                 self.connected(client)
             else:
                 warn(f"{address} refused the connection: {getattr(terms, 'ReasonString', code)}")
@@ -784,10 +790,9 @@ class Unit:
                     self.agent.journal.forget(receipt.epoch, receipt.revision)
 
     def keep_links(self, wanted: set[str]) -> None:
-        with going_on("read the certificates again"):
-            self.follow_trust()
+        self.follow_trust()
         for address in self.links.keys() - wanted:
-            self.links.pop(address).disconnect()
+            self.links.pop(address).end()
         for address in wanted - {address for address, link in self.links.items() if not link.failed}:
             with going_on("read the certificates again"):
                 self.links[address] = self.link(address)
@@ -884,7 +889,7 @@ def main() -> None:
         parser.error(f"{options.pool!r} is no pool's name")
     battery = Trippable(options.limit_w, options.trip) if options.trip else Battery(options.limit_w)
     unit = Unit(Agent(battery, options.journal, options.command_gap_ms, options.pool), options)
-    unit.follow_trust()
+    unit.read_certificates(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))  # it does not start with wrong files
     for journal in unit.agent.journal.owed():
         threading.Thread(target=hand_in, args=(journal, options), daemon=True).start()
     # A signal only raises a flag, since an exception could part a write to the inverter from its record.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.Certificate;
@@ -77,27 +78,84 @@ class RenewedCertificateTest extends RealAgents {
 
     @Test
     void theExampleLeavesANodeThatIsRevoked() throws Exception {
-        revokeTheNodeOf(example());
+        leavesItsNodeAfter(example(), this::revokeTheNode);
     }
 
     @Test
     void asSunSpecDoes() throws Exception {
-        revokeTheNodeOf(sunSpecAgent());
+        leavesItsNodeAfter(sunSpecAgent(), this::revokeTheNode);
     }
 
-    private void revokeTheNodeOf(String[] agent) throws IOException {
+    @Test
+    void sunSpecLeavesANodeWhoseAuthorityIsTakenOut() throws Exception {
+        Path next = Authority.create(folder.resolve("next")).issue(UNIT, List.of());
+        leavesItsNodeAfter(sunSpecAgent(), (_, files) -> {
+            for (String name : List.of("cert.pem", "key.pem", "ca.pem", "crl.pem")) {
+                copy(name, name.equals("crl.pem") ? next.resolveSibling("authority") : next, files);
+            }
+        });
+    }
+
+    @Test
+    void theExampleLeavesARevokedNodeWhileItsOwnKeyIsHalfCopied() throws Exception {
+        var authority = Authority.create(folder.resolve("pki"));
+        Path files = authority.issue(UNIT, List.of());
+        try (var server = dialledBy(example(), authority, files);
+                var link = server.accept()) {
+            admit(link);
+            Files.writeString(files.resolve("key.pem"), "");
+            revokeTheNode(authority, files);
+            assertHangsUp(link);
+        }
+    }
+
+    @Test
+    void aNewListAlsoEndsALinkThatTheExampleIsStillDialling() throws Exception {
+        var authority = Authority.create(folder.resolve("pki"));
+        Path files = authority.issue(UNIT, List.of());
+        try (var server = dialledBy(example(), authority, files);
+                var stalled = server.accept()) {
+            revokeTheNode(authority, files);
+            // The next dial shows that it has read the list.
+            server.accept().close();
+            admit(stalled);
+            assertHangsUp(stalled);
+        }
+    }
+
+    private interface Change {
+        void make(Authority authority, Path files) throws IOException;
+    }
+
+    private void revokeTheNode(Authority authority, Path files) throws IOException {
+        authority.revoke(Role.NODE, "0", false);
+        copy("crl.pem", folder.resolve("pki/authority"), files);
+    }
+
+    private static void copy(String name, Path from, Path to) throws IOException {
+        Files.write(to.resolve(name), Files.readAllBytes(from.resolve(name)));
+    }
+
+    private static void admit(Socket link) throws IOException {
+        link.setSoTimeout(60_000);
+        assertThat(link.getInputStream().read()).isEqualTo(CONNECT);
+        link.getOutputStream().write(ACCEPTED);
+    }
+
+    private static void assertHangsUp(Socket link) throws IOException {
+        assertThat(link.getInputStream().readAllBytes())
+                .as("it hangs up, with no fault as the reason")
+                .endsWith(DISCONNECT, (byte) 0);
+    }
+
+    private void leavesItsNodeAfter(String[] agent, Change change) throws IOException {
         var authority = Authority.create(folder.resolve("pki"));
         Path files = authority.issue(UNIT, List.of());
         try (var server = dialledBy(agent, authority, files)) {
             try (var link = server.accept()) {
-                link.setSoTimeout(60_000);
-                assertThat(link.getInputStream().read()).isEqualTo(CONNECT);
-                link.getOutputStream().write(ACCEPTED);
-                authority.revoke(Role.NODE, "0", false);
-                Files.write(files.resolve("crl.pem"), Files.readAllBytes(folder.resolve("pki/authority/crl.pem")));
-                assertThat(link.getInputStream().readAllBytes())
-                        .as("it hangs up, with no fault as the reason")
-                        .endsWith(DISCONNECT, (byte) 0);
+                admit(link);
+                change.make(authority, files);
+                assertHangsUp(link);
             }
             try (var link = (SSLSocket) server.accept()) {
                 assertThatIOException().isThrownBy(link::startHandshake);

@@ -73,7 +73,13 @@ class NoticeRouteTest {
     @ExpectedToFail("L34")
     void aClientThatDropsRepeatsStillLearnsTheSizeOfAWarning() throws Exception {
         var board = new NoticeBoard(new VirtualTime(0), (_, _) -> {});
-        board.post("p", Notice.newBuilder().setKind(Notice.Kind.UNCONFIRMED).setEpoch(1).setWatts(5_000).build());
+        board.post(
+                "p",
+                Notice.newBuilder()
+                        .setKind(Notice.Kind.UNCONFIRMED)
+                        .setEpoch(1)
+                        .setWatts(5_000)
+                        .build());
         old.set(false);
         var firstCopies = new HashMap<List<String>, String>();
 
@@ -81,7 +87,13 @@ class NoticeRouteTest {
             known.set(reachedAnother);
             listen(board, request -> request.header("Last-Event-ID", "earlier-7"), events -> {
                 String event = events.next();
-                firstCopies.putIfAbsent(KEY_FIELDS.matcher(event).results().map(MatchResult::group).toList(), event);
+                firstCopies.putIfAbsent(
+                        KEY_FIELDS
+                                .matcher(event)
+                                .results()
+                                .map(MatchResult::group)
+                                .toList(),
+                        event);
             });
         }
 

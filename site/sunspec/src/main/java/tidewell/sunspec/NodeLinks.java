@@ -9,6 +9,7 @@ import com.hivemq.client.mqtt.lifecycle.MqttDisconnectSource;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
 import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -46,10 +47,15 @@ final class NodeLinks {
         }
     }
 
+    /** A count does for the revocations, since none is ever taken back. */
+    private record Trust(List<X509Certificate> authorities, int revocations) {
+        static final Trust NONE = new Trust(List.of(), 0);
+    }
+
     private static final class Link {
         Mqtt5AsyncClient client;
         /** As it was dialled. Only a handshake checks the node's certificate. */
-        int revocations;
+        Trust trust = Trust.NONE;
 
         long redialMillis = Long.MIN_VALUE;
         int backoffMillis = MIN_REDIAL_MILLIS;
@@ -72,14 +78,14 @@ final class NodeLinks {
         this.complaints = complaints;
     }
 
-    /** Dials these, as host:port, and hangs up on all others. After a revocation it dials all anew. Call it again and again. */
+    /** Dials these, as host:port, and hangs up on all others. After a change of trust it dials all anew. Call it again and again. */
     void keep(Collection<String> wanted, long nowMillis) {
         wanted.forEach(address -> links.computeIfAbsent(address, _ -> new Link(client(address))));
         links.keySet().removeIf(address -> !wanted.contains(address) && isDown(address));
         links.forEach((address, link) -> {
             if (link.client.getState().isConnected()) {
                 link.backoffMillis = MIN_REDIAL_MILLIS;
-                if (!wanted.contains(address) || link.revocations != revocations()) {
+                if (!wanted.contains(address) || !link.trust.equals(trust())) {
                     var _ = link.client.disconnect();
                 }
             } else if (isDown(address) && nowMillis >= link.redialMillis) {
@@ -88,9 +94,11 @@ final class NodeLinks {
         });
     }
 
-    /** None is ever taken back. */
-    private int revocations() {
-        return caller.tls() == null ? 0 : caller.tls().distrust().revoked().size();
+    private Trust trust() {
+        Credentials tls = caller.tls();
+        return tls == null
+                ? Trust.NONE
+                : new Trust(tls.authorities(), tls.distrust().revoked().size());
     }
 
     private boolean isDown(String address) {
@@ -100,7 +108,7 @@ final class NodeLinks {
 
     /** With a new client, since the end of a session also ends the old one's flow of messages. */
     private void dial(String address, Link link, long nowMillis) {
-        link.revocations = revocations();
+        link.trust = trust();
         link.client = client(address);
         link.redialMillis = nowMillis + ThreadLocalRandom.current().nextInt(link.backoffMillis / 2, link.backoffMillis);
         link.backoffMillis = Math.min(2 * link.backoffMillis, MAX_REDIAL_MILLIS);

@@ -129,6 +129,11 @@ public final class Credentials {
         return keys.trust().distrust();
     }
 
+    /** Those of the {@code ca.pem} in use. */
+    public List<X509Certificate> authorities() {
+        return keys.trust().issuers().certificates();
+    }
+
     public Instant expiry() {
         return keys.trust().own().getNotAfter().toInstant();
     }
