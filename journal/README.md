@@ -700,6 +700,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P63: Power dipped after a failover with a narrow window](bugs/P63-a-dip-after-a-quick-failover.md)
 - [P64: A sound unit that starts late was listed as untested](bugs/P64-a-late-starter-is-listed.md)
 - [P90: Pools that were served waited behind those set aside](bugs/P90-served-pools-waited-in-line.md)
+- [P91: Setpoints of units at their rating can sink (open)](bugs/P91-setpoints-sink-at-the-rating.md)
 
 ### Records and pay
 
