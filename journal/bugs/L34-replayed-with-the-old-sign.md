@@ -15,4 +15,5 @@ A node that reaches no other cannot learn of the change at all. With TLS its war
 
 **Cost.** That wait. A node that starts alone warns with a `kw` of 0, also on a sound disk. Two old disks that reach only each other still agree on the old sign, as in [K7](X12-known-faults-of-the-log.md#no-fix-is-possible).
 
-**Still open.** That fix lets one warning have a `kw` of 0 on one stream and its size on another, under the same epoch, kind and `repeat`. A client that hears the 0 first drops the size as a repeat. The audit saw six such warnings on real processes (run 14010). No fix has been tried. `NoticeRouteTest.aClientThatDropsRepeatsStillLearnsTheSizeOfAWarning` shows it.
+**A second bug.** That fix let one warning have a `kw` of 0 on one stream and its size on another, under the same epoch, kind and `repeat`. A client that heard the 0 first dropped the size as a repeat. The audit saw six such warnings on real processes (run 14010).
+A copy that has lost its size now has a `repeat` that no whole notice has, so the client keeps both. The record has the whole one. `NoticeRouteTest.aClientThatDropsRepeatsStillLearnsTheSizeOfAWarning` shows it.

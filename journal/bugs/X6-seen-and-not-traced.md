@@ -69,7 +69,7 @@ None of these has a fix or a test.
 | D2, D6 | 11010, 11015, 11017, 11018, 12013, 12015, 13011, 13013 | Bounds were up to 48% too wide for energy, and 57% for a shortfall. | The truth lay within them. 5d42f7e7 states bounds as wide from the record of 12015. |
 | C15 | `staged`, 11027 | Two sound nodes streamed an `unconfirmed` for `seq` 83 under epoch 29, which went to `seq` 87. | Since traced: [N72](N72-void-warning-is-recorded.md). |
 | C24 | `rejoin`, 11005 | A marked notice came 0.24 s after one that a shard's setpoints were not known to be stored. | Power stayed off its target for 8 s more. |
-| C50 | 11010, 11022 | One episode had two ids, 101 and 28 ms apart. | Each time a node raised `no_coordinator` with no fault near, on busy cores. |
+| C50 | 11010, 11022 | One episode had two ids, 101 and 28 ms apart. | Since traced: [X41](X41-two-ids-from-a-held-up-coordinator.md). |
 | E4 | `staged`, 11027 | With one slow disk of three, one target of 19 took 1.64 s to be accepted. | Since traced: [L58](L58-hand-over-of-a-slow-disk.md). |
 | E2, B10, C14, C17 | 11023, 11024, 11026 to 11029 | Nine periods and ten setpoints were not accepted away from faults. Three answers took up to 3.7 s, and two heartbeats up to 1.6 s. | Seven audits ran on 12 cores, at a load of 90 to 185. But for 11024 the audit itself kept time. Earlier runs, with fewer audits on a machine about as busy, kept these, so a regression is not ruled out. On the same code with 8 cores, `staged` kept all its checks (11030). |
 | C19 | `upgrade`, 11031 | Power passed a target of 479 kW by 8 kW. | The run kept every other check. It looks like [P3](P3-stray-power.md). |
@@ -96,7 +96,7 @@ On a46c8286, 6 of 3,039 seeds of the node world failed, from 100001 on. So did 3
 | C11, F1, F2 | `answers`, 13004 | As in 12006, no `short` came within 10 s, and units that never followed were not listed. | Nothing more. |
 | C53 | 13005, 13016, 13017 | Power stayed 21 to 86 kW off four targets, with no alarm in time. | It may be [issue N30](../../README.md#known-issues). But no run from 12001 to 12025 had it, so a regression is not ruled out. |
 | D84 | `moves`, 13005 | With `resettle=true`, all five nodes gave another series than the one read before. On the first, the bounds of one second in 383 differed by 3 W. | That second lay 11 s before the end, so a late record may have come between the reads. That is not shown. |
-| C50 | `local`, 13007 | One episode had two ids, 108 ms apart. | One was a `no_coordinator`, as in 11010. |
+| C50 | `local`, 13007 | One episode had two ids, 108 ms apart. | Since traced: [X41](X41-two-ids-from-a-held-up-coordinator.md). |
 | C9 | `staged`, 13010 | A `short` gave 959 kW, and power lacked 2,340. | Its bounds were 785 to 3,915. The target was five times what was sold, and was answered `unknown`. |
 | E4 | `staged`, 13010 | With one slow disk, one target of 18 took 1.56 s to be accepted. | Since traced: [L58](L58-hand-over-of-a-slow-disk.md). |
 | `kept-over` | `changes`, 13012 | A unit that had moved and handed in its records was not commanded again while the check waited. | Since traced: [X12](X12-known-faults-of-the-log.md). |

@@ -70,8 +70,10 @@ record DashboardSite(
         return hosted.all().stream()
                 .filter(pool -> !pool.placement().settings().hasShard())
                 .flatMap(pool -> pool.sighting().stream())
-                .flatMap(seen ->
-                        seen.pool().map(status -> new Seen(status, clock.nowMillis() - seen.takenMillis())).stream())
+                .flatMap(seen -> seen
+                        .shown(clock.nowMillis())
+                        .map(status -> new Seen(status, clock.nowMillis() - seen.takenMillis()))
+                        .stream())
                 .toList();
     }
 

@@ -40,18 +40,25 @@ final class PoolFigures {
     /** Only on a leader with a planner. */
     void workOutIfDue(long nowMillis) {
         if (nowMillis >= dueMillis && state.roster().defined()) {
-            take(planner.figures(nowMillis), state.roster().version(), nowMillis, 0);
+            take(planner.figures(nowMillis), state.roster().version(), nowMillis, nowMillis);
             dueMillis = nowMillis + lifeMillis();
             told = false;
         }
     }
 
-    /** @param stretchMillis of the leader's ticks, for which it waits to work the next out and again to send them */
-    void heard(ShardStatus leaders, long nowMillis, int stretchMillis) {
-        take(planner.adopt(leaders, nowMillis), leaders.getEnrolmentVersion(), nowMillis, 2 * stretchMillis);
+    /**
+     * @param sentMillis at the earliest. Their age counts from then, since a pause or a cut can hold them up
+     * @param stretchMillis of the leader's ticks, for which it waits to work the next out and again to send them
+     */
+    void heard(ShardStatus leaders, long sentMillis, long nowMillis, int stretchMillis) {
+        take(
+                planner.adopt(leaders, nowMillis),
+                leaders.getEnrolmentVersion(),
+                nowMillis,
+                sentMillis + 2L * stretchMillis);
     }
 
-    private void take(Figures newer, long version, long nowMillis, int longerMillis) {
+    private void take(Figures newer, long version, long nowMillis, long agingFromMillis) {
         figures = newer;
         if (Shards.isBeingSplit(state.settings())) {
             wholeness.unitsAreLeaving(nowMillis);
@@ -60,7 +67,7 @@ final class PoolFigures {
         quality = wholeness.of(newer, newer.units(), bandWatts, nowMillis);
         listener.accept(newer);
         enrolmentVersion = version;
-        knownUntilMillis = nowMillis + longerMillis + lifeMillis() + PATIENCE_MILLIS;
+        knownUntilMillis = agingFromMillis + lifeMillis() + PATIENCE_MILLIS;
     }
 
     boolean areKnown(long nowMillis) {

@@ -57,6 +57,15 @@ public record PoolStatus(
         Lingering.Troubles lingering) {
 
     public PoolStatus with(Lingering.Troubles troubles) {
+        return with(quality, troubles);
+    }
+
+    /** The same, once power may have moved on since it was taken. */
+    public PoolStatus outdated() {
+        return quality == Quality.SILENT ? this : with(Quality.LACKS_POWER, lingering);
+    }
+
+    private PoolStatus with(Quality ofSums, Lingering.Troubles troubles) {
         return new PoolStatus(
                 settings,
                 enrolmentVersion,
@@ -74,7 +83,7 @@ public record PoolStatus(
                 targetAgeMillis,
                 unstoredUnits,
                 figures,
-                quality,
+                ofSums,
                 alarm,
                 awaiting,
                 operatorSilent,

@@ -148,6 +148,24 @@ class OneAlarmForEachEpisodeTest {
     }
 
     @Test
+    void oneThatIsHeldUpBeforeItHearsTheEchoKeepsTheIdThatItsFollowersStream() {
+        bench.node(1).mute = bench.node(2).mute = true;
+        lapse(OFF_TRACK, 700);
+        long id = streamed(1).orElseThrow().getId();
+        assertThat(streamed(0)).isEmpty();
+
+        bench.node(0).paused = true;
+        for (int millis = 0; millis < 5_000 && streamed(0).isEmpty(); millis += 50) {
+            bench.run(50);
+            bench.node(0).replica.watchdog().tickBeside(0);
+        }
+
+        assertThat(streamed(0).orElseThrow())
+                .returns(Alarm.Cause.NO_COORDINATOR, Alarm::getCause)
+                .returns(id, Alarm::getId);
+    }
+
+    @Test
     void norDoesItStreamAnEnd() {
         lapse(OFF_TRACK, 1_000);
         lapse(ScriptedPlanner.ON_TRACK, 5_400);

@@ -40,6 +40,30 @@ class QualityTest {
     }
 
     @Test
+    void figuresThatWereHeldUpOnTheirWayAreNotLive() {
+        show(60, 0, 0);
+        bench.node(2).paused = true;
+        bench.run(1_500);
+        bench.node(0).cutOff = true;
+        bench.run(4_000);
+        bench.node(2).paused = false;
+        bench.run(50);
+
+        assertThat(bench.node(2).status().quality()).isEqualTo(Quality.SILENT);
+    }
+
+    @Test
+    void thoseThatComeOverASlowLinkAre() {
+        bench.delayMillis = 400;
+        show(60, 0, 0);
+        bench.run(3_000);
+        for (int look = 0; look < 50; look++) {
+            bench.run(100);
+            assertOnEveryNode(Quality.GOOD);
+        }
+    }
+
+    @Test
     void soTheyDoWhileUnitsThatHaveLeftOrFallenSilentMayHoldLoad() {
         show(100, 0, 0);
         show(99, 0, 0);

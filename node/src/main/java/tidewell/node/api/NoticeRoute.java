@@ -195,15 +195,17 @@ public final class NoticeRoute {
                 .build();
     }
 
+    private static Notice sizeless(Notice notice) {
+        var copy = notice.toBuilder().clearWatts().clearLeastW().clearMostW().clearAsOfUs();
+        return copy.build().equals(notice)
+                ? notice
+                : copy.setRepeat(Repeats.ofSizeless(notice)).build();
+    }
+
     private Event event(Posted posted) {
         Notice notice = informed.getAsBoolean() ? posted.notice() : bare(posted.notice());
         if (!signsAreKnown.getAsBoolean()) {
-            notice = notice.toBuilder()
-                    .clearWatts()
-                    .clearLeastW()
-                    .clearMostW()
-                    .clearAsOfUs()
-                    .build();
+            notice = sizeless(notice);
         }
         OperatorSign sign = directory
                 .apply(posted.pool())

@@ -35,7 +35,7 @@ public final class ClusterPlant implements Plant {
     private static final Duration LONGEST_WAIT = Duration.ofMillis(2_500);
 
     /** A master switches nodes when the heartbeat stands still for this long, so a stuck replica's must not go on. */
-    private static final long SIGHTING_GOOD_MILLIS = 2_000;
+    private static final long SIGHTING_GOOD_MILLIS = Sighting.LIVE_MILLIS;
 
     private record FeedReply(@Nullable Feed feed) {}
 

@@ -129,7 +129,7 @@ public record PoolView(
     static PoolView of(HostedPool hosted, Directory directory, long nowMillis) {
         Optional<Sighting> seen = hosted.sighting();
         Optional<ReplicaStatus> log = seen.map(Sighting::log);
-        Optional<PoolStatus> status = seen.flatMap(Sighting::pool);
+        Optional<PoolStatus> status = seen.flatMap(it -> it.shown(nowMillis));
         PoolSettings settings =
                 status.map(PoolStatus::settings).orElse(hosted.placement().settings());
         Figures figures = status.map(PoolStatus::figures).orElse(NO_FIGURES);

@@ -28,9 +28,17 @@ public record Sighting(
     /** A replica that has not been seen for this long is stuck. */
     public static final long STALE_MILLIS = 5_000;
 
+    /** Its figures are not live for longer than this. */
+    public static final long LIVE_MILLIS = 2_000;
+
+    /** For people: the last word, with the quality that its figures have now. */
+    public Optional<PoolStatus> shown(long nowMillis) {
+        return nowMillis - takenMillis < LIVE_MILLIS ? pool : pool.map(PoolStatus::outdated);
+    }
+
     /** Empty if the replica is stuck, since its last word may no longer hold. */
     public Optional<PoolStatus> current(long nowMillis) {
-        return pool.filter(_ -> nowMillis - takenMillis < STALE_MILLIS);
+        return shown(nowMillis).filter(_ -> nowMillis - takenMillis < STALE_MILLIS);
     }
 
     public boolean ready(long nowMillis) {

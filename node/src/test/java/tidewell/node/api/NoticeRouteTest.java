@@ -25,7 +25,6 @@ import tidewell.node.pool.NoticeBoard;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Notice;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.VirtualTime;
 import tidewell.web.Router;
 import tidewell.web.WebServer;
@@ -70,7 +69,6 @@ class NoticeRouteTest {
     }
 
     @Test
-    @ExpectedToFail("L34")
     void aClientThatDropsRepeatsStillLearnsTheSizeOfAWarning() throws Exception {
         var board = new NoticeBoard(new VirtualTime(0), (_, _) -> {});
         board.post(

@@ -56,7 +56,11 @@ public final class Episode {
             }
             return;
         }
-        newest = unjudged ? settled : newest;
+        if (unjudged) {
+            // Followers may stream the proposed one already, though no majority is known to have had it.
+            proposedOpen().ifPresent(proposed -> reason.setId(proposed.getId()));
+            newest = settled;
+        }
         Optional<Alarm> before = proposedOpen();
         if (before.isEmpty()) {
             turnedMillis = raisedMillis;

@@ -20,7 +20,10 @@ public final class Repeats {
     private static final int STEP_MILLIS = 250;
 
     /** The steps of an epoch's age have the numbers below this many, and those of the wall clock the ones above. */
-    private static final int STEPS = (1 << 29) - 1;
+    private static final int STEPS = (1 << 28) - 1;
+
+    /** Above the numbers of all steps. */
+    private static final int SIZELESS = 1 << 30;
 
     private Repeats() {}
 
@@ -32,6 +35,11 @@ public final class Repeats {
     /** The same, for one that was raised at this time. */
     public static int ofLookout(long wallMicros) {
         return numbered(stepAt(wallMicros), true);
+    }
+
+    /** For a copy that lacks its notice's size. Under the same number it would make a client drop the whole one. */
+    public static int ofSizeless(Notice notice) {
+        return SIZELESS | notice.getRepeat();
     }
 
     /** @param dueMillis the epoch's. Empty if it is not known, or if the epoch may yet go to another target */
