@@ -1,5 +1,6 @@
 """Node processes on loopback, with TLS, that reach each other only through the relays."""
 import json
+import os
 import random
 import re
 import signal
@@ -26,8 +27,9 @@ def free_ports() -> tuple[socket.socket, range]:
     A block below the range that outgoing connections draw from, so that no port is taken while its node is down.
     The socket holds the block's first port, which keeps other audits out of it.
     """
+    lowest, highest = map(int, os.environ.get("AUDIT_PORTS", "17000-29999").split("-"))
     while True:
-        first = random.randrange(17_000, 30_000, PORTS_IN_BLOCK)
+        first = random.randrange(lowest, highest + 2 - PORTS_IN_BLOCK, PORTS_IN_BLOCK)
         ports = range(first + 1, first + PORTS_IN_BLOCK)
         try:
             for port in ports:
