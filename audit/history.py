@@ -130,6 +130,8 @@ class Notice(NamedTuple):
     least_kw: float | None = None
     most_kw: float | None = None
     as_of: float | None = None
+    # When its stream began, if that was asked for with no Last-Event-ID.
+    fresh_since: float | None = None
 
 
 class Alarm(NamedTuple):

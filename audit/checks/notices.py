@@ -20,6 +20,8 @@ LAST_LOAD_S = 30
 RETURN_S = 12
 # For a listener to give up on a silent stream, and to open another.
 REDIAL_S = 6
+# How far back a stream with no Last-Event-ID starts.
+FRESH_STREAM_S = 10
 RESTARTS = {"rolling_restart", "earlier_release"}
 
 
@@ -204,14 +206,21 @@ def silence_is_true(history: History) -> Cases:
 
 
 def streams_resume_exactly(history: History) -> Cases:
-    """A listener that keeps hanging up gets the same sequence from each node as one that stays."""
+    """
+    A listener that keeps hanging up gets the same sequence from each node as one that stays.
+    Only its first stream may leave any out: those that were raised too long before it began.
+    """
     streams = grouped(history.notices, lambda each: (each.listener, each.node))
     for node in {node for _, node in streams}:
-        places = {each.event_id: place for place, each in enumerate(streams.get(("steady", node), []))}
+        steady = streams.get(("steady", node), [])
+        places = {each.event_id: place for place, each in enumerate(steady)}
         for earlier, later in pairwise(streams.get(("fitful", node), [])):
             same_process = earlier.event_id.rpartition("-")[0] == later.event_id.rpartition("-")[0]
             if same_process and earlier.event_id in places and later.event_id in places:
-                yield places[later.event_id] == places[earlier.event_id] + 1, (earlier, later)
+                start, end = places[earlier.event_id], places[later.event_id]
+                owed_from = later.fresh_since - FRESH_STREAM_S if later.fresh_since else -inf
+                missed = [each for each in steady[start + 1:end] if each.raised >= owed_from]
+                yield start < end and not missed, (earlier, later, "missed", missed[:1])
 
 
 def streams_agree(history: History) -> Cases:
@@ -221,7 +230,7 @@ def streams_agree(history: History) -> Cases:
     """
     def said(each: Notice) -> tuple[object, ...]:
         which = each.node, each.pool, each.raised
-        return which if which in bare else (each.node, *each[3:7], *each[8:])
+        return which if which in bare else (each.node, *each[3:7], *each[8:-1])
 
     notices = [each for each in history.notices if each.listener == "steady"]
     warnings = [each for each in history.verdicts if each.kind not in ("met", "restored", "unproved")]

@@ -29,6 +29,8 @@ IN_BAND_WIDTH_SHARE = {"notes": 0.5, "counters": 0.7, "plain": 0.8}
 # Trips widen the bounds far more than they move a figure, and it is the figure that is paid. So it may be off by no
 # more than this share of the energy of both directions, of the requested time, and of the requested energy.
 PAID_OFF_SHARE = {"notes": 0.01, "counters": 0.02, "plain": 0.04}
+# The aim for the figure: of its own direction's energy, whatever the agents.
+EXACT_SHARE = 0.005
 IN_BAND_OFF_SHARE, SHORTFALL_OFF_SHARE = 0.03, 0.01
 # Due times are the audit's, and the statement counts whole seconds.
 REQUESTED_SHARE = 0.01
@@ -155,6 +157,16 @@ def paid_energy_is_true(history: History) -> Cases:
         most_kwh = PAID_OFF_SHARE[pool.agents] * sum(abs(kwh) for _, kwh in true_steps(history, pool.name))
         for what, bounds, true_kwh in _pools_energy(history, pool):
             yield abs(bounds.best - true_kwh) <= most_kwh, (pool, what, bounds.best, "is far from", true_kwh)
+
+
+def paid_figures_are_exact(history: History) -> Cases:
+    """A direction with under a second of what was sold has no case."""
+    for pool in within_one_day(history):
+        all_kwh = sum(abs(kwh) for _, kwh in true_steps(history, pool.name))
+        for what, bounds, true_kwh in _pools_energy(history, pool):
+            if what not in WAYS or true_kwh > pool.sold_kw / 3600:
+                yield (abs(bounds.best - true_kwh) <= EXACT_SHARE * (true_kwh if what in WAYS else all_kwh),
+                       (pool, what, bounds.best, "true", true_kwh))
 
 
 def bounds_are_narrow(history: History) -> Cases:

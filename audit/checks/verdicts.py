@@ -13,6 +13,8 @@ HELD_S = 0.5
 # From the deadline to the last word on a target that awaits meters. The docs say 30 s from its due time,
 # or 31 if the coordinator is lost.
 LAST_WORD_S = 27.5
+# The same as 0.5.0 promised it.
+PROMPT_LAST_WORD_S = 9
 # As the scores have them.
 PLAIN_MISS_BANDS, WARM_UP_S = 1.5, 10
 SIZE_FACTOR = 2
@@ -112,11 +114,11 @@ def sizes_have_true_bounds(history: History) -> Cases:
                        (target, verdict, "power lacked", [round(each) for each in lacks]))
 
 
-def waiting_for_meters_ends(history: History) -> Cases:
+def waiting_for_meters_ends(history: History, within_s: float = LAST_WORD_S) -> Cases:
     """The mark is no alarm, so a last word must follow: in time, unless most replicas were in a fault."""
     heard = grouped(without_repeats(history.verdicts), lambda each: (each.pool, each.seq))
     for target in targets(history):
-        verdicts, end = heard.get((target.pool, target.seq), []), target.due + DEADLINE_S + LAST_WORD_S
+        verdicts, end = heard.get((target.pool, target.seq), []), target.due + DEADLINE_S + within_s
         if any(each.awaiting_meters and not each.repeat for each in verdicts):
             words = [each for each in verdicts if each.kind in {"met", "unproved", *WARNINGS}
                      and not each.awaiting_meters]
@@ -125,6 +127,10 @@ def waiting_for_meters_ends(history: History) -> Cases:
             excused = 2 * len(hit) > replicas(history, target.due)
             yield (any(each.received <= end or excused for each in words),
                    (target, verdicts, faults(history, target.due, end), own_stall(history, target.due, end)))
+
+
+def waiting_for_meters_is_short(history: History) -> Cases:
+    return waiting_for_meters_ends(history, PROMPT_LAST_WORD_S)
 
 
 def plain_misses_are_alarmed(history: History) -> Cases:

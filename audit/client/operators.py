@@ -136,13 +136,14 @@ class Operators:
             "/v1/notices", self.history.notices)
         while self.listening:
             connection = http.client.HTTPSConnection(address, timeout=STREAM_TIMEOUT_S, context=tls)
-            beat = None
+            beat, fresh, began = None, not last_id, None
             try:
                 connection.request("GET", path, headers={"Last-Event-ID": last_id} if last_id else {})
                 stream = connection.getresponse()
                 until = now() + hang_up_s
                 while stream.status == 200 and now() < until and (line := stream.readline().decode()).endswith("\n"):
                     field, _, value = line.strip().partition(": ")
+                    began = began or now()
                     if line.startswith(":") and listener == "steady":
                         beat = self._end_silence(node, beat)
                     elif field == "id":
@@ -154,7 +155,7 @@ class Operators:
                         heard.append(Notice(listener, node, event_id, said["pool"], said["epoch"], said["kind"], raised,
                                             now(), said.get("seq"), said["kw"], said.get("repeat", 0),
                                             said.get("awaiting_meters", False), said.get("cause", ""),
-                                            said.get("least_kw"), said.get("most_kw"), as_of))
+                                            said.get("least_kw"), said.get("most_kw"), as_of, began if fresh else None))
             except TimeoutError:
                 self._end_silence(node, beat)
             except WEB_ERRORS:
