@@ -21,6 +21,6 @@ A site with no limit and no more sun has the same readings then, so every discha
 Lowering it as soon as it arrives was tried, and failed: a peak must stand for 1.2 s to be told from a wrong refresh.
 
 That costs a new peak's proof about 3 s. Far from any limit, a lone real agent got 14 `met` of 39 under a sine, where it got 22, and 10 under steps, where it got 16.
-Its bounds went from 15 and 10% either way to 48 and 35%. A steady load is in doubt for about 7 s of 120, or 13 with a late site meter. The worst of 300 runs had 21, so the test of that cost allows 32 where it allowed 9.
+Its bounds went from 15 and 10% either way to 48 and 35%. A steady load is in doubt for about 7 s of 120, or 13 with a late site meter. The worst of 300 runs had 21: [X27](X27-a-late-site-meter-doubts-a-discharge.md).
 
 **Test.** `FeedInLimitTest`, and the last two of `CurtailedSunTest`.

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import tidewell.planner.Outlook;
 import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.log.Notice;
+import tidewell.testkit.ExpectedToFail;
 
 /** A target whose readings are late is unconfirmed at its last call, and gets its verdict when they have come. */
 class LateVerdictTest {
@@ -53,6 +54,16 @@ class LateVerdictTest {
 
         assertThat(bench.heard).extracting(Notice::getKind).containsExactly(UNCONFIRMED, Notice.Kind.UNPROVED);
         assertThat(bench.nodes).allMatch(node -> node.status().alarm().isEmpty());
+    }
+
+    @Test
+    @ExpectedToFail("X28")
+    void theLastWordComesWithinNineSecondsOfTheDeadline() {
+        awaitMeters();
+
+        bench.run(9_000);
+
+        assertThat(bench.heard).anyMatch(notice -> !notice.getAwaitingMeters());
     }
 
     @Test

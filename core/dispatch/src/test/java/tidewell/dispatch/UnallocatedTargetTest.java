@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Outlook;
+import tidewell.testkit.ExpectedToFail;
 
 /** The size of the doubt about a target whose first setpoints leave 5 kW out. */
 class UnallocatedTargetTest {
@@ -22,6 +23,22 @@ class UnallocatedTargetTest {
         bench.run(3_800);
 
         assertThat(bench.heard).isNotEmpty().noneMatch(notice -> notice.getAwaitingMeters());
+        assertThat(bench.heard.getFirst().getWatts())
+                .as("all of it, since nothing is known")
+                .isEqualTo(50_000);
+    }
+
+    @Test
+    @ExpectedToFail("X26")
+    void aSmallerDoubtOfItsOwnHidesNoPartOfIt() {
+        bench.node(0).planner.outlook = new Outlook.Open();
+        bench.node(0).planner.heldWatts = 5_000;
+        bench.answer(0, 1, 50_000);
+        bench.run(3_000);
+        bench.node(0).planner.outlook = new Outlook.Unconfirmed(2_000, "wide bounds");
+        bench.run(800);
+
+        assertThat(bench.heard).extracting(notice -> notice.getWatts()).contains(5_000L);
     }
 
     @Test

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.testkit.ExpectedToFail;
 
 /** A 5 kW hybrid with a site meter. It turns its sun down at a limit on feeding in, which no register shows. */
 class FeedInLimitTest {
@@ -139,8 +140,28 @@ class FeedInLimitTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1500, 0", "1500, 1000", "-1500, 0", "-1500, 2000"})
+    @CsvSource({"1500, 0", "-1500, 0", "-1500, 2000"})
     void farFromItsLimitALoadIsSureAndNeedsNoRest(int watts, int lateMillis) {
+        assertThat(doubtedSecondsFarFromItsLimit(watts, lateMillis))
+                .as("as its peak is made anew")
+                .isLessThan(10);
+    }
+
+    @Test
+    @ExpectedToFail("X27")
+    void soIsADischargeBehindALateSiteMeter() {
+        assertThat(doubtedSecondsFarFromItsLimit(1_500, 1_000)).isLessThan(10);
+    }
+
+    /** The marked test would hide any other fault of that case. */
+    @Test
+    void whichIsStillTrueAndMostlySure() {
+        assertThat(doubtedSecondsFarFromItsLimit(1_500, 1_000))
+                .as("its peak is made anew up to four times, and again each time that the house then draws less")
+                .isLessThanOrEqualTo(8 * 4);
+    }
+
+    private int doubtedSecondsFarFromItsLimit(int watts, int lateMillis) {
         site.lateMillis = lateMillis;
         Bench bench = under(9_000, 2_000, 500);
         keepTrue(bench, watts, 4);
@@ -151,9 +172,7 @@ class FeedInLimitTest {
             assertThat(trueWatts).isCloseTo(watts, within(50));
             doubtedSeconds += bench.report.getDoubtW() < 120 ? 0 : 1;
         }
-        assertThat(doubtedSeconds)
-                .as("its peak is made anew up to four times, and again each time that the house then draws less")
-                .isLessThanOrEqualTo(8 * 4);
+        return doubtedSeconds;
     }
 
     /** No reading under load differs from those under a limit that has stayed. */
