@@ -1,5 +1,6 @@
 package tidewell.web;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -31,6 +32,7 @@ public final class NodeClient implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration ANSWER_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration RETRY_FOR = Duration.ofSeconds(15);
+    private static final Duration RETRY_FOR_EACH_LOG = Duration.ofSeconds(1);
     private static final Duration RETRY_GAP = Duration.ofMillis(250);
     private static final int MAX_ERROR_BYTES = 1 << 20;
 
@@ -41,6 +43,7 @@ public final class NodeClient implements AutoCloseable {
     private final @Nullable Credentials credentials;
     private final HttpClient http;
     private final Silence silence;
+    private final Patience patience;
     private volatile boolean givesUpOnce;
     private volatile boolean wasAnswered;
 
@@ -49,6 +52,11 @@ public final class NodeClient implements AutoCloseable {
     }
 
     NodeClient(URI address, @Nullable Credentials credentials, Duration checkGap) {
+        this(address, credentials, checkGap, RETRY_FOR);
+    }
+
+    NodeClient(URI address, @Nullable Credentials credentials, Duration checkGap, Duration retryFor) {
+        this.patience = new Patience(retryFor);
         this.address = address;
         this.credentials = credentials;
         // Redirects are followed here, so that a failure can name the node that it was with.
@@ -76,6 +84,11 @@ public final class NodeClient implements AutoCloseable {
     public NodeClient givingUpOnce() {
         givesUpOnce = true;
         return this;
+    }
+
+    /** For a command that starts up to so many logs at once. Until they run, the catalog may have no leader. */
+    public void waitForLogs(long logs, Consumer<String> toldOfWait) {
+        patience.extendTo(RETRY_FOR_EACH_LOG.multipliedBy(logs), toldOfWait);
     }
 
     /** To the same node, as the same identity. The caller closes it. */
@@ -195,7 +208,7 @@ public final class NodeClient implements AutoCloseable {
     }
 
     private InputStream succeed(Attempt attempt) {
-        long giveUpNanos = System.nanoTime() + RETRY_FOR.toNanos();
+        Patience.Wait wait = patience.new Wait();
         try {
             while (true) {
                 try {
@@ -209,11 +222,11 @@ public final class NodeClient implements AutoCloseable {
                         return body;
                     }
                     String error = errorOf(response, body);
-                    if (response.statusCode() != 503 || System.nanoTime() - giveUpNanos > 0) {
+                    if (response.statusCode() != 503 || wait.isOver(error)) {
                         throw new InputException(error);
                     }
                 } catch (ReplicaDown down) {
-                    if (System.nanoTime() - giveUpNanos > 0) {
+                    if (wait.isOver(String.valueOf(down.getMessage()))) {
                         throw new InputException(String.valueOf(down.getMessage()), down);
                     }
                 } catch (HttpConnectTimeoutException slow) {

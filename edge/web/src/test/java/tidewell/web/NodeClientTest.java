@@ -79,6 +79,42 @@ class NodeClientTest {
     }
 
     @Test
+    void aCommandThatWaitsLongerOutlastsALongOutageAndSaysSo() throws IOException {
+        var asked = new AtomicInteger();
+        var router = new Router()
+                .get(
+                        "/slow",
+                        Access.READ,
+                        _ -> asked.incrementAndGet() < 4 ? Response.error(503, "no leader") : Response.json("done"));
+        var told = new CopyOnWriteArrayList<String>();
+        try (var node = WebServer.bind(ANY_PORT, null).serve(router);
+                var client = withNoPatience(node.port())) {
+            client.waitForLogs(1_300, told::add);
+
+            assertThat(client.get("/slow", String.class)).isEqualTo("done");
+            assertThat(told).singleElement().asString().contains("no leader");
+        }
+    }
+
+    @Test
+    void itWaitsSoLongInVainOnlyOnce() throws IOException {
+        var asked = new AtomicInteger();
+        var router = new Router().get("/never", Access.READ, _ -> Response.error(503, "no " + asked.incrementAndGet()));
+        try (var node = WebServer.bind(ANY_PORT, null).serve(router);
+                var client = withNoPatience(node.port())) {
+            client.waitForLogs(1, _ -> {});
+            assertThatThrownBy(() -> client.open("/never")).isInstanceOf(InputException.class);
+
+            int next = asked.get() + 1;
+            assertThatThrownBy(() -> client.open("/never")).hasMessage("no " + next);
+        }
+    }
+
+    private static NodeClient withNoPatience(int port) {
+        return new NodeClient(URI.create("http://127.0.0.1:" + port), null, Duration.ofSeconds(5), Duration.ZERO);
+    }
+
+    @Test
     void aCommandThatGoesOnAsksASilentNodeNoMore() throws IOException {
         var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
         try (var client = client(paused.getLocalPort()).givingUpOnce()) {

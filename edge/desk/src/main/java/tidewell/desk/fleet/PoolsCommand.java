@@ -19,7 +19,7 @@ import tidewell.web.NodeOptions;
 /** The fleet desk's commands for pools. */
 @Command(name = "pools", description = "Lists, creates and changes pools, and stops or steers them by hand.")
 public final class PoolsCommand implements Subcommand {
-    private static final String ROUTE = "/v1/pools";
+    static final String ROUTE = "/v1/pools";
     private static final String REASON = "Why, for the record. The grid operator can read it.";
     private static final String KEYS =
             "Any of sold_kw, period_ms, deadline_ms, band_pct, band_floor_pct, offtake_positive, "

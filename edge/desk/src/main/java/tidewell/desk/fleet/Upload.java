@@ -1,5 +1,6 @@
 package tidewell.desk.fleet;
 
+import java.util.stream.IntStream;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -109,6 +110,10 @@ final class Upload {
         String path = "%s?dry_run=%b&move=%b&file=%s%s".formatted(route, dryRun, move, NodeClient.encode(source), query)
                 + (oddRatings ? "&odd_ratings=true" : "");
         try (var client = node.client()) {
+            if (route.equals(PoolsCommand.ROUTE) && !dryRun) {
+                long rows = IntStream.range(0, table.length).filter(at -> table[at] == '\n').count();
+                client.waitForLogs(rows, spec.commandLine().getErr()::println);
+            }
             client.change(path, Response.CSV, table, Changes.class)
                     .print(spec.commandLine().getOut());
         }

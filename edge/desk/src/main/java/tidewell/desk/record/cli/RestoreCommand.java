@@ -70,6 +70,10 @@ public final class RestoreCommand extends ClusterCommand {
         Optional<TodaysTables.Loaded> pools = today.loadPools();
         Optional<TodaysTables.Loaded> units = today.loadUnits();
         List<Backup> backups = read(root);
+        long logs = backups.stream()
+                .mapToLong(backup -> Math.max(1, backup.entry().logs().size()))
+                .sum();
+        client.waitForLogs(logs, this::say);
         var restores = new ArrayList<PoolRestore>();
         for (Backup backup : backups) {
             Optional<PoolRestore> restore = attempts.of(
