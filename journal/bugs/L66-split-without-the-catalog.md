@@ -1,13 +1,13 @@
-# L66: Units that a split had released stayed unsteered while the catalog had no majority (open)
+# L66: Units that a split had released stayed unsteered while the catalog had no majority
 
 Found by: a tester of the core.
 
 **Showed.** On four real nodes, of which two were killed during a split in two. The pool and its new shard kept their majorities, and the catalog did not. The pool gave 200 of 240 kW until the catalog was back, with a warning.
 
-**Cause.** Only the catalog's `Handover` takes a shard from `RELEASED` to `OWNING`.
+**Cause.** Only the catalog's `Handover` took a shard from `DRAINING` to `OWNING`. We first argued that nothing else safely could, and a reader rejected that.
 
-**No fix was built.** The three logs would have to take those steps among themselves. But a log's roster, the epoch that parts the two records, and each node's routing of reports all come from the catalog. A later definition would take the units back from a shard that had gone ahead, and a mistake there has two logs steer one unit.
+**Fix.** [The pool's logs finish a handover that has begun](../decisions/unaided-handover.md). Shards that have not begun wait, and their units stay with the parent.
 
-**The bound that holds.** Only one shard's units wait, none is in two logs, and the split ends once the catalog is back.
+**Cost.** One message and one field between nodes. Such a handover takes about 6 s longer than usual.
 
-**Test.** `SplitWithoutTheCatalogTest`. Its first test is expected to fail.
+**Test.** `SplitWithoutTheCatalogTest`, and the two tests of handovers in `RosterTest`.

@@ -124,7 +124,7 @@ public final class NodeCore implements AutoCloseable {
 
     /** Call it once, when units may be served. It takes what they send. */
     public Uplink serveUnits() {
-        return new Switchboard(pools, catalog()::directory, calls, shell.machine(), shell.tally());
+        return new Switchboard(pools, catalog()::inForce, calls, shell.machine(), shell.tally());
     }
 
     /**

@@ -1,5 +1,7 @@
 package tidewell.protocol;
 
+import java.util.stream.Stream;
+import java.util.Optional;
 import java.math.BigInteger;
 import java.util.List;
 import tidewell.protocol.log.PoolSettings;
@@ -31,6 +33,9 @@ public final class Shards {
     private static final char SEPARATOR = '~';
 
     private static final Shard ALL_SLOTS = Shard.newBuilder().setModulus(1).build();
+
+    private static final List<Shard.Stage> STAGES = List.of(
+            Shard.Stage.WAITING, Shard.Stage.DRAINING, Shard.Stage.RELEASED, Shard.Stage.CLOSED, Shard.Stage.OWNING);
 
     private Shards() {}
 
@@ -83,6 +88,36 @@ public final class Shards {
     /** Whether any of the pool's shards has yet to take its units over. */
     public static boolean isBeingSplit(PoolSettings pool) {
         return pool.getShardsList().stream().anyMatch(shard -> shard.getStage() != Shard.Stage.OWNING);
+    }
+
+    /** Whether they are one shard, at any stages. */
+    public static boolean areSame(Shard one, Shard other) {
+        return one.getNumber() == other.getNumber()
+                && one.getModulus() == other.getModulus()
+                && one.getResidue() == other.getResidue()
+                && one.getInheritedSlots() == other.getInheritedSlots();
+    }
+
+    /** Whether the one has come further in its handover. */
+    public static boolean isFurther(Shard one, Shard other) {
+        return STAGES.indexOf(one.getStage()) > STAGES.indexOf(other.getStage());
+    }
+
+    /** Whether the epoch is set that parts its record from its parent's. */
+    public static boolean isClosed(Shard shard) {
+        return shard.getStage() == Shard.Stage.CLOSED || shard.getStage() == Shard.Stage.OWNING;
+    }
+
+    /** Every shard that a log's settings speak of. */
+    public static Stream<Shard> knownTo(PoolSettings log) {
+        return log.hasShard()
+                ? Stream.concat(Stream.of(log.getShard()), log.getHeirsList().stream())
+                : log.getShardsList().stream();
+    }
+
+    /** What a log's settings say of this shard. */
+    public static Optional<Shard> entryOf(Shard shard, PoolSettings log) {
+        return knownTo(log).filter(known -> areSame(known, shard)).findAny();
     }
 
     public static boolean owns(Shard shard, int poolSlot) {

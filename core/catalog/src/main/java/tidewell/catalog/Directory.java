@@ -154,6 +154,28 @@ public final class Directory {
                 .toList();
     }
 
+    /** A pool's own log, and those of its shards. */
+    Stream<PoolRow> logsOf(PoolRow pool) {
+        return Stream.concat(Stream.of(pool), shardRows(pool));
+    }
+
+    /** With one shard at another stage, and at the same version. See {@link UnaidedHandovers}. */
+    Directory amended(PoolRow pool, Shard step) {
+        var tree = new ShardTree(pool).with(step);
+        var rows = new TreeMap<>(pools);
+        var own = tree.pool().toBuilder();
+        if (step.getStage() == Shard.Stage.OWNING) {
+            // Units keep the highest layout. The catalog's next is at least this high, and is amended too if it lacks the step.
+            own.setLayoutVersion(layout(pool).version() + 1);
+        }
+        rows.put(pool.getSettings().getName(), own.build());
+        for (Shard shard : tree.shards()) {
+            rows.computeIfPresent(
+                    tree.group(shard), (_, row) -> tree.describe(shard, row.toBuilder()).build());
+        }
+        return new Directory(version, founders, nodes, rows);
+    }
+
     private Stream<PoolRow> shardRows(PoolRow pool) {
         return pool.getSettings().getShardsList().stream()
                 .map(shard -> poolRow(Shards.group(pool.getSettings().getName(), shard.getNumber()))

@@ -1,5 +1,7 @@
 package tidewell.catalog;
 
+import tidewell.protocol.log.PoolSettings;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import tidewell.protocol.Shards;
@@ -32,6 +34,28 @@ public final class Handover {
         return tree.shards().stream()
                 .filter(shard -> shard.getStage() != Shard.Stage.OWNING)
                 .findFirst();
+    }
+
+    /** The shard whose units are between two logs. */
+    static Optional<Shard> begun(ShardTree tree) {
+        return takingOver(tree).filter(shard -> shard.getStage() != Shard.Stage.WAITING);
+    }
+
+    /** How long such a shard stays at its stage, once its parent has committed that. */
+    static long leastMillis(Shard begun) {
+        return switch (begun.getStage()) {
+            case DRAINING -> DRAINING_MILLIS;
+            case RELEASED -> Transfers.QUIET_AFTER_MILLIS;
+            default -> 0;
+        };
+    }
+
+    /** The newest shard whose parting epoch these settings of a log settle: it is the parent, or the shard owns its units. */
+    static Optional<Shard> settledIn(PoolSettings log) {
+        return Shards.knownTo(log)
+                .filter(shard -> shard.getStage() == Shard.Stage.OWNING
+                        || (Shards.isClosed(shard) && shard.getParent() == Shards.numberOf(log.getName())))
+                .max(Comparator.comparingInt(Shard::getNumber));
     }
 
     /**
@@ -84,12 +108,12 @@ public final class Handover {
                 }
             }
             case DRAINING -> {
-                if (waitedMillis >= DRAINING_MILLIS) {
+                if (waitedMillis >= leastMillis(shard)) {
                     next.setStage(Shard.Stage.RELEASED);
                 }
             }
             case RELEASED -> {
-                if (waitedMillis >= Transfers.QUIET_AFTER_MILLIS) {
+                if (waitedMillis >= leastMillis(shard)) {
                     // A parent that has had no target since its own split, or since a restore, still has epochs behind
                     // it.
                     next.setStage(Shard.Stage.CLOSED)

@@ -1,5 +1,6 @@
 package tidewell.catalog;
 
+import tidewell.protocol.log.PoolSettings;
 import java.util.List;
 import tidewell.catalog.wire.ReplicaReport;
 import tidewell.protocol.log.Taking;
@@ -21,6 +22,7 @@ import tidewell.protocol.log.Taking;
  * @param dated when its log took its latest changes of an owner, the keep, the sign or the address
  * @param logId see {@link tidewell.protocol.LogIds}; 0 while it has none
  * @param awaitsCatalog its log has no definition yet, or none with its id
+ * @param settings as its log has committed them
  */
 public record ReplicaView(
         String pool,
@@ -38,11 +40,14 @@ public record ReplicaView(
         boolean damagedAndAlone,
         List<Taking> dated,
         long logId,
-        boolean awaitsCatalog) {
+        boolean awaitsCatalog,
+        PoolSettings settings) {
 
     /** @param datedVersion the catalog needs no time of this version or an earlier one */
     ReplicaReport report(long datedVersion) {
-        return ReplicaReport.newBuilder()
+        var report = ReplicaReport.newBuilder();
+        Handover.settledIn(settings).ifPresent(report::setSettledShard);
+        return report
                 .setPool(pool)
                 .setCoordinator(coordinator)
                 .addAllMembers(members)

@@ -86,15 +86,31 @@ final class Splits {
                 .filter(leader -> leader.getEnrolmentVersion() >= tree.pool().getSplitVersion())
                 .filter(leader -> !leader.getLost())
                 .map(ReplicaReport::getEpoch);
-        handoverByPool
-                .computeIfAbsent(pool, _ -> new Handover())
-                .next(tree, epochs, census.nowMillis())
+        closedUnaided(draft.base().directory(), census, tree)
+                .or(() -> handoverByPool
+                        .computeIfAbsent(pool, _ -> new Handover())
+                        .next(tree, epochs, census.nowMillis()))
                 .ifPresent(shard -> {
                     redefine(draft, pool).getSettingsBuilder().setShards(shard.getNumber(), shard);
                     if (shard.getStage() == Shard.Stage.OWNING) {
                         draft.pool(tree.group(shard)).setLayoutVersion(draft.version());
                     }
                 });
+    }
+
+    /** See {@link UnaidedHandovers}. The report that shows the parent to have this version also shows its epoch. */
+    private static Optional<Shard> closedUnaided(Directory directory, Census census, ShardTree tree) {
+        return Handover.begun(tree)
+                .flatMap(listed -> directory
+                        .logsOf(tree.pool())
+                        .flatMap(census::latest)
+                        .filter(report -> !report.getLost() && !report.getDisputesDefinition())
+                        .map(ReplicaReport::getSettledShard)
+                        .filter(settled -> Shards.areSame(settled, listed))
+                        .map(settled ->
+                                settled.toBuilder().setStage(Shard.Stage.CLOSED).build())
+                        .filter(closed -> !closed.equals(listed))
+                        .findFirst());
     }
 
     private static PoolRow.Builder redefine(Draft draft, String name) {

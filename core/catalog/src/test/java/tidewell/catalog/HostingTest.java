@@ -24,7 +24,8 @@ class HostingTest implements Clock {
                 this,
                 (_, _) -> askedMillis.add(nowMillis),
                 cluster.node(0),
-                new PageFiles(new FileDisk(root), Runnable::run));
+                new PageFiles(new FileDisk(root), Runnable::run),
+ new UnaidedHandovers(0, this, (_, _) -> {}, cluster.node(0)));
 
         hosting.follow(cluster.directory());
         for (; nowMillis <= 50_000; nowMillis += 100) {

@@ -1,5 +1,6 @@
 package tidewell.catalog;
 
+import tidewell.protocol.log.PoolSettings;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,7 +111,8 @@ final class PoolLog implements StateMachine {
                 status.beyondRepair(),
                 List.of(),
                 0,
-                false);
+                false,
+ PoolSettings.getDefaultInstance());
     }
 
     @Override

@@ -1,5 +1,7 @@
 package tidewell.dispatch;
 
+import tidewell.protocol.log.Shard;
+import tidewell.protocol.Shards;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -112,7 +114,7 @@ final class Roster {
 
     /** The next step toward the wanted roster. Only the last step carries its version. */
     Optional<Enrolment> stepToward(Enrolment wanted, long nowMicros) {
-        if (!wanted.hasSettings() || wanted.getVersion() <= version) {
+        if (!wanted.hasSettings() || !goesOnTo(wanted)) {
             return Optional.empty();
         }
         var step = Enrolment.newBuilder()
@@ -126,7 +128,11 @@ final class Roster {
         for (Unit unit : gapTo(wanted).lacking) {
             if (step.getUnitsCount() == MAX_UNITS_PER_ENTRY) {
                 step.getTakingBuilder().setThroughSlot(unit.getSlot() - 1);
-                return Optional.of(step.setVersion(version).setAuthor(author).build());
+                // Within a version, only a lower one shows that more steps are to come.
+                boolean within = wanted.getVersion() == version;
+                return Optional.of(step.setVersion(within ? version - 1 : version)
+                        .setAuthor(within ? 0 : author)
+                        .build());
             }
             step.addUnits(unit);
         }
@@ -134,6 +140,34 @@ final class Roster {
                 .filter(change -> change.getVersion() > version)
                 .forEach(change -> step.addChanges(change.toBuilder().setTakenUs(nowMicros)));
         return Optional.of(step.build());
+    }
+
+    /**
+     * A shard's handover can go on without the catalog, and so within a version. No version takes it back, and none closes
+     * an heir again at another epoch.
+     */
+    private boolean goesOnTo(Enrolment wanted) {
+        if (wanted.getVersion() < version
+                || (wanted.getVersion() == version && !Shards.knownTo(settings).anyMatch(Roster::isTakingOver))) {
+            return false;
+        }
+        boolean further = wanted.getVersion() > version;
+        for (Shard logged : Shards.knownTo(settings).toList()) {
+            Shard next = Shards.entryOf(logged, wanted.getSettings()).orElse(logged);
+            boolean closedAgain = logged.getStage() == Shard.Stage.CLOSED
+                    && next.getStage() == Shard.Stage.CLOSED
+                    && logged.getParent() == Shards.numberOf(settings.getName())
+                    && logged.getAfterEpoch() != next.getAfterEpoch();
+            if (closedAgain || Shards.isFurther(logged, next)) {
+                return false;
+            }
+            further |= Shards.isFurther(next, logged);
+        }
+        return further;
+    }
+
+    private static boolean isTakingOver(Shard shard) {
+        return shard.getStage() != Shard.Stage.OWNING;
     }
 
     private PoolSettings withKeepChanges(PoolSettings wanted, long nowMicros) {

@@ -206,7 +206,8 @@ public final class HostedPools implements PoolHost, AutoCloseable {
                 seen.log().beyondRepair(),
                 seen.dated(),
                 seen.logId(),
-                seen.awaitsCatalog());
+                seen.awaitsCatalog(),
+ seen.pool().map(PoolStatus::settings).orElse(PoolSettings.getDefaultInstance()));
     }
 
     @Override

@@ -19,12 +19,13 @@ import tidewell.protocol.unit.Welcome;
  */
 record Routes(
         long version,
+        long layoutVersion,
         Welcome directions,
         Welcome unsureDirections,
         List<String> groupByBucket,
         Optional<String> unfinishedPool) {
     static final Routes UNKNOWN =
-            new Routes(-1, Welcome.getDefaultInstance(), Welcome.getDefaultInstance(), List.of(), Optional.empty());
+            new Routes(-1, -1, Welcome.getDefaultInstance(), Welcome.getDefaultInstance(), List.of(), Optional.empty());
 
     static Routes of(long version, Placement pool) {
         List<String> groups = pool.settings().getShardsCount() == 0
@@ -34,6 +35,7 @@ record Routes(
                         .toList();
         return new Routes(
                 version,
+                pool.layout().version(),
                 pool.directions(),
                 pool.layout().unsureWelcome(pool.settings().getLeap()).build(),
                 groups,

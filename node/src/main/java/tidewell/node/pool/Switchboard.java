@@ -1,5 +1,6 @@
 package tidewell.node.pool;
 
+import tidewell.catalog.Placement;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -175,11 +176,16 @@ public final class Switchboard implements Uplink {
 
     private Routes routes(String pool) {
         Directory newest = directory.get();
+        Optional<Placement> placed = newest.pool(pool);
         Routes known = routesByPool.get(pool);
-        if (known != null && known.version() == newest.version()) {
+        // A handover can end within a version.
+        if (known != null
+                && known.version() == newest.version()
+                && placed.isPresent()
+                && known.layoutVersion() == placed.get().layout().version()) {
             return known;
         }
-        Routes routes = newest.pool(pool)
+        Routes routes = placed
                 .map(placement -> Routes.of(newest.version(), placement))
                 .orElse(Routes.UNKNOWN);
         // Clients choose the names, so those of no pool are not kept.
