@@ -612,11 +612,11 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [L59: Nodes that started together took each other for another release](bugs/L59-greeted-as-an-old-release.md)
 - [L60: A backup without the catalog brought a moving unit back retired](bugs/L60-move-lost-without-the-catalog.md)
 - [L61: After a restore, deliveries whose commands were lost were in no statement](bugs/L61-deliveries-in-no-statement.md)
-- [L62: A takeover of many large logs outlasts the fence's wait (open)](bugs/L62-slow-takeover.md)
+- [L62: A takeover of many large logs outlasts the fence's wait (partly open)](bugs/L62-slow-takeover.md)
 - [L63: Units refused the commands of a slow commit](bugs/L63-no-clock-pair-before-the-echo.md)
 - [L64: A starved pool that refused targets also dropped its schedule](bugs/L64-starved-pool-drops-its-schedule.md)
 - [L65: The restore of one shard, run again, said that it had left the pool alone](bugs/L65-restore-of-one-shard-run-again.md)
-- [L66: Units that a split had released stayed unsteered while the catalog had no majority (open)](bugs/L66-split-without-the-catalog.md)
+- [L66: Units that a split had released stayed unsteered while the catalog had no majority](bugs/L66-split-without-the-catalog.md)
 
 ### Verdicts, alarms and live figures
 

@@ -1,16 +1,21 @@
-# L62: A takeover of many large logs outlasts the fence's wait (open)
+# L62: A takeover of many large logs outlasts the fence's wait (partly open)
 
 Found by: the drill `large-fleet` (K16).
 
 **Showed.** Warm nodes that took over a lost site needed 3 s for their largest logs. A failover should take a second or two.
 
-**Cause.** [Only a leader runs a planner](../decisions/leader-only.md). A successor makes its own, at [17 µs a unit](../decisions/full-size.md#a-takeover-is-cold-twice), and holds targets meanwhile.
+**Cause.** [Only a leader ran a planner](../decisions/leader-only.md). A successor made its own, at [17 µs a unit](../decisions/full-size.md#a-takeover-is-cold-twice), and held targets meanwhile.
 
-| way out | why not |
+**Fix.** On a node with over 50,000 units, each follower makes its planner in advance and keeps it up to date (`Standbys`). A takeover then replays nothing. We had refused that for its cost, and a reader rejected the reason.
+
+**Cost.** Such a node estimates every unit that it holds. When followers last did, on half of the reports, that took a fifth of all CPU, so expect more. By the same page's figures a follower needs about 6 KB a unit in place of 3.6. Neither was measured again, and the drill, which needs most of a machine, was not run.
+
+**What stays open.** A node gives these planners up when it sheds work, since they would cost it targets at all times, to save one at a failover. A node that has just started makes them at 10,000 units a second. Without one, a takeover is as slow as before.
+
+| other ways out | why not |
 | --- | --- |
 | Replay fewer reports | Tried before: two for each unit in place of three cost 2.7 points of `met`. The 7 µs that are not reports remain, so it only moves the limit. |
 | Accept the target with no plan | Not built. No battery would move sooner, and the operator would hear `accepted` for a target that is lost all the same. |
 | Plan from a part of the replay | Not built. Units whose commands are not yet replayed would count as idle, and be loaded twice. |
-| Every replica estimates | It is what was given up for a fifth of all CPU. |
 
-**The bound that holds.** The target is answered within 3 s, nothing is commanded before the planner is whole, and the next target is taken: `OnlyTheLeaderEstimatesTest.oneThatNeedsOverThreeSeconds...`. The test after it is expected to fail.
+**Test.** `OnlyTheLeaderEstimatesTest.aFollowerOnANodeWithManyUnits...`, and the two after it. With no planner in advance, the target is answered within 3 s, and the next is taken: `oneThatNeedsOverThreeSeconds...`. The test after that one is expected to fail.

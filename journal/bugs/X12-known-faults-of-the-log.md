@@ -45,7 +45,7 @@ Found by: a reader of the documents, the journal and the tests, and the testers 
 | row | what was tried |
 | --- | --- |
 | K14: "Too many open files" with a thousand pools | Not reproduced. Three nodes with 1,300 idle replicas each had about 112 files open. The drill itself needs ten cores, and was not run. |
-| K16: a takeover of many large logs can need 3 s | Open: [L62](L62-slow-takeover.md). |
+| K16: a takeover of many large logs can need 3 s | Fixed for nodes with processor to spare: [L62](L62-slow-takeover.md). |
 | K52: targets and setpoints refused away from faults | Not reproduced. Audit run 13012 had all 327 periods and 141 setpoints accepted, on four cores that it shared with another cluster. So had run 13010 its 16 and 7. |
 | [L21](L21-word-for-known-damage.md): a founder that starts empty takes a plain `vouch` | Not changed. That word is false by the command's own condition, and `status` does not advise it. |
 | [L20](L20-wrong-clock-at-a-start.md): an alarm of a node that has just started, and a restore's leap over HTTP with none given, go by the machine's clock | Not changed. An alarm cannot wait for the time, and `tidewell restore` always gives the leap. |
@@ -66,7 +66,7 @@ Three real nodes on four cores, with no units. Each pool had 998 awards and 998 
 | 26, with 47 shards each | 1.3 MB | 13 s | whole |
 | 1,300 | 39 MB | 31 s | It ended with "try again" while a build shared the cores. On a new cluster with the cores free it took 38 s. |
 
-With 1,300 pools on three cores beside twelve busy loops, two restores of two ended with 2, since the catalog lost its leader while the logs started. Run again without the loops, one restored 182 pools in two minutes with no failure, and was then stopped for time. Nothing was changed for that.
+With 1,300 pools on three cores beside twelve busy loops, two restores of two ended with 2, since the catalog lost its leader while the logs started. Run again without the loops, one restored 182 pools in two minutes with no failure, and was then stopped for time. That is [L70](L70-restore-gives-up-while-logs-start.md).
 
 One real node on three shared cores, with a table of 2,000,000 rows and 399 MiB. It was loaded in 32 to 40 s, and one more slot was refused.
 

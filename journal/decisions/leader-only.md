@@ -1,5 +1,7 @@
 # Only the leader estimates
 
+On a node with many units, followers [estimate again](../bugs/L62-slow-takeover.md) while it has processor to spare.
+
 ## The problem
 
 Every replica ran a planner, so that a successor would start with what was learned. [Skimming](skimming.md) had halved the followers' reports, and they still took about a fifth of all CPU

@@ -1,9 +1,9 @@
 package tidewell.protocol;
 
-import java.util.stream.Stream;
-import java.util.Optional;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
 

@@ -165,13 +165,15 @@ public final class Directory {
         var rows = new TreeMap<>(pools);
         var own = tree.pool().toBuilder();
         if (step.getStage() == Shard.Stage.OWNING) {
-            // Units keep the highest layout. The catalog's next is at least this high, and is amended too if it lacks the step.
+            // Units keep the highest layout. The catalog's next is at least this high, and is amended too if it lacks
+            // the step.
             own.setLayoutVersion(layout(pool).version() + 1);
         }
         rows.put(pool.getSettings().getName(), own.build());
         for (Shard shard : tree.shards()) {
             rows.computeIfPresent(
-                    tree.group(shard), (_, row) -> tree.describe(shard, row.toBuilder()).build());
+                    tree.group(shard),
+                    (_, row) -> tree.describe(shard, row.toBuilder()).build());
         }
         return new Directory(version, founders, nodes, rows);
     }

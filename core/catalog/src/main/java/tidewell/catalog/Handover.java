@@ -1,10 +1,10 @@
 package tidewell.catalog;
 
-import tidewell.protocol.log.PoolSettings;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import tidewell.protocol.Shards;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
 
 /**

@@ -1,8 +1,8 @@
 package tidewell.catalog;
 
-import tidewell.protocol.log.PoolSettings;
 import java.util.List;
 import tidewell.catalog.wire.ReplicaReport;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Taking;
 
 /**
@@ -47,8 +47,7 @@ public record ReplicaView(
     ReplicaReport report(long datedVersion) {
         var report = ReplicaReport.newBuilder();
         Handover.settledIn(settings).ifPresent(report::setSettledShard);
-        return report
-                .setPool(pool)
+        return report.setPool(pool)
                 .setCoordinator(coordinator)
                 .addAllMembers(members)
                 .addAllVoters(voters)

@@ -128,8 +128,8 @@ final class UnaidedHandovers {
         if (clock.nowMillis() < watch.overdueMillis) {
             return false;
         }
-        List<Shard> shown = Stream.concat(committed.stream(), owning(pool, watch, views))
-                .toList();
+        List<Shard> shown =
+                Stream.concat(committed.stream(), owning(pool, watch, views)).toList();
         shown.forEach(shard -> note(watch, shard));
         if (!shown.isEmpty()) {
             tell(row, watch);
@@ -173,7 +173,8 @@ final class UnaidedHandovers {
             return;
         }
         watch.tellMillis = clock.nowMillis() + TELL_EVERY_MILLIS;
-        var step = HandoverStep.newBuilder().setPool(row.getSettings().getName()).setShard(watch.reached);
+        var step =
+                HandoverStep.newBuilder().setPool(row.getSettings().getName()).setShard(watch.reached);
         directory
                 .logsOf(row)
                 .flatMap(log -> Directory.hosts(log).stream())

@@ -25,7 +25,7 @@ class HostingTest implements Clock {
                 (_, _) -> askedMillis.add(nowMillis),
                 cluster.node(0),
                 new PageFiles(new FileDisk(root), Runnable::run),
- new UnaidedHandovers(0, this, (_, _) -> {}, cluster.node(0)));
+                new UnaidedHandovers(0, this, (_, _) -> {}, cluster.node(0)));
 
         hosting.follow(cluster.directory());
         for (; nowMillis <= 50_000; nowMillis += 100) {

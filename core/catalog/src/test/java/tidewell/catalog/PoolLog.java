@@ -1,6 +1,5 @@
 package tidewell.catalog;
 
-import tidewell.protocol.log.PoolSettings;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +9,7 @@ import tidewell.protocol.Loop;
 import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.StateMachine;
 import tidewell.protocol.Wire;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.replication.Commons;
 import tidewell.replication.Disk;
 import tidewell.replication.Pulse;
@@ -112,7 +112,7 @@ final class PoolLog implements StateMachine {
                 List.of(),
                 0,
                 false,
- PoolSettings.getDefaultInstance());
+                PoolSettings.getDefaultInstance());
     }
 
     @Override

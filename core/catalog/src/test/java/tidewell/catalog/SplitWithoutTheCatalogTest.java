@@ -1,9 +1,7 @@
 package tidewell.catalog;
 
-import static org.assertj.core.api.Assertions.tuple;
-import tidewell.protocol.Shards;
-import tidewell.protocol.Layout;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -11,8 +9,10 @@ import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tidewell.protocol.log.Unit;
+import tidewell.protocol.Layout;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.Shard;
+import tidewell.protocol.log.Unit;
 
 /** The catalog loses its majority just after a parent has released its first shard's units. */
 class SplitWithoutTheCatalogTest {
@@ -41,12 +41,17 @@ class SplitWithoutTheCatalogTest {
 
     @Test
     void theShardGetsItsUnitsLinksUnderAHigherLayout() {
-        Layout listed = cluster.node(0).catalog().directory().pool("p0").orElseThrow().layout();
-        Layout inForce = cluster.node(0).catalog().inForce().pool("p0").orElseThrow().layout();
+        Layout listed =
+                cluster.node(0).catalog().directory().pool("p0").orElseThrow().layout();
+        Layout inForce =
+                cluster.node(0).catalog().inForce().pool("p0").orElseThrow().layout();
 
         assertThat(inForce.buckets()).extracting(Layout.Bucket::shard).containsExactly(0, Shards.NONE);
         assertThat(inForce.version()).isGreaterThan(listed.version());
-        assertThat(Objects.requireNonNull(cluster.node(0).hosted.get("p0~0")).layout().buckets()).isEqualTo(inForce.buckets());
+        assertThat(Objects.requireNonNull(cluster.node(0).hosted.get("p0~0"))
+                        .layout()
+                        .buckets())
+                .isEqualTo(inForce.buckets());
     }
 
     @Test

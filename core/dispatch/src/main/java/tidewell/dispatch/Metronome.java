@@ -19,6 +19,7 @@ public final class Metronome {
 
     private final Strain strain = new Strain();
     private final Triage triage = new Triage(strain);
+    private final Standbys standbys = new Standbys(strain);
     private final int ticksPerSecond;
     private int replicas;
 
@@ -61,6 +62,10 @@ public final class Metronome {
 
     public Triage triage() {
         return triage;
+    }
+
+    Standbys standbys() {
+        return standbys;
     }
 
     public Strain strain() {

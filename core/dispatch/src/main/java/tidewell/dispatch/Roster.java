@@ -1,7 +1,5 @@
 package tidewell.dispatch;
 
-import tidewell.protocol.log.Shard;
-import tidewell.protocol.Shards;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,9 +13,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Owners;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.KeepChange;
 import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Taking;
 import tidewell.protocol.log.Unit;
 

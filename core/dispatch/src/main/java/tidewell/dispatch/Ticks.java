@@ -51,6 +51,10 @@ final class Ticks {
         return metronome.triage();
     }
 
+    Standbys standbys() {
+        return metronome.standbys();
+    }
+
     Strain strain() {
         return metronome.strain();
     }

@@ -66,9 +66,19 @@ final class TrialPlanner implements Planner {
         return poolHasPlanner && (run == null || run.planner.lead(untilMillis));
     }
 
+    /** See {@link Understudy#standBy}. A trial has few units. */
+    boolean standBy(long untilMillis) {
+        followTrial(clock.nowMillis());
+        return pool.standBy(untilMillis);
+    }
+
     void follow(long nowMillis) {
-        poolHasPlanner = false;
         pool.follow(nowMillis);
+        followTrial(nowMillis);
+    }
+
+    private void followTrial(long nowMillis) {
+        poolHasPlanner = false;
         if (run != null) {
             run.planner.follow(nowMillis);
         }

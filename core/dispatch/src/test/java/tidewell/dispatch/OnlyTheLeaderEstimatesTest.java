@@ -93,6 +93,55 @@ class OnlyTheLeaderEstimatesTest {
         assertThat(offerToASuccessorThatNeedsOverThreeSeconds()).singleElement().isInstanceOf(Answer.Accepted.class);
     }
 
+    @Test
+    void aFollowerOnANodeWithManyUnitsIsReadyAndTakesThatTarget() {
+        addUnitsToTheFollowersNode();
+
+        List<Answer> answers = offerToASuccessorThatNeedsOverThreeSeconds();
+        bench.run(3_000);
+
+        assertThat(answers).singleElement().isInstanceOf(Answer.Accepted.class);
+        assertThat(follower.planner.timesMade).isOne();
+        assertThat(leader.planner.heard).endsWith(follower.planner.heard.toArray(Report[]::new));
+    }
+
+    @Test
+    void itGivesItsPlannerUpUnderStrainAndLosesNoReportByThat() {
+        Metronome metronome = addUnitsToTheFollowersNode();
+        report(5_000);
+        assertThat(follower.planner.timesMade).isOne();
+        assertThat(follower.replica.troubles(0, 1)).isEmpty();
+
+        for (int i = 0; i < 20; i++) {
+            metronome.strain().ticked(follower.nowMillis() - 30, follower.nowMillis(), 1);
+        }
+        report(1_000);
+        bench.elect(2);
+        bench.run(100);
+
+        assertThat(follower.planner.timesMade).isEqualTo(2);
+        assertThat(follower.planner.heard).hasSizeBetween(14, 17);
+    }
+
+    @Test
+    void aNodeBeginsOnePlannerAtATime() {
+        var standbys = new Metronome().standbys();
+        standbys.addUnits(40_000);
+        assertThat(standbys.admit(40_000, 0)).isFalse();
+
+        standbys.addUnits(80_000);
+        assertThat(standbys.admit(40_000, 0)).isTrue();
+        assertThat(standbys.admit(40_000, 3_999)).isFalse();
+        assertThat(standbys.admit(40_000, 4_000)).isTrue();
+    }
+
+    private Metronome addUnitsToTheFollowersNode() {
+        var metronome = new Metronome();
+        metronome.standbys().addUnits(10 * 40_000);
+        follower.replica.tickBy(metronome);
+        return metronome;
+    }
+
     /** Gives the answers of the first 3 s. */
     private List<Answer> offerToASuccessorThatNeedsOverThreeSeconds() {
         offerAndRun(0);

@@ -1,13 +1,13 @@
 package tidewell.dispatch;
 
-import tidewell.protocol.log.Shard;
-import tidewell.protocol.Shards;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.Enrolment;
+import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 
 class RosterTest {

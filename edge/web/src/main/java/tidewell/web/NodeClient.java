@@ -1,6 +1,5 @@
 package tidewell.web;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -16,6 +15,7 @@ import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidewell.input.InputException;
 import tidewell.web.identity.Credentials;

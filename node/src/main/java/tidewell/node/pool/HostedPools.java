@@ -207,7 +207,7 @@ public final class HostedPools implements PoolHost, AutoCloseable {
                 seen.dated(),
                 seen.logId(),
                 seen.awaitsCatalog(),
- seen.pool().map(PoolStatus::settings).orElse(PoolSettings.getDefaultInstance()));
+                seen.pool().map(PoolStatus::settings).orElse(PoolSettings.getDefaultInstance()));
     }
 
     @Override

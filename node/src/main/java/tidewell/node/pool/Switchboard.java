@@ -1,6 +1,5 @@
 package tidewell.node.pool;
 
-import tidewell.catalog.Placement;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Directory;
+import tidewell.catalog.Placement;
 import tidewell.node.mqtt.ClientLink;
 import tidewell.node.mqtt.Uplink;
 import tidewell.node.peer.Calls;
@@ -185,9 +185,8 @@ public final class Switchboard implements Uplink {
                 && known.layoutVersion() == placed.get().layout().version()) {
             return known;
         }
-        Routes routes = placed
-                .map(placement -> Routes.of(newest.version(), placement))
-                .orElse(Routes.UNKNOWN);
+        Routes routes =
+                placed.map(placement -> Routes.of(newest.version(), placement)).orElse(Routes.UNKNOWN);
         // Clients choose the names, so those of no pool are not kept.
         if (!routes.equals(Routes.UNKNOWN)) {
             routesByPool.put(pool, routes);

@@ -26,7 +26,7 @@ import tidewell.protocol.log.UnreadUnit;
 
 /**
  * Stands in a planner's place. On a follower it only keeps what it is told, and answers no question. When its replica comes
- * to lead, it makes a planner of that and of the {@link Checkpoint}. See journal/decisions/leader-only.md.
+ * to lead or stands by, it makes a planner of that and of the {@link Checkpoint}. See journal/decisions/leader-only.md.
  */
 public final class Understudy implements Planner {
     /** Far more than a pool has makers. Without TLS a client may give any name. */
@@ -34,6 +34,9 @@ public final class Understudy implements Planner {
 
     /** Longer than any unit's period. */
     private static final int LINGERS_MILLIS = 12_000;
+
+    /** A planner learns of silence, and of the targets that were reached, only when it is asked. */
+    private static final int SURVEY_EVERY_MILLIS = 1_000;
 
     private final Supplier<Planner> planners;
     private final Checkpoint checkpoint;
@@ -46,7 +49,8 @@ public final class Understudy implements Planner {
 
     private Map<Integer, UnreadUnit> unread = Map.of();
     private boolean leading;
-    private long ledMillis;
+    private long lingersUntilMillis = Long.MIN_VALUE;
+    private long surveyMillis = Long.MIN_VALUE;
     private @Nullable Replay replay;
 
     /** It has been told everything. */
@@ -61,8 +65,30 @@ public final class Understudy implements Planner {
     /** Works toward a planner until about that time, and says whether there is one. Only then may it be asked anything. */
     public boolean lead(long untilMillis) {
         leading = true;
+        if (!make(untilMillis)) {
+            return false;
+        }
+        reports.clear();
+        return true;
+    }
+
+    /** The same on a follower, in place of {@link #follow}. It goes on keeping all, so that it can give the planner up at once. */
+    public boolean standBy(long untilMillis) {
+        stepDown(clock.nowMillis());
+        if (!make(untilMillis)) {
+            return false;
+        }
+        long nowMillis = clock.nowMillis();
+        forgetOld(nowMillis);
+        if (nowMillis >= surveyMillis) {
+            surveyMillis = nowMillis + SURVEY_EVERY_MILLIS;
+            var _ = planner().figures(nowMillis);
+        }
+        return true;
+    }
+
+    private boolean make(long untilMillis) {
         if (planner != null) {
-            reports.clear();
             return true;
         }
         if (replay == null) {
@@ -78,16 +104,23 @@ public final class Understudy implements Planner {
         for (var cloud : heardMillisByCloud.entrySet()) {
             planner.cloudHeard(cloud.getKey(), cloud.getValue()[0]);
         }
-        reports.clear();
         return true;
     }
 
     /** At each tick while another leads, or none. A former leader keeps its planner until it has enough reports for another. */
     public void follow(long nowMillis) {
-        ledMillis = leading ? nowMillis : ledMillis;
-        leading = false;
+        stepDown(nowMillis);
         replay = null;
-        planner = nowMillis - ledMillis < LINGERS_MILLIS ? planner : null;
+        planner = nowMillis < lingersUntilMillis ? planner : null;
+        forgetOld(nowMillis);
+    }
+
+    private void stepDown(long nowMillis) {
+        lingersUntilMillis = leading ? nowMillis + LINGERS_MILLIS : lingersUntilMillis;
+        leading = false;
+    }
+
+    private void forgetOld(long nowMillis) {
         script.tick(nowMillis);
         reports.dropOld(nowMillis);
     }

@@ -1,12 +1,12 @@
 package tidewell.desk.fleet;
 
-import java.util.stream.IntStream;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -111,7 +111,9 @@ final class Upload {
                 + (oddRatings ? "&odd_ratings=true" : "");
         try (var client = node.client()) {
             if (route.equals(PoolsCommand.ROUTE) && !dryRun) {
-                long rows = IntStream.range(0, table.length).filter(at -> table[at] == '\n').count();
+                long rows = IntStream.range(0, table.length)
+                        .filter(at -> table[at] == '\n')
+                        .count();
                 client.waitForLogs(rows, spec.commandLine().getErr()::println);
             }
             client.change(path, Response.CSV, table, Changes.class)
