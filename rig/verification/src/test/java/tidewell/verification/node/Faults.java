@@ -157,6 +157,8 @@ final class Faults {
         town.did("nodes lost for good", "node " + node + " is lost for good");
         lost = node;
         lostMicros = timeline.nowMicros();
+        // The series is also checked before the node has been replaced.
+        town.troubles.add(new Spell(lostMicros, lostMicros));
         nodes.scrap(node);
         return true;
     }

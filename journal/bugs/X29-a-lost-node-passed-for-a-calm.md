@@ -1,0 +1,11 @@
+# X29: The loss of a node passed for a calm until it was replaced
+
+Found by: seed 1000600090 of the overloaded nodes.
+
+**Showed.** "A target stood in a calm", and the series had `unknown` for the second before its coordinator was lost for good. The manual says that it has.
+
+**Cause.** The checker's. It noted that fault only when the node had been replaced, and the series was read before that.
+
+**Fix.** The moment of the loss is noted at once. The end of a run is judged as it was.
+
+**Test.** That seed, on the code that it was found on.
