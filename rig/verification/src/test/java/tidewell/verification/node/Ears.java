@@ -17,6 +17,10 @@ import tools.jackson.databind.JsonNode;
 /** Follows every node's streams of verdicts and alarms, as the operators are told to. */
 final class Ears {
     private static final long RECONNECT_MILLIS = 250;
+
+    /** Added to the repeat of a copy that has no size. It is still a verdict if its notice is one. */
+    private static final int SIZELESS = 1 << 30;
+
     /** A node that has just started or woken needs this long to miss the others. */
     private static final long SETTLED_MILLIS = 3_500;
 
@@ -143,7 +147,7 @@ final class Ears {
                 event.path("epoch").asLong(),
                 event.hasNonNull("seq") ? event.path("seq").asLong() : null,
                 event.path("kind").asString(),
-                event.path("repeat").asInt(),
+                event.path("repeat").asInt() % SIZELESS,
                 event.path("kw").asDouble(0),
                 event.path("cause").asString(),
                 event.path("awaiting_meters").asBoolean(),
