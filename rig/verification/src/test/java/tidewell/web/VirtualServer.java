@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import tidewell.verification.machine.Replaces;
 
 /** What a {@link WebServer} does with a connection, without the socket. It is here since that is private to this package. */
 public final class VirtualServer {
@@ -25,17 +24,15 @@ public final class VirtualServer {
 
     private final Router router;
     private final Places places = new Places(1_000, Duration.ofSeconds(1), false);
-    private final MemoryBudget memory = new MemoryBudget(ROOM_BYTES, new ClientHeap(Long.MAX_VALUE));
+    private final MemoryBudget memory = new MemoryBudget(ROOM_BYTES, ClientHeap.OF_THE_PROCESS);
     private final ReadingRoom largeAnswers = new ReadingRoom(ROOM_BYTES, Duration.ofSeconds(10));
 
     public VirtualServer(Router router) {
         this.router = router;
     }
 
-    /** The product counts for a whole JVM, which here has the nodes of many runs. One that is killed gives nothing back. */
-    @Replaces(ClientHeap.class)
-    public static boolean hasRoom(ClientHeap heap, ClientHeap.Kind kind, long bytes) {
-        return true;
+    public static ClientHeap emptyHeap() {
+        return new ClientHeap(Runtime.getRuntime().maxMemory());
     }
 
     /** Blocks until the one request of a new connection is answered. */

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import tidewell.verification.machine.Rewiring;
+import tidewell.verification.machine.VirtualHeap;
 import tidewell.verification.machine.VirtualJdk;
 import tidewell.verification.world.Run;
-import tidewell.web.VirtualServer;
 
 /** Runs seeds of the {@link NodeWorld}, on a copy of the product's classes whose calls of the JDK are in virtual time. */
 public final class NodeSeeds implements LongFunction<Run> {
@@ -19,7 +19,7 @@ public final class NodeSeeds implements LongFunction<Run> {
 
     /** A class that is in {@code changedClasses} takes the place of the product's. */
     public NodeSeeds(Optional<Path> changedClasses) {
-        var loader = new Rewiring(List.of(VirtualJdk.class, VirtualServer.class, CommandChecker.class), changedClasses);
+        var loader = new Rewiring(List.of(VirtualJdk.class, VirtualHeap.class, CommandChecker.class), changedClasses);
         try {
             world = loader.loadClass(NodeWorld.class.getName()).getMethod("run", long.class, boolean.class);
         } catch (ReflectiveOperationException e) {
