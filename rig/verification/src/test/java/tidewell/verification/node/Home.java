@@ -35,7 +35,7 @@ final class Home {
 
     /** The desk has put it in service. It may be all that its pool has. */
     private boolean placed;
-    /** It has given no power since then, or since a later fault or restore. */
+    /** It has given no power since then, or since a later restore. */
     private boolean joins;
 
     private final Timeline timeline;

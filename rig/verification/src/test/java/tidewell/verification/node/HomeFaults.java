@@ -100,7 +100,6 @@ final class HomeFaults {
         long millis = timeline.chance(0.15) ? timeline.spread(30_000, 200_000) : timeline.spread(100, 30_000);
         struck.forEach(
                 home -> home.troubles.add(new Spell(timeline.nowMicros(), timeline.nowMicros() + millis * 1_000)));
-        struck.forEach(Home::dropOut);
         return millis;
     }
 
