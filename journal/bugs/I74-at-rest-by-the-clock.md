@@ -14,6 +14,15 @@ Found by: a tester of clients' histories.
 
 **Tests.** `ControlRoomTest.aStoppedPoolWhoseUnitsGoOnKeepsItsAlarm`, `WatchedAtRestTest`.
 
-**Left.** A tester of the fix restarted the only node while one unit metered 2 kW, four bands. Five of six pools then had no alarm. With 12 kW, the alarms stated 1.5 to 9.7 kW. A pool that never had a target gave 12 kW with no alarm.
+## After a restart
 
-`UnrestTest.soDoesANewOneAsAfterARestart` shows the first, and is expected to fail: a new planner's alarm lapses again and again, while the planner that loaded the unit keeps it. It takes noisy readings. The test's first form had exact ones, and passed. The cause is not traced, and no fix was tried.
+A tester of the fix restarted the only node while one unit metered 2 kW, four bands. Five of six pools then had no alarm. With 12 kW, the alarms stated 1.5 to 9.7 kW. A pool that never had a target gave 12 kW with no alarm.
+
+**Cause.** The planner that had loaded the unit took its readings for wrong, and so counted them as stray power. A new one believes its first reading, and goes on steering the unit.
+Its forecast then has that power die away after each report, and stray power left out the steered units. A pool with no epoch was simply not judged.
+
+**Fix.** Readings of steered units that no order explains are summed once they have lasted, and a pool at rest is judged with them. So is one with no epoch, whose notices have epoch 0.
+
+**Wrong guess.** All such readings could count. But a draw that is not yet known for one then raised an alarm in a sound real pool, so what may be a draw is left out here too.
+
+**Tests.** `UnrestTest`, `ControlRoomTest.soHasOneThatNeverHadATargetUntilTheyStop`.

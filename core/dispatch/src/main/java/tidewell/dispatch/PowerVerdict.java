@@ -111,11 +111,8 @@ final class PowerVerdict {
         }
     }
 
-    /** A pool that has never had an epoch has no notice to give. */
     private void judgeRest(long nowMillis, long leadMillis) {
-        Optional<Outlook> unrest = state.last().getEpoch() == 0
-                ? Optional.empty()
-                : parts.planner().unrest(nowMillis);
+        Optional<Outlook> unrest = parts.planner().unrest(nowMillis);
         dark = false;
         onTrack = unrest.isEmpty();
         unrest.ifPresentOrElse(outlook -> alarm(outlook, nowMillis, leadMillis), this::endWarnings);

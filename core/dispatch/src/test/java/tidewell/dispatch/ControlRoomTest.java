@@ -122,6 +122,18 @@ class ControlRoomTest {
     }
 
     @Test
+    void soHasOneThatNeverHadATargetUntilTheyStop() {
+        bench.nodes.forEach(node -> node.planner.lapse = new Outlook.Unconfirmed(-60_000, "the units go on"));
+        bench.run(10_000);
+        assertThat(bench.node(1).status().alarm()).isPresent();
+        assertThat(bench.node(1).notices).extracting(Notice::getWatts).containsOnly(-60_000L).hasSizeGreaterThan(1);
+
+        bench.nodes.forEach(node -> node.planner.lapse = null);
+        bench.run(10_000);
+        assertThat(bench.node(1).status().alarm()).isEmpty();
+    }
+
+    @Test
     void noManualTargetIsTakenWhileAllUnitsAreUnderTest() {
         long nowSecond = bench.node(0).wallSeconds();
         var tested = Bench.POOL.toBuilder();

@@ -5,13 +5,15 @@ package tidewell.planner;
  * aside, and by loads whose end nothing has shown. Both are positive.
  *
  * @param drawWatts what idle units are known to draw. It is positive too, and the forecast has it
+ * @param ownWatts what steered units are read to give whatever they are told, with its sign. The forecast has that die away
+ *     after each report
  */
-public record Stray(long upWatts, long downWatts, long drawWatts) {
-    public static final Stray NONE = new Stray(0, 0, 0);
+public record Stray(long upWatts, long downWatts, long drawWatts, long ownWatts) {
+    public static final Stray NONE = new Stray(0, 0, 0, 0);
 
     static final String CAUSE = "units with missing or unexplained readings may give power that was not asked for";
 
     public Stray plus(Stray other) {
-        return new Stray(upWatts + other.upWatts, downWatts + other.downWatts, drawWatts + other.drawWatts);
+        return new Stray(upWatts + other.upWatts, downWatts + other.downWatts, drawWatts + other.drawWatts, ownWatts + other.ownWatts);
     }
 }

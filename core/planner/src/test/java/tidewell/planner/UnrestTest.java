@@ -14,7 +14,6 @@ import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 /** One unit of a pool at rest goes on at its last setpoint, which is about four bands. */
 class UnrestTest {
@@ -83,10 +82,20 @@ class UnrestTest {
     }
 
     @Test
-    @ExpectedToFail("I74")
     void soDoesANewOneAsAfterARestart() {
         var _ = alarmsWhileHearing(80_000, 99_500);
 
         assertThat(alarmsWhileHearing(100_000, 120_000)).containsOnly(true);
+    }
+
+    @Test
+    void whichStatesWhatTheUnitMetersHoweverOldItsReport() {
+        var _ = alarmsWhileHearing(80_000, 99_500);
+
+        for (int millis = 100_000; millis < 110_000; millis += 500) {
+            var _ = alarmsWhileHearing(millis, millis);
+            var alarm = (Outlook.Unconfirmed) planner.unrest(millis + 400).orElseThrow();
+            assertThat((double) -alarm.doubtfulWatts()).isBetween(0.7 * STUCK_WATTS, 1.3 * STUCK_WATTS);
+        }
     }
 }

@@ -29,6 +29,7 @@ public final class Aggregates {
                 .setStrayUpW(aggregate.stray().upWatts())
                 .setStrayDownW(aggregate.stray().downWatts())
                 .setDrawW(aggregate.stray().drawWatts())
+                .setOwnW(aggregate.stray().ownWatts())
                 .setWantedFenceMs(aggregate.wantedFenceMillis());
         sums.setProofFromMs(proof.startMillis()).setProofReadMs(proof.readMillis());
         for (float value : proof.toFloats()) {
@@ -78,7 +79,7 @@ public final class Aggregates {
     }
 
     static Stray strayIn(Sums sums) {
-        return new Stray(sums.getStrayUpW(), sums.getStrayDownW(), sums.getDrawW());
+        return new Stray(sums.getStrayUpW(), sums.getStrayDownW(), sums.getDrawW(), sums.getOwnW());
     }
 
     private static Aggregate.Side read(Sums.Side side) {

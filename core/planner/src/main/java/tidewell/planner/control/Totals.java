@@ -1,5 +1,7 @@
 package tidewell.planner.control;
 
+import tidewell.planner.estimate.Unasked;
+
 /**
  * The sums over the rows of a {@link UnitTable}, kept up as they change: a row is taken out before anything in it changes, and
  * put in again after. So a survey reads no row that has stayed as it was. See journal/decisions/running-survey.md.
@@ -51,13 +53,16 @@ final class Totals {
     /** The power that comes as units end their rest before a change of sign. */
     static final int RESTING = 20;
 
+    /** The readings of steered units that no order explains, and that have lasted. What may be a draw is left out. */
+    static final int OWN = 21;
+
     final Tier[] tiers = new Tier[Tier.Kind.values().length * Tier.CLASSES];
     final CountedSum counted = new CountedSum();
     final Paths paths;
 
     private final UnitTable table;
     private final Leeway leeway;
-    private final Tally sums = new Tally(RESTING + 1);
+    private final Tally sums = new Tally(OWN + 1);
 
     Totals(UnitTable table) {
         this.table = table;
@@ -112,6 +117,10 @@ final class Totals {
                 || (table.is(slot, UnitTable.SET_ASIDE) && Float.isNaN(table.value(slot, UnitTable.READ_WATTS)))) {
             sums.add(UP_STRAY, sign, table.value(slot, UnitTable.UP_STRAY_WATTS));
             sums.add(DOWN_STRAY, sign, table.value(slot, UnitTable.DOWN_STRAY_WATTS));
+        } else {
+            double downWatts = table.value(slot, UnitTable.DOWN_STRAY_WATTS);
+            boolean draws = Unasked.passesForADraw(downWatts, table.value(slot, UnitTable.NAMEPLATE_WATTS));
+            sums.add(OWN, sign, table.value(slot, UnitTable.UP_STRAY_WATTS) - (draws ? 0 : downWatts));
         }
         if (table.is(slot, UnitTable.STEERED)) {
             sums.add(UP, sign, table.value(slot, UnitTable.UP_WATTS));

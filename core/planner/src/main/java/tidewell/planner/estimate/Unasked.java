@@ -124,15 +124,30 @@ public final class Unasked {
         mayKeep(0);
     }
 
+    /** It has gone unseen up to this reading. No hold's end bounds one that no order explains, so that may be as old. */
+    void mayHaveGiven(double reading, double atSeconds) {
+        if (!isWithinOrders(reading, atSeconds)) {
+            allow(reading);
+        }
+    }
+
+    private boolean isWithinOrders(double reading, double atSeconds) {
+        double nearWatts = NOISE_DEVIATIONS * unit.response.noiseWatts() + unit.register.stepWatts();
+        return Math.abs(reading) <= Response.MOST_GAIN * askedWatts(reading > 0 ? 1 : -1, atSeconds) + nearWatts;
+    }
+
+    /** The furthest order that a reading of this time can show. */
+    private double askedWatts(int sign, double atSeconds) {
+        return unit.commands.furthestWatts(
+                sign, atSeconds - unit.register.spanSeconds() - unit.response.deadSeconds() - Delivery.MEMORY_SECONDS);
+    }
+
     /** Takes a reading that is believed, and says whether it shows a unit with no load that has come to a stand. */
     boolean believed(int reading, double atSeconds) {
-        double sinceSeconds =
-                atSeconds - unit.register.spanSeconds() - unit.response.deadSeconds() - Delivery.MEMORY_SECONDS;
         int sign = reading > 0 ? 1 : -1;
-        double askedWatts = unit.commands.furthestWatts(sign, sinceSeconds);
-        boolean unloaded = askedWatts == 0 && unit.commands.furthestWatts(-sign, sinceSeconds) == 0;
+        boolean unloaded = askedWatts(1, atSeconds) == 0 && askedWatts(-1, atSeconds) == 0;
         double nearWatts = NOISE_DEVIATIONS * unit.response.noiseWatts();
-        if (!unloaded && sign * reading <= Response.MOST_GAIN * askedWatts + nearWatts + unit.register.stepWatts()) {
+        if (!unloaded && isWithinOrders(reading, atSeconds)) {
             explained();
             return false;
         }
@@ -178,7 +193,11 @@ public final class Unasked {
     /** Less may be noise. More may be a fault of the meter, or a load that the unit does not give up. */
     boolean mayBeADraw(int reading) {
         return Math.abs(reading) > DRAW_DEVIATIONS * unit.response.noiseWatts()
-                && Math.abs(reading) < WILD_SHARE * unit.nameplateWatts;
+                && passesForADraw(reading, unit.nameplateWatts);
+    }
+
+    public static boolean passesForADraw(double watts, double nameplateWatts) {
+        return Math.abs(watts) < WILD_SHARE * nameplateWatts;
     }
 
     /** A coarse meter shows a small draw as 0. Such units may draw as the others do, up to as much again in all. */
