@@ -12,7 +12,9 @@ With a standby draw that begins at once in a real pool of 200 units, 48 runs had
 **Cost.** Each `met` waits for the pool's latest meter. Its median time went from 2.1 to 2.6 s with 500 ideal units, and from 6.1 to 10.6 s with 500 real ones. There none now comes by the deadline, where a quarter did. As many come in the end. A real pool at rest now gets a marked notice for each target too.
 
 **Left.** A silent unit sends the same, nothing, whether or not it begins to give power of its own. Only its nameplate bounds it, and then no large pool would ever have a `met`.
-Nor is a unit waited for while it was itself asked to report seldom. That is a trade for speed, and has no test. With the wait, of the targets of 3,000 ideal units, 30% had their `met` in time, and not 97%.
+
+**Paced units.** At first a unit was not waited for while it was itself asked to report seldom, as idle ones are in a pool of 2,500 or more. It now is (`PacedUnitsTest`).
+That costs time: of the targets of 3,000 ideal units, 30% have their `met` by the deadline, and not 97%. The others get a marked notice first.
 
 **Tests.** `UnaskedPowerTest.noTargetIsMetBeforeLateMetersCouldShowPowerOfAUnitsOwn`. `norWhileTheUnitsThatBeginToGiveItAreSilent` is expected to fail.
 

@@ -25,11 +25,14 @@ Found by: a review of the documents, the journal and the audit's runs of 0.6.0, 
 
 **A test helper had lost its effect.** The lab's `Agents` took counters out of reports only in a form that planners no longer get. So its five kinds of agent were all the same. It works again, and its tests pass.
 
-**Seeds that are left.** Seven of the market's seeds 50000 to 52999 failed. N81 to N83 mend three. In 50715 and 52076 a sound target's last word was `unproved`, which the check does not accept. That is open.
+**Seeds that are left.** Seven of the market's seeds 50000 to 52999 failed. N81 to N83 mend three. In 50715 and 52076 a sound target's last word was `unproved`, which the check does not accept. A `restored` [now follows](N86-met-though-it-was-held-up.md).
 In 51047 the check took a schedule's ripple for a target of 376 W that came back, and in 50732 an overshoot of 4.4 kW during a split.
 
 Nine of the seeds 60000 to 62999 failed after those fixes. Four ended in `unproved`. In 62176, and by its words in 62092, the check took a late verdict for a repeat. In 61100 a `short` had the size of a ramp's step.
-In 62329 one stated -43 kW for -15 after ten units had tripped, which is K23 and is open. In 61333 a miss was only `unproved`, which was not traced.
+In 62329 one stated -43 kW for -15 after ten units had tripped, which is [N101](N101-a-short-three-times-too-large.md). The check now holds a size on a ramp against what is left of it, and 61100 passes.
+
+In 61333 a miss was only `unproved`. Eleven of twelve units tripped 78 ms before a target of 808 W was due, whose band was 793 W. So it was missed by 15 W, and had a marked notice in time.
+Had they tripped just after it was due, it would have been reached. That is no plain miss, for which alone an alarm is promised. The check asks for more, and is unchanged.
 
 **Seen, and not traced.** In the node world an alarm ended and stood again (1000515411), one had two ids (1000505132), and a late `short` had false bounds (500003).
 On starved nodes the audit saw live delivery 4.5 s behind with good quality, and a coordinator's own timer give a second id to an alarm that its followers already showed.

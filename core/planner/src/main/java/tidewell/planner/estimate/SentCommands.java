@@ -427,6 +427,16 @@ public final class SentCommands {
         return furthest;
     }
 
+    /** When the first unconfirmed command against this power would start, or infinity. */
+    double opposedSeconds(double watts) {
+        for (int i = confirmed; i < count; i++) {
+            if (get(i, WATTS) * watts < 0) {
+                return get(i, START);
+            }
+        }
+        return Double.POSITIVE_INFINITY;
+    }
+
     /** When every setpoint other than zero has run out, whichever commands were applied and however late. */
     public double allEndedSeconds(double fenceSeconds) {
         double latest = Double.NEGATIVE_INFINITY;

@@ -86,7 +86,7 @@ public final class Tails {
     /** The same, when only a command has changed it. */
     public void commanded(TrackedUnit unit) {
         if (unit.isUnchanged()) {
-            rows[unit.slot * COLUMNS + ENDED_SECONDS] = unit.commands.allEndedSeconds(0);
+            rows[unit.slot * COLUMNS + ENDED_SECONDS] = endedSeconds(unit);
         } else {
             write(unit);
         }
@@ -114,17 +114,20 @@ public final class Tails {
                 : 0;
         rows[at + REPORT_SECONDS] = unit.link.reportSeconds();
         rows[at + COUNTED_WATTS] = unit.presumedTripped ? 0 : unit.countedWatts();
-        rows[at + ENDED_SECONDS] = unit.commands.allEndedSeconds(0);
+        rows[at + ENDED_SECONDS] = endedSeconds(unit);
         rows[at + ENOUGH_UNTIL] = isBounded(unit) && unit.statedDoubt == null
                 ? unit.link.answersUntilSeconds()
                 : Double.NEGATIVE_INFINITY;
     }
 
-    /** No wait is made for the time that a unit was asked to save between its reports. No large pool would be met in time. */
+    /** Orders the other way do not keep a silent unit where it last reported, however long they are renewed. */
+    private static double endedSeconds(TrackedUnit unit) {
+        double turnedSeconds = Math.max(unit.link.answersUntilSeconds(), unit.commands.opposedSeconds(unit.countedWatts()));
+        return Math.min(unit.commands.allEndedSeconds(0), turnedSeconds);
+    }
+
     private static double awaitedSeconds(TrackedUnit unit) {
-        return unit.isRetired()
-                ? Double.POSITIVE_INFINITY
-                : unit.delivery.seconds() + (unit.link.isSlowedDown() ? unit.link.periodSeconds() : 0);
+        return unit.isRetired() ? Double.POSITIVE_INFINITY : unit.delivery.seconds();
     }
 
     private static double furthestWatts(TrackedUnit unit, int sign, double sinceSeconds) {
