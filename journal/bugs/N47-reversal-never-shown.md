@@ -1,4 +1,4 @@
-# N47: A reversal that no unit had shown counted as instant (partly open)
+# N47: A reversal that no unit had shown counted as instant
 
 Found by: a tester of the verdicts of 0.6.0.
 
@@ -14,9 +14,9 @@ That holds for 40 s after it has stopped too, which a tester of this fix found m
 **Cost.** A sound pool whose batteries work for their owners can be `untested`, and not covered, until targets have taken them both ways. Targets of zero do not settle that. A restart of all nodes forgets it.
 With 300 real units under the lab's calm signal it took under 15 s. Under a steady target of a fifth of what was sold, 0.9 of that stayed offered the other way.
 
-**Left.** A unit that has never given a tenth of its nameplate, and 1.2 kW, counts as rested as soon as it stops. Otherwise its trial loads would keep a sound pool at rest from being covered within half a minute.
-So up to 136 kW were still offered, of which none came. `howeverLightTheirLoadsWere` is expected to fail.
+**Light loads.** At first a unit that had never given a tenth of its nameplate counted as rested as soon as it stopped. So up to 136 kW were still offered, of which none came. Now any load counts.
+That includes the trial loads of a pool at rest. Three of four sound pools of 100 idle units were covered after 20 to 80 s of targets of zero, and now none is within 90 s. The one that has a test is by 180 s.
 
-**Tests.** `OfferedPowerTest.aReversalThatNoUnitHasShownIsNotOfferedInTime`, `norJustAfterTheyHaveStopped` and `oneThatTheirLikeHaveShownIs`.
+**Tests.** `OfferedPowerTest.aReversalThatNoUnitHasShownIsNotOfferedInTime`, `norJustAfterTheyHaveStopped`, `howeverLightTheirLoadsWere` and `oneThatTheirLikeHaveShownIs`.
 
 **Targets of zero.** That promise was not put back. One unit of a kind could vouch for it, but its trial must outweigh its house, and fits half the band of zero only from about 1 MW sold. That was not built. `status` now advises targets of both signs.

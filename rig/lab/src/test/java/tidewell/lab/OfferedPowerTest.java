@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Figures;
-import tidewell.testkit.ExpectedToFail;
 
 /** Power is offered only as far as charge and evidence bear it out. */
 class OfferedPowerTest {
@@ -64,7 +63,6 @@ class OfferedPowerTest {
     }
 
     @Test
-    @ExpectedToFail("N47")
     void howeverLightTheirLoadsWere() {
         assertLittleIsOfferedInTheRestAfter(0.6);
     }
