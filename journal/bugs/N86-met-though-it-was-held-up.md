@@ -1,4 +1,4 @@
-# N86: A target that was held up on its way was falsely `met` (partly open)
+# N86: A target that was held up on its way was falsely `met`
 
 Found by: the node world, seed 520207.
 
@@ -6,10 +6,15 @@ Found by: the node world, seed 520207.
 
 **Cause.** The operator's beat showed that it might be so much older. That brought its last call forward, but not the end of its proof.
 
-**Fix.** Where that doubt is over a period or half the deadline, as after skipped `seq`s or an outage, the proof must end as much sooner. Otherwise the target gets a marked notice, and then `unproved`.
+**Fix.** The proof must end sooner by all of that doubt. Otherwise the target gets a marked notice, and then `unproved`.
+If it still stands then, and readings have the pool on it, `restored` follows. Without that the market's check found a sound pool whose last word was a doubt, which late meters could cause before too.
+The check's excuse for such targets is gone.
 
-**Cost.** If an operator sends nothing for a while and the coordinator changes, its next target is `unproved`.
+**A first fix fell short.** It counted only a doubt of over a period, to spare targets that are sent by hand. But a target that is sent 1.9 s off the beat and one that was held up for 1.9 s look the same.
 
-**Left.** A smaller doubt is not counted, since any target that is sent by hand has one, and would often lose its `met`. Seed 520207 itself still fails with this fix. `evenForLessThanAPeriod` is expected to fail.
+**Cost.** A target that comes off the pool's beat has up to half of its deadline less for its proof. So an operator who keeps no beat gets `unproved` for many that were reached. That is no alarm.
+So does the next target of one that sends nothing for a while as the coordinator changes.
 
-**Test.** `MetOnlyInTimeTest.notIfItWasHeldUpOnItsWayToTheFirstNode`.
+**Not seen.** A hold-up that leaves a target on the beat, or of a pool's very first one. Only an honest `age_ms` shows that.
+
+**Tests.** `MetOnlyInTimeTest.notIfItWasHeldUpOnItsWayToTheFirstNode` and `evenForLessThanAPeriod`. Seed 520207 had taken another course before the second fix, and passes with or without it.

@@ -1,4 +1,4 @@
-# X26: A warning can state less than the setpoints left out (open)
+# X26: A warning can state less than the setpoints left out
 
 Found by: a reader of the changed `UnallocatedTargetTest`.
 
@@ -6,4 +6,6 @@ Found by: a reader of the changed `UnallocatedTargetTest`.
 
 **Cause.** The notice of a gap now waits until its target is on track. One that never is gets the estimate's warning, which does not look at the gap.
 
-**Test.** `UnallocatedTargetTest.aSmallerDoubtOfItsOwnHidesNoPartOfIt`, marked.
+**Fix.** A first `unconfirmed` states the gap if that is more than its own doubt.
+
+**Test.** `UnallocatedTargetTest.aSmallerDoubtOfItsOwnHidesNoPartOfIt`.

@@ -81,11 +81,6 @@ final class OpenTargets {
             return (dated ? due.earliestMillis() : due.latestMillis()) - doubtMillis + first.getDeadlineMs();
         }
 
-        /** Its doubt, if that is more than a target that is sent by hand can be off the beat. */
-        long heldUpMillis(int periodMillis) {
-            return doubtMillis > Math.min(periodMillis, first.getDeadlineMs() / 2) ? doubtMillis : 0;
-        }
-
         long latestDeadlineMillis() {
             return due.latestMillis() + first.getDeadlineMs();
         }

@@ -131,8 +131,7 @@ final class TargetVerdicts {
             return sitting.temper(outlook);
         }
         LongPredicate wasMetBy = millis -> parts.planner().wasMetBy(target.epoch(), millis, sitting.nowMillis());
-        if (wasMetBy.test(
-                deadlineMillis - target.heldUpMillis(parts.state().settings().getPeriodMs()))) {
+        if (wasMetBy.test(deadlineMillis - target.doubtMillis)) {
             return outlook;
         }
         // That it may have been held up is no alarm.
@@ -163,8 +162,15 @@ final class TargetVerdicts {
         } else if (outlook instanceof Outlook.Shortfall
                 || (progress.called && !outlet.hasSpokenOf(epoch))
                 || (alarm && !outlet.hasFinished(epoch) && mayDoubt(target))) {
-            warn(target, outlook);
+            warn(target, progress.gapWaits && !outlet.hasSpokenOf(epoch) ? withGap(outlook, gapWatts) : outlook);
         }
+    }
+
+    /** A gap that was never told is not hidden by a smaller doubt. */
+    private static Outlook withGap(Outlook outlook, long gapWatts) {
+        return outlook instanceof Outlook.Unconfirmed doubt && Math.abs(doubt.doubtfulWatts()) < Math.abs(gapWatts)
+                ? new Outlook.Unconfirmed(gapWatts, Notices.UNALLOCATED, doubt.onTrack())
+                : outlook;
     }
 
     /** In a pool that is off track the setpoints may not be followed, so its own lack counts if that is more. A target that is not on track yet has its notice once it is, or at its last call. */

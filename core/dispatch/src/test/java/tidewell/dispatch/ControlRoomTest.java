@@ -126,7 +126,10 @@ class ControlRoomTest {
         bench.nodes.forEach(node -> node.planner.lapse = new Outlook.Unconfirmed(-60_000, "the units go on"));
         bench.run(10_000);
         assertThat(bench.node(1).status().alarm()).isPresent();
-        assertThat(bench.node(1).notices).extracting(Notice::getWatts).containsOnly(-60_000L).hasSizeGreaterThan(1);
+        assertThat(bench.node(1).notices)
+                .extracting(Notice::getWatts)
+                .containsOnly(-60_000L)
+                .hasSizeGreaterThan(1);
 
         bench.nodes.forEach(node -> node.planner.lapse = null);
         bench.run(10_000);

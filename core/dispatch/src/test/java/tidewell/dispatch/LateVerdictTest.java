@@ -52,7 +52,9 @@ class LateVerdictTest {
 
         bench.run(1_000);
 
-        assertThat(bench.heard).extracting(Notice::getKind).containsExactly(UNCONFIRMED, Notice.Kind.UNPROVED);
+        assertThat(bench.heard)
+                .extracting(Notice::getKind)
+                .containsExactly(UNCONFIRMED, Notice.Kind.UNPROVED, Notice.Kind.RESTORED);
         assertThat(bench.nodes).allMatch(node -> node.status().alarm().isEmpty());
     }
 
@@ -164,7 +166,9 @@ class LateVerdictTest {
         say(new Outlook.Shortfall(50_000, "all shards are out of reach"));
         bench.run(20_000);
 
-        assertThat(bench.heard).extracting(Notice::getKind).containsExactly(UNCONFIRMED, Notice.Kind.UNPROVED);
+        assertThat(bench.heard)
+                .extracting(Notice::getKind)
+                .containsExactly(UNCONFIRMED, Notice.Kind.UNPROVED, Notice.Kind.RESTORED);
     }
 
     @Test

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import tidewell.dispatch.notices.Repeats;
 import tidewell.planner.Outlook;
 import tidewell.protocol.log.Notice;
-import tidewell.testkit.ExpectedToFail;
 
 /** A replica that cannot date a target closely takes no power for proof that may have come after its deadline. */
 class MetOnlyInTimeTest {
@@ -108,7 +107,6 @@ class MetOnlyInTimeTest {
     }
 
     @Test
-    @ExpectedToFail("N86")
     void evenForLessThanAPeriod() {
         assertNotMet(2, 3_900, 2_400);
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Outlook;
-import tidewell.testkit.ExpectedToFail;
 
 /** The size of the doubt about a target whose first setpoints leave 5 kW out. */
 class UnallocatedTargetTest {
@@ -29,7 +28,6 @@ class UnallocatedTargetTest {
     }
 
     @Test
-    @ExpectedToFail("X26")
     void aSmallerDoubtOfItsOwnHidesNoPartOfIt() {
         bench.node(0).planner.outlook = new Outlook.Open();
         bench.node(0).planner.heldWatts = 5_000;

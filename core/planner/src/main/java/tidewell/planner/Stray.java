@@ -14,6 +14,10 @@ public record Stray(long upWatts, long downWatts, long drawWatts, long ownWatts)
     static final String CAUSE = "units with missing or unexplained readings may give power that was not asked for";
 
     public Stray plus(Stray other) {
-        return new Stray(upWatts + other.upWatts, downWatts + other.downWatts, drawWatts + other.drawWatts, ownWatts + other.ownWatts);
+        return new Stray(
+                upWatts + other.upWatts,
+                downWatts + other.downWatts,
+                drawWatts + other.drawWatts,
+                ownWatts + other.ownWatts);
     }
 }

@@ -24,7 +24,11 @@ class CountedSilenceTest {
     }
 
     private double countedAfterOrdersOf(int watts) {
-        var unit = Unit.newBuilder().setMaker("m").setDischargeW(5_000).setChargeW(5_000).setCapacityWh(10_000);
+        var unit = Unit.newBuilder()
+                .setMaker("m")
+                .setDischargeW(5_000)
+                .setChargeW(5_000)
+                .setCapacityWh(10_000);
         planner.enrol(Pools.defaults("p", 5_000), List.of(unit.build()));
         for (int millis = 0; millis < 10_000; millis += 500) {
             command(millis, LOAD_WATTS);

@@ -22,10 +22,16 @@ class PacedUnitsTest {
     private final Planner planner = Planner.create();
 
     PacedUnitsTest() {
-        var unit = Unit.newBuilder().setMaker("m").setDischargeW(5_000).setChargeW(5_000).setCapacityWh(10_000);
+        var unit = Unit.newBuilder()
+                .setMaker("m")
+                .setDischargeW(5_000)
+                .setChargeW(5_000)
+                .setCapacityWh(10_000);
         planner.enrol(
                 Pools.defaults("p", 160_000),
-                IntStream.range(0, UNITS).mapToObj(slot -> unit.setSlot(slot).build()).toList());
+                IntStream.range(0, UNITS)
+                        .mapToObj(slot -> unit.setSlot(slot).build())
+                        .toList());
     }
 
     private void hear(int slot, int millis, int periodMillis, int watts) {

@@ -15,6 +15,8 @@ public final class Restoration {
     private @Nullable Warning alarm;
     /** The newest notice that only awaits meters, until they have come. */
     private @Nullable Warning marked;
+    /** That notice, if its target has ended unproved. Nothing has yet said that the pool got there. */
+    private @Nullable Warning unproved;
     /** The alarm says no more than that its target was in doubt, and no other stood before it. */
     private boolean mereDoubt;
 
@@ -28,6 +30,7 @@ public final class Restoration {
                 if (epoch < metEpoch || (epoch == metEpoch && verdict)) {
                     return;
                 }
+                unproved = null;
                 if (!NoticeKinds.isAlarm(notice)) {
                     marked = new Warning(notice, nowMillis);
                 } else {
@@ -40,8 +43,10 @@ public final class Restoration {
             case MET, UNPROVED -> {
                 metEpoch = notice.getKind() == Notice.Kind.MET ? Math.max(metEpoch, epoch) : metEpoch;
                 if (marked != null && marked.notice().getEpoch() <= epoch && isFirst(marked, epoch)) {
+                    unproved = marked;
                     marked = null;
                 }
+                unproved = unproved != null && unproved.notice().getEpoch() > metEpoch ? unproved : null;
                 if (alarm != null && mereDoubt && alarm.notice().getEpoch() == metEpoch) {
                     alarm = null;
                 }
@@ -65,6 +70,7 @@ public final class Restoration {
     /** Whether readings that have power on the target in force at this time end a warning. */
     public synchronized boolean isOwedByProof(long provedMillis, int deadlineMillis, long nowMillis) {
         Warning last = alarm != null || marked == null || Repeats.isVerdict(marked.notice()) ? alarm : marked;
+        last = last == null ? unproved : last;
         // A proof that is nearly too old would end a warning only for the next to begin, unless a repeat was spared.
         return last != null
                 && last.toldMillis() <= provedMillis
@@ -74,7 +80,7 @@ public final class Restoration {
 
     /** No warning stands any more. */
     public synchronized void end() {
-        alarm = marked = null;
+        alarm = marked = unproved = null;
     }
 
     /** The newest notice that awaits meters, if it was told since this time. */

@@ -122,7 +122,8 @@ public final class Tails {
 
     /** Orders the other way do not keep a silent unit where it last reported, however long they are renewed. */
     private static double endedSeconds(TrackedUnit unit) {
-        double turnedSeconds = Math.max(unit.link.answersUntilSeconds(), unit.commands.opposedSeconds(unit.countedWatts()));
+        double turnedSeconds =
+                Math.max(unit.link.answersUntilSeconds(), unit.commands.opposedSeconds(unit.countedWatts()));
         return Math.min(unit.commands.allEndedSeconds(0), turnedSeconds);
     }
 

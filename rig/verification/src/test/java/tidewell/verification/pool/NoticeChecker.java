@@ -165,7 +165,9 @@ final class NoticeChecker {
         long fromMicros = verdict ? dueMicros(first) : told.atMicros() - deadlineMicros;
         long toMicros = verdict ? fromMicros + deadlineMicros : told.atMicros();
         LongSummaryStatistics power = truth.power(fromMicros, toMicros);
-        Span band = band(first);
+        long askedWatts = verdict ? first.getTargetW() + first.getScheduledW() : askedWatts(first, told.atMicros());
+        double bandWatts = truth.bandWatts(askedWatts - first.getScheduledW());
+        Span band = new Span(askedWatts - bandWatts, askedWatts + bandWatts);
         boolean held = power.getMin() >= band.lowWatts() && power.getMax() <= band.highWatts();
         require(
                 verdict ? !stayedIn(band, fromMicros, toMicros, SECOND / 2) : !held,
@@ -174,8 +176,8 @@ final class NoticeChecker {
                 "power was " + power);
 
         long watts = told.notice().getWatts();
-        double slackWatts = Math.max(truth.bandWatts(first.getTargetW()), SIZE_SHARE * Math.abs(watts));
-        long impliedWatts = first.getTargetW() + first.getScheduledW() - watts;
+        double slackWatts = Math.max(bandWatts, SIZE_SHARE * Math.abs(watts));
+        long impliedWatts = askedWatts - watts;
         LongSummaryStatistics near = truth.power(fromMicros, Math.max(toMicros, told.atMicros() + deadlineMicros));
         if (verdict && Math.abs(impliedWatts + watts) > FLEET_WATTS) {
             // Units may trip unseen just before it is told, or after.
@@ -189,6 +191,16 @@ final class NoticeChecker {
                 Check.TRUE_NOTICES,
                 told,
                 "its size is wrong: power was " + near);
+    }
+
+    /** Once a target has run out, the pool owes what is left of its ramp. */
+    private long askedWatts(Allocation first, long atMicros) {
+        return scene.audit.record().allocations().stream()
+                .filter(revision -> revision.getEpoch() == first.getEpoch() && revision.getProposedUs() <= atMicros)
+                .reduce((_, newer) -> newer)
+                .filter(Allocation::hasRunOut)
+                .map(revision -> tidewell.protocol.Timeline.aim(revision).watts())
+                .orElse(first.getTargetW() + first.getScheduledW());
     }
 
     /** The pool says what it does, and units may hold the target for a while yet. */
@@ -299,15 +311,7 @@ final class NoticeChecker {
         Allocation standing = targetByDueMicros.lastEntry().getValue();
         // One node's met answers another's doubt about that target, whichever came first.
         boolean met = truth.told(MET).stream().anyMatch(told -> told.notice().getSeq() == standing.getSeq());
-        // One that may have been held up has less time for its proof. Only its verdict's mark is then closed by that
-        // word.
-        boolean unproved = standing.getOffBeatMs() > Math.min(pool.getPeriodMs(), pool.getDeadlineMs() / 2)
-                && truth.told(Notice.Kind.UNPROVED).stream()
-                        .anyMatch(told -> told.notice().getEpoch() == standing.getEpoch());
         truth.told(SHORT, UNCONFIRMED, MET, RESTORED).stream()
-                .filter(told -> !(unproved
-                        && told.notice().getAwaitingMeters()
-                        && told.notice().getRepeat() == 0))
                 .filter(told -> !met
                         || told.notice().getKind() != UNCONFIRMED
                         || told.notice().getRepeat() > 1)
