@@ -14,6 +14,7 @@ from .client.desk import Desk
 from .client.fleet import MAKERS, Fleet, Setup, units_table
 from .client.operators import Operators
 from .client.records import Records
+from .client.slips import Slips
 from .client.statements import Statements
 from .client.web import Directory, Web, await_true, identity
 from .history import History, Keep, Pool, now
@@ -193,5 +194,6 @@ class Run:
         http, mqtt = f"{holder['host']}:{holder['http_port']}", buckets[0][0]
         rights.try_mqtt(self.pki, mqtt, unit, rival, operator, self.history)
         mistakes.try_http(self.operators.first, self.nodes.admin, http, unit.pool, self.history)
+        Slips(self.nodes, self.station_pool, self.history).try_all()
         limits.try_http(self.operators.first, self.nodes.admin, http, unit.pool, self.history)
         limits.try_mqtt(identity(self.pki / f"unit-{unit.name}"), mqtt, unit, self.history)

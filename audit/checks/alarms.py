@@ -12,6 +12,7 @@ SPREAD_S = 1
 CALM_S = 6
 # A node that is back warns until it has caught up.
 CATCH_UP_S = 10
+SEVERITIES = {"dark": "critical", "refusing": "critical", "short": "critical", "at_risk": "warning"}
 
 
 def _stood(history: History, events: list[Alarm]) -> tuple[float, float]:
@@ -64,3 +65,7 @@ def warnings_raise_one(history: History) -> Cases:
                 and abs(at - each.raised) < FRESH_S and _undisturbed(history, at - CATCH_UP_S, at + SPREAD_S)):
             yield (any(start - SPREAD_S <= at <= end + SPREAD_S for start, end, _ in episodes[each.pool]),
                    (each, own_stall(history, at - SPREAD_S, at + SPREAD_S)))
+
+
+def severities_fit_their_causes(history: History) -> Cases:
+    return ((each.severity == SEVERITIES[each.cause], each) for each in history.alarms if each.cause in SEVERITIES)

@@ -3,6 +3,7 @@ import random
 import time
 
 from ..history import Departure, History, Suspension, now
+from ..threads import spawn
 from .fleet import Fleet, units_table
 from .unit import Unit
 from .web import Directory
@@ -29,6 +30,8 @@ class Desk:
             suspended = self.late[batch].name
             self.nodes.post("/v1/units", f"unit,standing\n{suspended},suspended\n")
             self.history.suspensions.append(Suspension(suspended, now()))
+            for address in self.nodes.http.values():
+                spawn(self._look_up, suspended, address)
             for unit in self.leavers[batch::LATE_BATCHES]:
                 self._part_with(unit)
 
@@ -45,6 +48,13 @@ class Desk:
         for unit in self.leavers:
             standing = slots.get((unit.pool, unit.name), {}).get("standing")
             self.history.probe("fleet", f"the standing of {unit.name} in {unit.pool}", "retired", standing)
+
+    def _look_up(self, suspended: str, address: str) -> None:
+        """A node may give no answer, but not an old one."""
+        reply = self.nodes.admin.get(address, f"/v1/units/{suspended}")
+        if reply.status in (200, 404):
+            standings = [each["standing"] for each in reply.json().get("units", []) if not each["superseded"]]
+            self.history.probe("current", f"{suspended} at {address}", ["suspended"], standings)
 
     def _part_with(self, unit: Unit) -> None:
         asked = now()

@@ -11,6 +11,9 @@ Each was read by someone who wrote neither the change nor the code under it.
 | The marks of P2e and M20 | Sound. Every other seed keeps its limit in a test that passes. The mark of P91 has no such twin, and hides its other seeds. |
 | `ReadingRoomTest` no longer asks for strict order | Sound. No document promises that order, and it held up all of an identity's queries. What it guarded against was a large query that never gets in. The second new test shows that, with the former assertion. A passer that is itself slow still delays the large one, and no test bounds that. |
 | `RenewedCertificateTest` was split into helpers | As strict. Both former cases make the same calls and assertions in the same order. Three cases were added. |
+| The market's world holds a `short` of a target that has run out against the rest of its ramp | Sound. That is what the pool then owes, and the former check refused the true size. The same change took out its excuse for `unproved`. |
+| Two cases of `LateVerdictTest` expect a `restored` after `unproved` | As strict. Both lists are still exact, and their scripted pool is proved by then. |
+| `InTimePowerTest` asks a small pool to be covered after 180 s, and not 30 | Looser. It is the cost of offering no reversal that was not shown (N47). At 30 s the pool must still offer 90% of what it sold. |
 
 ## The gate's baseline
 
