@@ -1,8 +1,10 @@
 package tidewell.catalog;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -45,6 +47,9 @@ final class UnitEditor {
 
         int slot;
 
+        /** Those that it has left for another, if the line gives a maker. */
+        final List<FoundUnit> leftSlots = new ArrayList<>();
+
         Whereabouts(UnitEdit edit) {
             line = edit.getLine();
             givesMaker = edit.hasMaker();
@@ -78,7 +83,7 @@ final class UnitEditor {
         noteArrivals();
         edits().filter(edit -> !edit.getSuperseded()).forEach(this::note);
         // One pass over the fleet for each request, so that no index of names has to be kept.
-        draft.base().units().filter(found -> !found.getRow().getSuperseded()).forEach(this::locate);
+        draft.base().units().forEach(this::locate);
         checkSpellings();
         labels.check();
         edits().forEach(this::apply);
@@ -138,6 +143,12 @@ final class UnitEditor {
 
     private void locate(FoundUnit found) {
         var whereabouts = named.get(found.getRow().getUnit().getName());
+        if (found.getRow().getSuperseded()) {
+            if (whereabouts != null && whereabouts.givesMaker) {
+                whereabouts.leftSlots.add(found);
+            }
+            return;
+        }
         if (whereabouts != null) {
             whereabouts.pool = found.getPool();
             whereabouts.slot = found.getRow().getUnit().getSlot();
@@ -182,6 +193,11 @@ final class UnitEditor {
                 .clearLabels()
                 .putAllLabels(LabelEditor.merged(row.getLabelsMap(), edit))
                 .build();
+        String maker = UnitRows.latest(edited).getMaker();
+        if (!maker.equals(UnitRows.latest(row).getMaker())) {
+            edited = UnitRows.handedOver(edited, maker);
+            whereabouts.leftSlots.forEach(left -> draft.rewrite(left.getPool(), UnitRows.handedOver(left.getRow(), maker)));
+        }
         // A mere move shows in the listings until its old pool has logged it. That pool steers the unit until then.
         if (!edited.hasTransfer() || describesUnit(edit)) {
             draft.concerns(whereabouts.pool);

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import tidewell.catalog.wire.UnitRow;
 import tidewell.input.Labels;
+import tidewell.protocol.Makers;
 import tidewell.protocol.log.Unit;
 
 /** A retired slot keeps the values that its record was made under, and later changes stand beside them. */
@@ -36,6 +37,11 @@ public final class UnitRows {
                 .setUnit(logged(row).toBuilder().setStanding(Unit.Standing.RETIRED))
                 .clearTransfer()
                 .setSuperseded(true);
+    }
+
+    /** Even a retired slot follows a change of maker, since the device's journal may reach its pool only through the new one. */
+    static UnitRow handedOver(UnitRow row, String maker) {
+        return row.toBuilder().setUnit(Makers.handOver(row.getUnit(), maker)).build();
     }
 
     /** With the one that is under way. */
