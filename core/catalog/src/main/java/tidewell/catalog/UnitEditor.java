@@ -196,7 +196,8 @@ final class UnitEditor {
         String maker = UnitRows.latest(edited).getMaker();
         if (!maker.equals(UnitRows.latest(row).getMaker())) {
             edited = UnitRows.handedOver(edited, maker);
-            whereabouts.leftSlots.forEach(left -> draft.rewrite(left.getPool(), UnitRows.handedOver(left.getRow(), maker)));
+            whereabouts.leftSlots.forEach(
+                    left -> draft.rewrite(left.getPool(), UnitRows.handedOver(left.getRow(), maker)));
         }
         // A mere move shows in the listings until its old pool has logged it. That pool steers the unit until then.
         if (!edited.hasTransfer() || describesUnit(edit)) {

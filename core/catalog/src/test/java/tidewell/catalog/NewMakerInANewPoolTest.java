@@ -29,7 +29,10 @@ class NewMakerInANewPoolTest {
             cluster.run(movedMillis);
         }
 
-        cluster.insist(0, Edits.units(Stream.of(UnitEdit.newBuilder().setName("u0").setPool("p1").setMaker("m2"))));
+        cluster.insist(
+                0,
+                Edits.units(Stream.of(
+                        UnitEdit.newBuilder().setName("u0").setPool("p1").setMaker("m2"))));
         cluster.run(40_000);
 
         assertThat(slotOf(cluster, "u0", "p1").getMaker()).isEqualTo("m2");
@@ -41,7 +44,8 @@ class NewMakerInANewPoolTest {
     }
 
     private static Unit slotOf(Cluster cluster, String name, String pool) {
-        var listing = CatalogRequest.newBuilder().setListUnits(UnitQuery.newBuilder().setPool(pool));
+        var listing =
+                CatalogRequest.newBuilder().setListUnits(UnitQuery.newBuilder().setPool(pool));
         return cluster.insist(1, listing).getUnitsList().stream()
                 .map(found -> UnitRows.logged(found.getRow()))
                 .filter(unit -> unit.getName().equals(name))

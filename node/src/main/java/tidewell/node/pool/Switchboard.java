@@ -149,7 +149,8 @@ public final class Switchboard implements Uplink {
         }
         link.shortcut(routes.version(), routes.sharded() ? null : inboxOf(link.pool()));
         String group = routes.sharded() ? routes.groupOfReports(payload) : link.pool();
-        if (!pass(group, new Inbox.Reported(link.toward(group), payload, readMillis))) {
+        if (!pass(group, new Inbox.Reported(link.toward(group), payload, readMillis))
+                && link.claimDirections(routes.version(), readMillis)) {
             send(link, routes.directions());
         }
     }
