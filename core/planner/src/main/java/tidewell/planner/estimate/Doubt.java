@@ -30,7 +30,6 @@ public final class Doubt {
     private final Makers makers;
     private final Fetch fetch;
     private final Trajectory trajectory = new Trajectory();
-    private double takenSeconds = Double.NEGATIVE_INFINITY;
     private long watts;
     private double countedOffWatts;
 
@@ -41,20 +40,21 @@ public final class Doubt {
     }
 
     /**
-     * Reads every unit, unless it was last asked about the same time.
+     * Reads every unit of a small pool, and so belongs with each survey.
      *
      * @param blind the silent units are steered as if they heard, which is right for all of them or for none
      */
-    public long watts(double atSeconds, double listenedSeconds, boolean blind) {
-        if (atSeconds != takenSeconds) {
-            takenSeconds = atSeconds;
-            double ownWatts = units.size() < AMPLE_UNITS
-                    ? Math.max(1, FEW_UNITS / Math.max(FEW_UNITS / 2, units.size()))
-                            * Math.sqrt(squares(atSeconds, listenedSeconds))
-                    : 0;
-            watts = Math.round((atSeconds < LEARNING_SECONDS ? LEARNING_TIMES : 1) * ownWatts
-                    + (blind ? blindWatts(listenedSeconds) : 0));
-        }
+    public void take(double atSeconds, double listenedSeconds, boolean blind) {
+        double ownWatts = units.size() < AMPLE_UNITS
+                ? Math.max(1, FEW_UNITS / Math.max(FEW_UNITS / 2, units.size()))
+                        * Math.sqrt(squares(atSeconds, listenedSeconds))
+                : 0;
+        watts = Math.round((atSeconds < LEARNING_SECONDS ? LEARNING_TIMES : 1) * ownWatts
+                + (blind ? blindWatts(listenedSeconds) : 0));
+    }
+
+    /** As it was last taken. */
+    public long watts() {
         return watts;
     }
 
