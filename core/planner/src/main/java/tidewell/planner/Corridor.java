@@ -86,6 +86,13 @@ final class Corridor {
                 && nowMillis > Math.round(newest().dueSeconds * 1e3) + settings.getKeepTargetMs();
     }
 
+    /** The ramp is over. Units may be slow to come down, but those that stay where they are owe nothing to that. */
+    boolean isOutlastedBy(double lastingWatts) {
+        return isWindingDown()
+                && newest().watts == 0
+                && Math.abs(lastingWatts) > Pools.bandWatts(settings, settings.getSoldW());
+    }
+
     /** The newest time at which a proof has power inside, or {@link Standing#NEVER}. */
     long insideMillis(Proof proof) {
         return IntStream.iterate(proof.ticks() - 1, tick -> tick >= 0, tick -> tick - 1)

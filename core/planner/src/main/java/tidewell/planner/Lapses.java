@@ -37,6 +37,7 @@ final class Lapses {
                 || corridor.wayBack(estimate.watts()[0] + estimate.leanWatts(), nowMillis) != 0
                 || corridor.wayBack(estimate.withoutSilentWatts()[0], nowMillis) != 0
                 || mayStrayOutside(estimate, nowMillis)
+                || corridor.isOutlastedBy(estimate.stray().lastingWatts())
                 || isUnanswered(supply);
         offSinceMillis = off ? Math.min(offSinceMillis, nowMillis) : ON_TRACK;
         boolean silent =
@@ -97,6 +98,11 @@ final class Lapses {
             return new Outlook.Shortfall(
                     Sizes.now(lackWatts, nowMillis, proof, supply),
                     supply.causeOr("the units are not keeping to the target"));
+        }
+        double lastingWatts = estimate.stray().lastingWatts();
+        if (corridor.isOutlastedBy(lastingWatts)) {
+            return new Outlook.Unconfirmed(
+                    Sizes.now(Sizes.larger(missingWatts, -lastingWatts), nowMillis, proof, supply), Stray.CAUSE, false);
         }
         String cause = corridor.wayBack(watts, nowMillis) != 0
                 ? "by the estimate, the pool is not keeping to its target"

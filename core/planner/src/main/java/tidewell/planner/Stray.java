@@ -13,6 +13,11 @@ public record Stray(long upWatts, long downWatts, long drawWatts, long ownWatts)
 
     static final String CAUSE = "units with missing or unexplained readings may give power that was not asked for";
 
+    /** The furthest that power may stay from zero, with its sign, whatever the units are told. */
+    double lastingWatts() {
+        return Sizes.larger((double) (ownWatts + upWatts), (double) (ownWatts - downWatts));
+    }
+
     public Stray plus(Stray other) {
         return new Stray(
                 upWatts + other.upWatts,

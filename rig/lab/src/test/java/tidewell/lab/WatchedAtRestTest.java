@@ -43,6 +43,19 @@ class WatchedAtRestTest {
         assertAnAlarmInEachDeadline(run(keys), 115_000, 170_000);
     }
 
+    /** The ramp ends at 52 s, so power is outside the corridor from 55 s on. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void thoseThatStayNearTheLastTargetAreToldOfWithinADeadlineToo(int shards) {
+        String keys = "units: 120, duration_s: 40, deadline_s: 3, drops_per_h: 0, shards: %d, "
+                + "events: [{at_s: 39, do: own_power, to_pct: 20, units: {share: 0.9}}]";
+        Hearing run = Hearing.of(keys.formatted(shards), _ -> 0.9);
+        run.trial.runPastTheLastTarget(40_000);
+
+        assertThat(run.kw(55_000, 70_000)).allMatch(kw -> kw > run.targetKw(0) / 3 && kw < run.targetKw(0));
+        assertAnAlarmInEachDeadline(run, 54_000, 70_000);
+    }
+
     @Test
     void whichEndsWhenTheyStop() {
         Hearing run = run("events: [{at_s: 25, do: own_power, to_pct: 60, units: {share: 0.1}, for_s: 105}]");
