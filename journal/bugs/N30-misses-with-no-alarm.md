@@ -36,4 +36,18 @@ In seed 645 of the market's world, the counters of twelve units with no lag show
 The second witness has [since changed](P62-false-alarms-of-tiny-pools.md). In 1,200 runs of 40 units, 2 of 3,932 plainly missed targets had no alarm near them. A few lapses of little over a band have none either.
 A doubt wide enough for those two raised false alarms to 10%. At 30%, two targets still had no alarm of their own.
 
-A unit that stalls after its last report sends the same as one that goes on, and some report every 3 s. So only an alarm for every unproved target would miss none, and on real hardware no target is proved by its deadline.
+[A doubt that was newer than its estimate](N102-a-doubt-newer-than-its-estimate.md) caused two more, with exact meters, and is fixed.
+
+Before that fix, 900 runs of 40 units had 11 such misses among 4,330, in ten runs. Wider doubts were tried on those ten, and on 30 fresh ones with about 185 misses:
+
+| rule | left in the ten | in the fresh runs | their false alarms |
+| --- | --- | --- | --- |
+| As it is | 11 | 0 | 5% |
+| 1.5 times the doubt | 2 | 1 | 10% |
+| Twice the doubt | 0 | 1 | 15% |
+| An alarm unless the proof's bounds rule out a plain miss (counted, not built) | | | 72% of delivered targets |
+
+A change of the alarms shifts each run, so some of the ten just took another course. No width ended the misses, and none was kept.
+Only the last rule misses none by its nature, and an alarm that is nearly always on tells nothing. That is a choice, and no proof that a better estimate could not catch these, so the bug stays open.
+
+The bound that holds is `UnalarmedMissTest.noneIsMetAndEachHasANoticeByItsDeadline`.

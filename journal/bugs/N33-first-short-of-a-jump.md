@@ -17,6 +17,9 @@ Seed 261 states 74%, and comes right if units whose reversal was never seen coun
 
 **Tried for 261.** Counting such units as nothing stated up to 160% in other seeds. Counting them at four fifths gave 76%, and 122% in another. A rest of 1 or 2 s, or the wait for a unit's next command, gained a point at most.
 
-**Why no `short` is possible there.** Units that state enough may set out at any moment. Fleets that rest for 1.6 and for 20 s before they reverse give the same power for 1.5 s, and only the first meets its target.
-So an early `short` is false of one, and no early size fits both. The bound that holds is an alarm by the deadline, with bounds that hold the lack:
-`TwinFleetsTest`, and `ShortSizeTest.thoseHaveAnAlarmByTheirDeadlineWhoseBoundsHoldTheLack`.
+**Why no rule is right there.** The test asks for a `short` within 1.9 s, with 80 to 120% of the lack. Two fleets that rest for 2 and for 20 s before they reverse give the same power for longer than that.
+
+- Of a target that they state enough for, as in 68, 207 and 235, the first reaches it and the second does not. So an early `short` is false of one.
+- Of one beyond all units, as in 261, they lack 891 and 1,621 kW. No figure is within a fifth of both.
+
+`TwinFleetsTest` has both pairs. The bound that holds is an alarm by the deadline, with bounds that hold the lack: there, and in `ShortSizeTest.thoseHaveAnAlarmByTheirDeadlineWhoseBoundsHoldTheLack`.

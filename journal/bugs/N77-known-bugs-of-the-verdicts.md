@@ -14,7 +14,7 @@ Found by: a review of the documents, the journal and the audit's runs of 0.6.0, 
 | K31 | Bounds too narrow after trips just before a target | Not reproduced in 200 runs of 20 units, of which 30% tripped 18 to 318 ms before one. Like `SizeBoundsTest`, they allowed 1% of the sold power. |
 | K32 | False `met` or `short` at the margins | 3,000 fresh seeds of the market had one false `short`, [N81](N81-a-first-load-spread-over-the-past.md), and no false `met`. For meters that read wrong and limits that rise, see [what no proof can see](../../docs/concepts/proof.md#what-it-cannot-see). |
 | K33 | False alarms | Fewer by [P62](P62-false-alarms-of-tiny-pools.md), [N74](N74-frozen-meters-cost-proofs.md), [N76](N76-alarm-at-the-first-target.md) and [N84](N84-a-cloud-in-step-passed-for-silent.md). The rest is the price of [N30](N30-misses-with-no-alarm.md). |
-| K62 | `unknown_kw` in place of what units were told | Not tried. The log has each command, but not whether it left. |
+| K62 | `unknown_kw` in place of what units were told | No fix is possible: [P1f](P1f-commands-that-a-successor-missed.md). |
 
 | lead | verdict |
 | --- | --- |

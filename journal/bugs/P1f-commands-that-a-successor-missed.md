@@ -18,4 +18,7 @@ Found by: the audit, seeds 8712 and 8806.
 If it coordinates within a hold of them, it knows a unit's setpoint only from that unit's next report. With reports every 4 s the lab's revisions are then off by up to 8 bands.
 To wait for those reports would leave the pool unsteered for as long. So a revision states those units' nameplates as `unknown_kw`, and the truth is within that (`oneThatHasJustStartedStatesWhatItCannotKnowUntilAllHaveReported`).
 
+No coordinator could state more. All nodes may die just before a committed command leaves, or just after. Their disks are then the same, and so is all that the unit has sent, until it next reports.
+It is under another setpoint in the two cases, so no one figure is true of both. Nor can it be commanded anew before it has been heard. Waiting would only put off the first revision, for as long as any unit is silent.
+
 **Cost.** After a missed command, a change that the maker does refuse is counted until the unit's next report.

@@ -38,7 +38,11 @@ class DoubtOfItsSurveyTest {
 
     private static Planner surveyedWithItsUnitUnderWay() {
         Planner planner = Planner.create();
-        var unit = Unit.newBuilder().setMaker("m").setDischargeW(5_000).setChargeW(5_000).setCapacityWh(10_000);
+        var unit = Unit.newBuilder()
+                .setMaker("m")
+                .setDischargeW(5_000)
+                .setChargeW(5_000)
+                .setCapacityWh(10_000);
         planner.enrol(Pools.defaults("p", 5_000), List.of(unit.build()));
         for (int millis = 0; millis <= 10_000; millis += 500) {
             planner.heard(ReportRow.of(report(millis).build()), millis);

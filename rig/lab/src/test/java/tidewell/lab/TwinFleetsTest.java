@@ -34,23 +34,68 @@ class TwinFleetsTest {
         assertThat(toldBefore(64_000, giving)).anyMatch(told -> isAlarm(told) && told.atMillis() > 60_000);
     }
 
-    private static Hearing firstReversalAfterARestOf(int millis) {
+    private static Hearing firstReversalAfterARestOf(int millis, double share) {
         String keys =
                 "units: 120, duration_s: 44, drops_per_h: 0, slow_share: 0, columns: {sim_house_kw: 0.5, sim_reverse_ms: "
                         + millis + "}";
-        return Hearing.of(keys, seconds -> seconds < 29.9 ? 0.2 : -0.8).run();
+        return Hearing.of(keys, seconds -> seconds < 29.9 ? 0.2 : share).run();
     }
 
     @Test
     void aTargetThatUnitsStateEnoughForIsNotShortWhileTheyMayStillSetOut() {
-        Hearing brief = firstReversalAfterARestOf(1_600);
-        Hearing lasting = firstReversalAfterARestOf(20_000);
+        Hearing brief = firstReversalAfterARestOf(2_000, -0.8);
+        Hearing lasting = firstReversalAfterARestOf(20_000, -0.8);
 
-        assertThat(lasting.kw(0, 31_500).toArray())
-                .isEqualTo(brief.kw(0, 31_500).toArray());
+        assertThat(lasting.kw(0, 32_000).toArray())
+                .isEqualTo(brief.kw(0, 32_000).toArray());
         assertThat(List.of(reached(brief, 15), reached(lasting, 15))).containsExactly(true, false);
         assertThat(brief.told).noneMatch(told -> told.target() == 15 && told.is(Notice.Kind.SHORT));
         assertThat(toldBefore(34_000, lasting)).anyMatch(told -> told.target() == 15 && isAlarm(told));
+    }
+
+    /** No figure is within a fifth of both lacks, which is what is asked of a first {@code short}. */
+    @Test
+    void oneBeyondAllUnitsLacksMoreIfTheyProveToRestLonger() {
+        Hearing brief = firstReversalAfterARestOf(2_000, -3.5);
+        Hearing lasting = firstReversalAfterARestOf(20_000, -3.5);
+
+        assertThat(lasting.kw(0, 32_000).toArray())
+                .isEqualTo(brief.kw(0, 32_000).toArray());
+        assertThat(0.8 * lackKw(lasting, 15)).isGreaterThan(1.2 * lackKw(brief, 15));
+        for (Hearing run : List.of(brief, lasting)) {
+            assertThat(toldBefore(31_900, run))
+                    .anyMatch(told -> told.target() == 15
+                            && told.is(Notice.Kind.SHORT)
+                            && (double) -told.notice().getMostW() <= 1e3 * lackKw(run, 15)
+                            && (double) -told.notice().getLeastW() >= 1e3 * lackKw(run, 15));
+        }
+    }
+
+    private static double lackKw(Hearing run, int target) {
+        return Math.abs(run.score().verdicts().get(target).offKw());
+    }
+
+    private static Hearing tightFleetWithSilenceIn(String direction) {
+        String keys = "units: 200, duration_s: 70, drops_per_h: 0, nameplate_ratio: 1.3, "
+                + "events: [{at_s: 20, do: silence, direction: %s, units: {share: 0.3}}]".formatted(direction);
+        return Hearing.of(keys, _ -> 0.9).run();
+    }
+
+    @Test
+    void aLastingLackThatSilentUnitsMayFillHasAnAlarmForEachTargetAndNoShort() {
+        Hearing hearing = tightFleetWithSilenceIn("up");
+        Hearing cutOff = tightFleetWithSilenceIn("both");
+
+        assertThat(cutOff.told).isEqualTo(hearing.told);
+        for (int each = 18; each < 30; each++) {
+            int target = each;
+            assertThat(List.of(reached(hearing, target), reached(cutOff, target)))
+                    .containsExactly(true, false);
+            assertThat(toldBefore(2_000L * target + 4_000, cutOff))
+                    .filteredOn(told -> told.target() == target)
+                    .anyMatch(TwinFleetsTest::isAlarm)
+                    .noneMatch(told -> told.is(Notice.Kind.SHORT));
+        }
     }
 
     /** No node runs from 30 to 50 s, and every hold has ended by 45 s. */

@@ -8,13 +8,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.checker.AlarmScore;
 import tidewell.testkit.ExpectedToFail;
+import tidewell.testkit.ManySeeds;
 
 /** A target from which power stays over one and a half bands away has an alarm within a deadline. */
 class UnalarmedMissTest {
-    private static AlarmScore ofASignalThatJumps(int units, int seed) {
-        Hearing run = Hearing.of(
-                        "seed: " + seed + ", units: " + units + ", duration_s: 120, hardware: real, shape: sharp")
+    private static Hearing runOfASignalThatJumps(int units, int seed) {
+        return Hearing.of("seed: " + seed + ", units: " + units + ", duration_s: 120, hardware: real, shape: sharp")
                 .run();
+    }
+
+    private static AlarmScore ofASignalThatJumps(int units, int seed) {
+        Hearing run = runOfASignalThatJumps(units, seed);
         return run.recording.alarms(run.score());
     }
 
@@ -45,6 +49,18 @@ class UnalarmedMissTest {
     @ValueSource(ints = {169, 264, 316})
     void alsoWhereCountersRefuteAnEstimateThatWasSure(int seed) {
         assertThat(ofASignalThatJumps(40, seed).unalarmedMisses()).isZero();
+    }
+
+    /** The bound that holds of every miss, with an alarm or not. */
+    @Test
+    void noneIsMetAndEachHasANoticeByItsDeadline() {
+        ManySeeds.upTo(50).allPass(seed -> {
+            Hearing run = runOfASignalThatJumps(40, seed);
+
+            assertThat(run.falseMet()).isEmpty();
+            assertThat(run.silentMisses()).isEmpty();
+            assertThat(run.untoldLapses()).isEmpty();
+        });
     }
 
     @Test

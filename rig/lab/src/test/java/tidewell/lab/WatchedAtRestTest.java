@@ -47,9 +47,9 @@ class WatchedAtRestTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void thoseThatStayNearTheLastTargetAreToldOfWithinADeadlineToo(int shards) {
-        String keys = "units: 120, duration_s: 40, deadline_s: 3, drops_per_h: 0, shards: %d, "
+        String keys = "units: 120, duration_s: 40, deadline_s: 3, drops_per_h: 0, shards: " + shards + ", "
                 + "events: [{at_s: 39, do: own_power, to_pct: 20, units: {share: 0.9}}]";
-        Hearing run = Hearing.of(keys.formatted(shards), _ -> 0.9);
+        Hearing run = Hearing.of(keys, _ -> 0.9);
         run.trial.runPastTheLastTarget(40_000);
 
         assertThat(run.kw(55_000, 70_000)).allMatch(kw -> kw > run.targetKw(0) / 3 && kw < run.targetKw(0));
