@@ -15,6 +15,9 @@ final class Approach {
     /** No estimate is surer than this, for the errors that its units share. */
     private static final double LEAST_DOUBT_BANDS = 0.6;
 
+    /** The quickest units' readings are so far apart. */
+    private static final int UNREAD_MILLIS = 500;
+
     /** The lowest and the highest of an estimate, and what power has surely come down to and up to. Those two may cross. */
     private record Range(double lowWatts, double highWatts, double sureLowWatts, double sureHighWatts) {
         static final Range EMPTY = of(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, 0);
@@ -93,6 +96,8 @@ final class Approach {
 
     private double seenWatts;
     private long seenMillis;
+    private long firstSeenMillis = Long.MAX_VALUE;
+    private boolean fleeting;
     private boolean missed;
 
     Approach(Targets.Target target) {
@@ -114,6 +119,7 @@ final class Approach {
         missed |= broken;
         if (nowMillis < deadlineMillis) {
             seenMillis = Math.max(seenMillis, nowMillis);
+            firstSeenMillis = Math.min(firstSeenMillis, nowMillis);
             seenWatts = estimate.watts()[0];
             seen = seen.with(seenWatts, doubtWatts, leanWatts);
             withSilent.see(nowMillis, estimate.watts());
@@ -121,6 +127,16 @@ final class Approach {
         } else if (broken) {
             withSilent.ahead = withoutSilent.ahead = Range.EMPTY;
         }
+    }
+
+    /** The next target has come. */
+    void replaced() {
+        fleeting = !seen.isEmpty() && seenMillis - firstSeenMillis < UNREAD_MILLIS;
+    }
+
+    /** It was sought so briefly that quick units may have been there and back between two readings. */
+    boolean wasFleeting() {
+        return fleeting;
     }
 
     /** What it has of this time stays once proofs no longer reach back to it. */

@@ -53,6 +53,10 @@ final class Sizes {
             lowWatts = limitsLast ? Math.min(lowWatts, -sums.down().statedWatts()) : Double.NEGATIVE_INFINITY;
         }
         double targetWatts = approach.target.watts;
+        if (approach.wasFleeting()) {
+            highWatts = Math.max(highWatts, targetWatts);
+            lowWatts = Math.min(lowWatts, targetWatts);
+        }
         return between(
                 estimateWatts,
                 gapWatts(

@@ -129,6 +129,20 @@ class VerdictsTest {
                         lack -> assertThat(lack.size().leastWatts()).isBetween(7_000L, 8_000L));
     }
 
+    /** It was stored late, and sought from 1.8 s on. No reading shows any power. */
+    @ParameterizedTest
+    @CsvSource({"2000, 0", "3000, 40000"})
+    void andForATargetThatWasReplacedBetweenTwoReadings(long replacedMillis, long leastWatts) {
+        verdicts.aim(POOL, 1, new Aim(40_000, 0), 0);
+        standingThrough(1_800, replacedMillis, sums(0, 0, 0));
+        verdicts.aim(POOL, 2, Aim.REST, replacedMillis);
+
+        assertThat(verdicts.outlook(1, 5_000, true, Proof.atRest(-1_000, 25), sums(0, 0, 0), 0))
+                .isInstanceOfSatisfying(
+                        Outlook.Shortfall.class,
+                        lack -> assertThat(lack.size().leastWatts()).isEqualTo(leastWatts));
+    }
+
     /** Power falls from 50 to 30 kW between two ticks, and the target of 40 kW is due between them too. */
     @Test
     void andForALossJustBeforeTheTargetIsDue() {
