@@ -22,4 +22,6 @@ Seed 261 states 74%, and comes right if units whose reversal was never seen coun
 - Of a target that they state enough for, as in 68, 207 and 235, the first reaches it and the second does not. So an early `short` is false of one.
 - Of one beyond all units, as in 261, they lack 891 and 1,621 kW. No figure is within a fifth of both.
 
+That does not show that a `short` must wait for 7 s, since the twins part after 2.
+
 `TwinFleetsTest` has both pairs. The bound that holds is an alarm by the deadline, with bounds that hold the lack: there, and in `ShortSizeTest.thoseHaveAnAlarmByTheirDeadlineWhoseBoundsHoldTheLack`.

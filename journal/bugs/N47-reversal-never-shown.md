@@ -15,7 +15,7 @@ That holds for 40 s after it has stopped too, which a tester of this fix found m
 With 300 real units under the lab's calm signal it took under 15 s. Under a steady target of a fifth of what was sold, 0.9 of that stayed offered the other way.
 
 **Light loads.** At first a unit that had never given a tenth of its nameplate counted as rested as soon as it stopped. So up to 136 kW were still offered, of which none came. Now any load counts.
-That includes the trial loads of a pool at rest. Three of four sound pools of 100 idle units were covered after 20 to 80 s of targets of zero, and now none is within 90 s. The one that has a test is by 180 s.
+That includes the trial loads of a pool at rest. Three of four sound pools of 100 idle units were covered after 20 to 80 s of targets of zero, and now none is within 90 s. The one that has a test took 20 s, and now is covered at 180 s. The time between was not measured.
 
 **Tests.** `OfferedPowerTest.aReversalThatNoUnitHasShownIsNotOfferedInTime`, `norJustAfterTheyHaveStopped`, `howeverLightTheirLoadsWere` and `oneThatTheirLikeHaveShownIs`.
 

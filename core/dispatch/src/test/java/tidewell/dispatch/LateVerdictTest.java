@@ -251,6 +251,19 @@ class LateVerdictTest {
         assertThat(bench.heard).singleElement().matches(Notice::getAwaitingMeters);
     }
 
+    @Test
+    void noRestoredFollowsUnprovedWhileNothingProvesThePool() {
+        awaitMeters();
+        bench.nodes.forEach(node -> node.planner.lapse = AWAITING);
+
+        bench.run(40_000);
+
+        assertThat(bench.heard)
+                .extracting(Notice::getKind)
+                .contains(Notice.Kind.UNPROVED)
+                .doesNotContain(Notice.Kind.RESTORED);
+    }
+
     private void awaitMeters() {
         say(AWAITING);
         bench.answer(0, 1, 50_000);
