@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.cli.archive.ArchiveFigures.Stated;
 import tidewell.cli.archive.VirtualPool.Truth;
@@ -26,7 +27,6 @@ import tidewell.scenario.Scenario;
 import tidewell.scenario.SimUnit;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
-import tidewell.testkit.ExpectedToFail;
 
 /** With counters, each direction of a pool is paid within 0.5% of its meters, and each owner within 1%. The bounds hold both. */
 class CountedEnergyTest {
@@ -120,10 +120,8 @@ class CountedEnergyTest {
     void aTripLosesAtMostHalfASecondOfEachUnitThoughNoneCanBeHeard() throws IOException {
         Scenario scenario = Recipe.parse("{pools: 1, units: 120, seed: 2, shape: sharp, " + UNHEARD_TRIPS + "}")
                 .generate();
-        var pool = new VirtualPool(scenario, scenario.pools().getFirst(), archive).watchingMeters();
-        var _ = pool.run();
-        Truth paid = ArchiveFigures.stated(Chain.in(new SegmentFolder(archive.resolve("p01"))))
-                .delivered();
+        VirtualPool pool = run(scenario);
+        Truth paid = ArchiveFigures.stated(chain()).delivered();
 
         double lastHalfSecondKwh =
                 Math.abs(pool.wattsByMillis().floorEntry(29_700L).getValue()) / 7_200_000;
@@ -187,12 +185,46 @@ class CountedEnergyTest {
     }
 
     @Test
-    @ExpectedToFail("M34")
     void norDoThoseWhoseCountersAreAsLateAsTheirReadings(@TempDir Path folder) throws IOException {
         for (int seed = 302; seed <= 309; seed++) {
             archive = Files.createTempDirectory(folder, "run");
             expectBoundedWithAThirdLate("hardware: real, seed: " + seed);
         }
+    }
+
+    /** They are idle for most of the time, and counters run for only 10 s after a command. */
+    @Test
+    void whatUnitsGiveWhateverTheyAreToldIsCounted() throws IOException {
+        VirtualPool pool = run(scenario("events: [{at_s: 10, for_s: 250, do: own_power, to_pct: -50, units: {share: 0.1}}]"));
+        Stated stated = ArchiveFigures.stated(chain());
+
+        stated.expectBounds(pool.truth(), WIDEST_SHARE_WITH_TRIPS);
+        assertThat(stated.delivered().upKwh()).isCloseTo(pool.truth().upKwh(), withinPercentage(0.5));
+        assertThat(stated.delivered().downKwh()).isCloseTo(pool.truth().downKwh(), withinPercentage(0.5));
+    }
+
+    @Test
+    void whatInvertersGoOnGivingOutOfReachLiesWithinTheBounds() throws IOException {
+        VirtualPool pool = run(scenario("events: [{at_s: 50, for_s: 100, do: inverter_lost, units: {share: 0.2}}]"));
+
+        ArchiveFigures.stated(chain()).expectBounds(pool.truth(), 0.5);
+    }
+
+    /** A very slow battery shows power long after its setpoint, and a counter's rounding does not cancel where it turns. */
+    @ParameterizedTest
+    @CsvSource({"1, 0.15", "10, 0.3"})
+    void eachOwnersBoundsHoldBehindACoarseCounter(int stepWattHours, double widestShare) throws IOException {
+        expectBounded("hardware: real, columns: {sim_counter_step_wh: " + stepWattHours + "}, seed: 7", pool -> pool, widestShare);
+    }
+
+    private VirtualPool run(Scenario scenario) {
+        var pool = new VirtualPool(scenario, scenario.pools().getFirst(), archive).watchingMeters();
+        var _ = pool.run();
+        return pool;
+    }
+
+    private Chain chain() throws IOException {
+        return Chain.in(new SegmentFolder(archive.resolve("p01")));
     }
 
     private void expectBoundedWithAThirdLate(String keys) throws IOException {
@@ -243,7 +275,7 @@ class CountedEnergyTest {
         VirtualPool pool =
                 conditions.apply(new VirtualPool(scenario, scenario.pools().getFirst(), archive));
         var _ = pool.watchingMeters().run();
-        Chain chain = Chain.in(new SegmentFolder(archive.resolve("p01")));
+        Chain chain = chain();
         Stated stated = ArchiveFigures.stated(chain);
         Map<String, Stated> byUnit = ArchiveFigures.statedByOwner(chain);
         List<Unit> units = new TreeMap<>(pool.byMeter())

@@ -15,6 +15,9 @@ final class StatedDoubt {
     /** An agent that does not date its readings holds each until its next, for up to 500 ms. */
     private static final int UNDATED_LATE_MILLIS = 250;
 
+    /** An agent sees each reading up to a look late, and finds the lead to a quarter of a second. */
+    private static final int LEAD_ERROR_MILLIS = 300;
+
     private StatedDoubt() {}
 
     /** Puts the meter's steady error, its lateness and the lack of a counter into each record of a report as it came from its unit. */
@@ -42,8 +45,20 @@ final class StatedDoubt {
     private static void putLateness(Unit enrolled, ReportRow report) {
         for (int i = 0; i < report.getRecordsCount(); i++) {
             RecordRow record = report.getRecords(i);
-            record.setLateMs(record.getBridged() || report.getRecordsFromReadings() ? lateMillis(enrolled, report) : 0);
+            boolean byReadings = record.getBridged() || report.getRecordsFromReadings();
+            record.setLateMs(byReadings ? lateMillis(enrolled, report) : counterLateMillis(enrolled, report));
         }
+    }
+
+    /** A counter is as late as the readings, less its lead. It is prompt if a wrong data sheet or lead can explain that. */
+    private static int counterLateMillis(Unit enrolled, ReportRow report) {
+        if (!report.hasCounterLeadMs() || !report.hasMeterSpanMs()) {
+            return 0;
+        }
+        long millis = (long) lateMillis(enrolled, report) - report.getCounterLeadMs();
+        return millis > upToLongest(enrolled.getMeterLagMs()) / 4 + LEAD_ERROR_MILLIS
+                ? (int) Math.min(millis, Commanding.LONGEST_METER_LAG_MILLIS)
+                : 0;
     }
 
     /** A reading is the mean of one span, and is summed for the next. */

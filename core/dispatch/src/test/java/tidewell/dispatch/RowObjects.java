@@ -51,6 +51,9 @@ final class RowObjects {
         if (row.hasRecordsHeld()) {
             report.setRecordsHeld(row.getRecordsHeld());
         }
+        if (row.hasCounterLeadMs()) {
+            report.setCounterLeadMs(row.getCounterLeadMs());
+        }
         if (row.hasDoubtW()) {
             report.setDoubtW(row.getDoubtW());
         }

@@ -113,6 +113,34 @@ class BoundsTest {
         }
     }
 
+    /** It has come from another pool, and its first command here is a zero. */
+    @Test
+    void whatIsLeftOfAnEarlierLoadIsInDoubt() {
+        var books = new Books(root.resolve("nodes"), Books.POOL, "Ash");
+        books.command(1, 2_000, 2_000, 0);
+        books.report(0, 1, 900, 2_000, true, new Counted(COUNTED, 2_000, 1_800, 0, 0, 0));
+
+        for (Document document : List.of(STATEMENT, OWNERS)) {
+            assertThat(books.sum(document, "delivered_up_kwh") * 3.6e6).isCloseTo(1_800, within(10.0));
+            assertThat(books.sum(document, "delivered_up_kwh_low")).isZero();
+        }
+    }
+
+    /** Its counters stopped 10 s after the first zero, and the next came 48 s after that. */
+    @Test
+    void powerUnderAZeroMayHaveBegunWhileNothingWasCounted() {
+        var books = new Books(root.resolve("nodes"), Books.POOL, "Ash");
+        books.command(1, 2_000, 2_000, 0);
+        books.report(0, 1, 0, 2_000, true, new Counted(COUNTED, 2_000, 0, 0, 0, 0));
+        books.command(2, 62_000, 2_000, 0);
+        books.report(0, 2, 9_000, 2_000, false, new Counted(COUNTED, 62_000, RECORD_JOULES, 0, 0, 0));
+
+        for (Document document : List.of(STATEMENT, OWNERS)) {
+            assertThat(books.sum(document, "delivered_up_kwh_high") * 3.6e6)
+                    .isBetween(25.0 * RECORD_JOULES, 31.0 * RECORD_JOULES);
+        }
+    }
+
     /** The last command in its parent never arrives, and its first record in the shard shows that. */
     @Test
     @ExpectedToFail("K47")

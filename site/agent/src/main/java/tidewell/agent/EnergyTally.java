@@ -1,5 +1,6 @@
 package tidewell.agent;
 
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +96,13 @@ final class EnergyTally {
     /** A counter that is refreshed seldom is as coarse as this in time, however fine its digit. */
     private double leastStepJoules = COARSEST_JOULES;
 
+    /** Only where readings are watched. */
+    private @Nullable CounterLead lead;
+
+    private boolean watched;
+    private double lastStepJoules;
+    private boolean hasTurned;
+
     /** From when the counter first stood still. */
     private @Nullable CounterFit fit;
 
@@ -108,6 +116,12 @@ final class EnergyTally {
     private double unborneJoules;
 
     private double doubtedJoules;
+    /** What they have shown beyond the setpoints, as of a very slow battery, and is not in doubt yet. It has no sign. */
+    private double unclaimedJoules;
+
+    /** All that they have shown since the last count, or NaN if they were not watched throughout. */
+    private double watchedJoules = Double.NaN;
+
     /** The smaller side of each reversal of the setpoint since then. */
     private double reversedWatts;
     /** Since the total was last passed on. */
@@ -139,6 +153,7 @@ final class EnergyTally {
         freshUntilMillis = nowMillis + (watched ? Agent.MAX_PERIOD_MILLIS : FRESH_MILLIS);
         changedMillis = readingWatts == watts ? changedMillis : nowMillis;
         watts = readingWatts;
+        this.watched = watched;
         wattsMillis = nowMillis;
     }
 
@@ -147,8 +162,10 @@ final class EnergyTally {
         sum(nowMillis);
         if (!Double.isFinite(counter)) {
             bridging = true;
+            watchedJoules = Double.NaN;
             return;
         }
+        compare(counter - count, nowMillis);
         if (counter != count) {
             take(counter - count, nowMillis);
             wasRunning = setpointWatts != 0 && digitJoules < FINE_JOULES && movedMillis == countedMillis;
@@ -164,6 +181,20 @@ final class EnergyTally {
             warnings.failed("follow the energy counter", "it stands still, so the power readings are used");
         }
         countedMillis = nowMillis;
+    }
+
+    private void compare(double movedJoules, long nowMillis) {
+        double mostJoules = MARGIN * ratedSpanWatts * Agent.MAX_PERIOD_MILLIS / 1_000;
+        if (Math.abs(movedJoules) + Math.abs(watchedJoules) < mostJoules) {
+            lead = lead == null ? new CounterLead() : lead;
+            lead.see(movedJoules, watchedJoules, nowMillis - countedMillis, ratedSpanWatts);
+        }
+        watchedJoules = 0;
+    }
+
+    /** How much sooner the counter shows a change than the readings. Empty until loads have shown that. */
+    OptionalInt counterLeadMillis() {
+        return lead == null ? OptionalInt.empty() : lead.millis();
     }
 
     private void suspect(long nowMillis) {
@@ -186,6 +217,16 @@ final class EnergyTally {
                     nowMillis < suspectUntilMillis && Math.abs(readJoules) <= digitJoules + mostAheadJoules()
                             ? shapeDoubt()
                             : 1);
+        }
+        boolean mayBeCoarse = digitJoules > MARGIN * STEP_JOULES && seenJoules > STEP_JOULES;
+        if (byReadings || readingsUsed || mayBeCoarse) {
+            doubtJoules += unclaimedJoules;
+            unclaimedJoules = 0;
+        } else if (movedMillis == nowMillis || !records.isCounting(nowMillis)) {
+            unclaimedJoules = 0;
+        }
+        if (mayBeCoarse && !byReadings) {
+            doubtReadings(1);
         }
         records.count(
                 (byReadings ? joules + readJoules : joules) - arrears.joules(),
@@ -253,12 +294,24 @@ final class EnergyTally {
         aheadJoules = Math.clamp(nextAheadJoules, -mostAheadJoules(), mostAheadJoules());
         // No lateness of the counter explains what is cut off here.
         doubtJoules += Math.abs(nextAheadJoules - aheadJoules);
+        doubtJoules += suspect ? 0 : roundedAtATurn(movedJoules);
+        lastStepJoules = movedJoules;
         if (suspect) {
             doubtReadings(shapeDoubt());
         } else if (countedMillis > movedMillis) {
             // A counter that is refreshed seldom shows only the net of a reversal.
             doubtJoules += reversedWatts * (double) Math.min(nowMillis - movedMillis, Agent.MAX_HOLD_MILLIS) / 2_000;
         }
+    }
+
+    /** Rounding cancels along one direction, but not where the counter turns. The first turn also bears that of both ends. */
+    private double roundedAtATurn(double movedJoules) {
+        if (digitJoules < FINE_JOULES || movedJoules * lastStepJoules >= 0) {
+            return 0;
+        }
+        double digits = hasTurned ? 0.5 : 1.5;
+        hasTurned = true;
+        return digits * digitJoules;
     }
 
     /** A late counter has yet to show what was given while no reading came. */
@@ -303,6 +356,8 @@ final class EnergyTally {
         double highestWatts = Math.max(setpointWatts, fadingUp.watts(changedMillis, nowMillis));
         double seconds = hasOnlyALateCounter(nowMillis) ? 0 : Math.max(0, millis) / 1_000.0;
         double newJoules = Math.max(lowestWatts, Math.min(watts, highestWatts)) * seconds;
+        unclaimedJoules += Math.min(Math.abs(watts * seconds - newJoules), ratedSpanWatts * seconds);
+        watchedJoules += watched && nowMillis <= freshUntilMillis ? watts * seconds : Double.NaN;
         missedJoules += Math.clamp(watts, Math.min(0, setpointWatts), Math.max(0, setpointWatts)) * seconds;
         readJoules += fit == null ? newJoules : fit.gain() * newJoules;
         unborneJoules += Math.abs(newJoules);

@@ -8,6 +8,8 @@ final class GuardedInverter {
     private final Inverter inverter;
     private final Warnings warnings = new Warnings();
     private boolean inDoubt;
+    private int toldWatts;
+    private boolean read = true;
 
     GuardedInverter(Inverter inverter) {
         this.inverter = inverter;
@@ -18,6 +20,7 @@ final class GuardedInverter {
         try {
             inverter.steer(setpointWatts, holdMillis);
             inDoubt = false;
+            toldWatts = setpointWatts;
         } catch (RuntimeException e) {
             inDoubt = true;
             warnings.failed("steer the inverter", e);
@@ -28,6 +31,16 @@ final class GuardedInverter {
     /** The last write failed, so the inverter may be following either setpoint. */
     boolean inDoubt() {
         return inDoubt;
+    }
+
+    /** By the last write that worked. */
+    int toldWatts() {
+        return toldWatts;
+    }
+
+    /** The last {@link #read} gave its power. */
+    boolean isRead() {
+        return read;
     }
 
     /** The meter's running total, or NaN. */
@@ -82,10 +95,11 @@ final class GuardedInverter {
         var report = Report.newBuilder();
         try {
             inverter.read(report);
-            return report;
         } catch (RuntimeException e) {
             warnings.failed("read the inverter", e);
-            return report.clear();
+            report.clear();
         }
+        read = report.hasDeliveredW();
+        return report;
     }
 }

@@ -14,7 +14,11 @@ final class MeterWatch {
     /** After this many longer times in a row, the short one is put down to a glitch. */
     private static final int DOUBTS_TO_FORGET = 32;
 
+    /** Fewer times between changes may all be multiples of the period. */
+    private static final int SURE_GAPS = 4;
+
     private int watts;
+    private int gaps;
     private long shownMillis;
     private boolean sawChange;
     private int spanMillis = UNKNOWN;
@@ -46,7 +50,12 @@ final class MeterWatch {
         }
     }
 
+    boolean knowsItsSpan() {
+        return gaps >= SURE_GAPS;
+    }
+
     private void learn(int gapMillis) {
+        gaps = Math.min(gaps + 1, SURE_GAPS);
         if (gapMillis > 1.5 * spanMillis) {
             shortestDoubtMillis = doubts == 0 ? gapMillis : Math.min(shortestDoubtMillis, gapMillis);
             if (++doubts < DOUBTS_TO_FORGET) {

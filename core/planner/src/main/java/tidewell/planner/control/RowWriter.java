@@ -16,6 +16,9 @@ final class RowWriter {
     /** An idle unit is sent a zero this often, to learn whether and how fast commands get through. */
     private static final double IDLE_CHECK_SECONDS = 15;
 
+    /** Counters run for only 10 s after a hold. What a unit gives unasked is in its records if a zero comes before that. */
+    private static final double ASTRAY_CHECK_SECONDS = 8;
+
     /** A unit that can keep up its full power this long is loaded in full before the emptier ones are. */
     private static final double AMPLE_SECONDS = 1.5 * 3600;
 
@@ -251,9 +254,10 @@ final class RowWriter {
             return unit.link.sentSeconds() + unit.link.fenceSeconds();
         }
         if (setpointWatts == 0) {
-            return unit.isActive()
-                    ? unit.link.sentSeconds() + IDLE_CHECK_SECONDS * (1 + Stagger.phase(unit.slot))
-                    : Double.POSITIVE_INFINITY;
+            double checkSeconds = unit.unasked.isShown()
+                    ? ASTRAY_CHECK_SECONDS
+                    : IDLE_CHECK_SECONDS * (1 + Stagger.phase(unit.slot));
+            return unit.isActive() ? unit.link.sentSeconds() + checkSeconds : Double.POSITIVE_INFINITY;
         }
         double usableWatts = table.value(unit.slot, setpointWatts > 0 ? UnitTable.UP_WATTS : UnitTable.DOWN_WATTS);
         double excessWatts = Math.abs(setpointWatts) * table.value(unit.slot, UnitTable.GAIN) - usableWatts;

@@ -230,6 +230,11 @@ public final class Unasked {
         return unread && isAstray();
     }
 
+    /** Its last reading showed a load that no command explains. */
+    public boolean isShown() {
+        return !unread && !resting && mostWatts - leastWatts > Delivery.LOADED_SHARE * unit.nameplateWatts;
+    }
+
     boolean isResting() {
         return resting;
     }

@@ -3,7 +3,9 @@ package tidewell.settlement.statement;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tidewell.protocol.Commanding;
 import tidewell.protocol.Counted;
+import tidewell.settlement.segment.RecordLimits;
 
 /**
  * What one unit's records leave open. It is told of them in order, as {@link UnitPower} draws them, and passes each
@@ -34,12 +36,17 @@ final class UnitDoubt {
     /** A link that has been slow may still be so for this long. */
     private static final int SLOW_FOR_MILLIS = 120_000;
 
+    private static final double OVER_SETPOINT = 1.1;
+    /** Of its two ratings together. A mean under this may be its meter's noise. */
+    private static final double NOISE_SHARE = 0.01;
+
     /** The unit may have given anything from nothing to this power, until then. */
     private record Possible(long watts, long untilMillis) {}
 
     private final UnitPower.Sink sink;
     private final RecentPay recent = new RecentPay();
     private final SlowFall slow = new SlowFall();
+    private LeftOver leftOver = new LeftOver();
     private final @Nullable LaterDoubts later;
     private final List<Possible> possible = new ArrayList<>();
     /** All before this has been passed on. */
@@ -59,6 +66,7 @@ final class UnitDoubt {
     private long laterMillis;
     private long slowUntilMillis;
     private int readLateMillis;
+    private int lastSetpointWatts;
 
     UnitDoubt(UnitPower.Sink sink, @Nullable LaterDoubts later) {
         this.later = later;
@@ -70,6 +78,11 @@ final class UnitDoubt {
      * @param paidInFull false if the record is paid less than it says, or by a mean that its counters deny
      */
     void recorded(Command command, long fromMillis, long startMillis, long endMillis, boolean paidInFull) {
+        if (settledMillis > 0 && startMillis > settledMillis + Commanding.LONGEST_HOLD_MILLIS) {
+            uncountedUntil(command, startMillis);
+        }
+        lastSetpointWatts = command.setpointWatts();
+        leftOver.recorded(command, startMillis, endMillis, sink);
         settle(startMillis);
         slow.endAt(startMillis, sink);
         slow.recorded(command);
@@ -115,6 +128,25 @@ final class UnitDoubt {
                 towardsZero(sign * Math.ceilDiv(doubtedLater * 1_000, endMillis - fromMillis), fromMillis, endMillis);
             }
             recent.add(command, fromMillis, endMillis, sign * (sure - doubtedLater));
+        }
+    }
+
+    /**
+     * No counter has all the time since the last record. The doubt of this one may be that of a load that went on, since its
+     * inverter could not be reached. And power that it shows under a zero may have begun at any time.
+     */
+    private void uncountedUntil(Command command, long startMillis) {
+        long doubtWattMillis = command.counted().knownDoubtJoules().orElse(0) * 1_000;
+        if (doubtWattMillis > 0 && lastSetpointWatts != 0) {
+            mayHaveGiven(
+                    Math.round(OVER_SETPOINT * lastSetpointWatts),
+                    settledMillis + doubtWattMillis / Math.abs((long) lastSetpointWatts));
+        }
+        if (command.setpointWatts() == 0
+                && command.inForceMillis() >= UNCOUNTED_MILLIS
+                && Math.abs((long) command.deliveredWatts())
+                        > NOISE_SHARE * RecordLimits.ratedWatts(command.spanWatts())) {
+            mayHaveGiven(command.deliveredWatts(), startMillis);
         }
     }
 
@@ -228,6 +260,7 @@ final class UnitDoubt {
         settle(Long.MAX_VALUE);
         slow.endAt(Long.MAX_VALUE, sink);
         recent.clear();
+        leftOver = new LeftOver();
         settledMillis = 0;
         trippedWithNotes = false;
     }

@@ -22,9 +22,6 @@ record StatementChecker(Town town, Books books) {
     /** From a command to the last of its power: its way, its longest hold, and clocks that differ. */
     private static final long COMMAND_MICROS = 20_000_000;
 
-    /** A second of a unit's power. An owner's bounds can miss by less (X24), which a marked test shows. */
-    private static final Range KNOWN_FAULT = new Range(-0.002_8, 0.002_8);
-
     /** In kWh. */
     private record Range(double low, double high) {
         static Range of(List<Row> rows, String column) {
@@ -105,10 +102,6 @@ record StatementChecker(Town town, Books books) {
         Range trulyNet = trulyUp.less(trulyDown).less(off);
         boolean holds = net.meets(trulyNet) && (traded || (up.meets(trulyUp) && down.meets(trulyDown)));
         town.count(traded ? "energies beside a schedule" : "energies");
-        if (!holds && !whose.equals(POOL) && net.meets(trulyNet.less(KNOWN_FAULT))) {
-            town.count("owners whose energy was outside its bounds");
-            return;
-        }
         town.timeline.require(
                 holds,
                 Check.PAID,
