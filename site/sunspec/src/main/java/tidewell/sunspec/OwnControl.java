@@ -37,6 +37,7 @@ final class OwnControl {
     private final Median latest = new Median(3);
     private final Median atRest = new Median(Delivery.BASELINE_READINGS);
     private final Median steeredAtRest = new Median(Delivery.BASELINE_READINGS);
+    private final Surplus surplus = new Surplus();
     private final Standing register = new Standing();
     /** The steered power that was read or asked for, as far back as the meter may lag. */
     private final Deque<Seen> lately = new ArrayDeque<>();
@@ -148,6 +149,15 @@ final class OwnControl {
         }
     }
 
+    /** After {@link #steered}. */
+    void watchTheSurplus(int setpointWatts, boolean resting, long nowMillis) {
+        if (resting || !followsItsHouse()) {
+            surplus.rested(lastingHouseWatts, nowMillis);
+        } else {
+            surplus.loaded(lastingHouseWatts, steeredWatts + importWatts(), setpointWatts, slackWatts, stepWatts(), nowMillis);
+        }
+    }
+
     private void followTheHouse(long nowMillis) {
         var range = lately.stream().mapToDouble(Seen::watts).summaryStatistics();
         double leastWatts = range.getMin() + importWatts();
@@ -255,7 +265,7 @@ final class OwnControl {
 
     /** The steered power of one that does. */
     double followingWatts() {
-        return houseWatts - trial.importSign() * habit.zero().watts();
+        return houseWatts - surplus.takenWatts() - trial.importSign() * habit.zero().watts();
     }
 
     /** The part of that which may still be one wrong reading. */
@@ -273,7 +283,7 @@ final class OwnControl {
         if (word.is(Control.NONE)) {
             return 0;
         }
-        double zeroWatts = habit.follows() ? habit.zero().doubtWatts() : 0;
+        double zeroWatts = habit.follows() ? habit.zero().doubtWatts() + surplus.doubtWatts() : 0;
         return isSure()
                 ? unseenWatts(baselineWatts, importWatts() + deliveredWatts) + zeroWatts
                 : Double.POSITIVE_INFINITY;
@@ -289,9 +299,10 @@ final class OwnControl {
                 : Double.POSITIVE_INFINITY;
     }
 
-    /** The house has gone where the inverter was never seen, so a rest must show what it does there. */
+    /** The house has gone where the inverter was never seen, or may have answered the load, so a rest must show what it does there. */
     boolean hasOutdated(double baselineWatts, double deliveredWatts) {
-        return isMetered() && unseenWatts(baselineWatts, houseWatts - steeredWatts + deliveredWatts) > stepWatts();
+        return surplus.needsARest()
+                || (isMetered() && unseenWatts(baselineWatts, houseWatts - steeredWatts + deliveredWatts) > stepWatts());
     }
 
     private double unseenWatts(double baselineWatts, double wouldImportWatts) {

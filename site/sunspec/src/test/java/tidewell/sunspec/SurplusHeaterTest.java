@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import org.junit.jupiter.api.Test;
-import tidewell.testkit.ExpectedToFail;
 
 /** A heater takes up whatever its site exports, so it would be off without the load. */
 class SurplusHeaterTest {
     private static final int HOUSE_WATTS = 400;
 
     @Test
-    @ExpectedToFail("S32")
     void itIsNoPartOfTheBaseline() {
         var device = new ModelledInverter();
         var site = new ModelledSite(device);
