@@ -1,4 +1,4 @@
-# M34: Units whose records were late seemed to pull against the rest (partly open)
+# M34: Units whose records were late seemed to pull against the rest
 
 Found by: a tester of pay, once, and then in virtual time.
 
@@ -28,7 +28,14 @@ Going by the counter, with its difference from the readings as a doubt: that is 
 
 **Cost.** Such records are `doubtful_counters`. An agent that reads its power only for reports has only the late counter while its links are down, and doubts all of that time.
 
-**Open.** A counter that is no later than its readings is taken to be prompt. With a third of a real pool's 1 or 2 s late, it is paid up to 3% too little, and half of the figures are above `_high`.
-The example agent still finds a late counter only if it stands still.
+## A counter that is no later than its readings
 
-**Test.** `CountedEnergyTest.andAreNoWiderThanTheFigure` and `unitsWithLateReadingsDoNotSeemToPullAgainstTheRest`. The one after it is expected to fail.
+It was taken to be prompt. With a third of a real pool's 1 or 2 s late, the pool was paid up to 2.6% too little, and 15 of 24 figures were above `_high`.
+
+**Fix.** The agent finds by how much its counter leads its readings (`CounterLead`), and reports that. The node knows how late the readings are, and so how late the counter is. On three other seeds all 12 figures were within their bounds, and the worst was 1.4% low.
+
+**Tried.** A regression on the slope of power. Behind meters that are 8 s late it found leads of 2 s, and sound pools were paid 1% too little.
+
+**Cost.** A new field, of about 4 bytes in a report with records. A few prompt counters pass for late for a while. An agent that does not state the field, as the example agent, has its counter taken for prompt.
+
+**Test.** `CountedEnergyTest.andAreNoWiderThanTheFigure`, `unitsWithLateReadingsDoNotSeemToPullAgainstTheRest` and `norDoThoseWhoseCountersAreAsLateAsTheirReadings`.

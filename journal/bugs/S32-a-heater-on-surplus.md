@@ -1,4 +1,4 @@
-# S32: A heater on surplus ratchets the battery up (open)
+# S32: A heater on surplus ratchets the battery up (partly open)
 
 Found by: a tester of the site agents, as a lead, and then with a real agent and node.
 
@@ -6,6 +6,12 @@ Found by: a tester of the site agents, as a lead, and then with a real agent and
 
 **Cause.** The heater takes up what the load exports. The agent takes that for the house, which the battery would have served anyway, and so raises its baseline.
 
-**Not tried.** Under load the readings equal those of a house that draws more by itself. Only a rest shows that the heater goes off again. An agent could remember that, and then doubt its site's house.
+**Fix.** A change of the house that answers a new or larger load within 3 s is not followed, and is in doubt (`Surplus`). If it lasts for 15 s, the inverter gets a rest.
 
-**Test.** `SurplusHeaterTest` is expected to fail.
+**Cost.** A house that happens to change just then leaves the grid short, with that doubt, until the rest. The 15 s were chosen with `BusySiteTest` in view: at 30 s its doubt was 5.1% of the energy, where 5 are allowed.
+
+**Tried.** Doubting every change that a load could have caused took a busy site's doubt to 15%, and cost a common step of the house its proof. A rest alone does not help: the inverter's own control then feeds the heater.
+
+**Open.** A heater that waits for longer gives the same readings as a kettle that is switched on then. It still ratchets the battery up. The report is then true of the grid connection, but not of the battery.
+
+**Test.** `SurplusHeaterTest`. Its second case is expected to fail.

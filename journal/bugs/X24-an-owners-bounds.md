@@ -1,10 +1,12 @@
-# X24: An owner's energy can lie outside its bounds (partly open)
+# X24: An owner's energy could lie outside its bounds
 
 Found by: the node world, once it judged owners.
 
 **Showed.** In half of all seeds an owner gave up to 1% more than its `_high`, both up and down. [That is mended](M38-the-fall-into-a-test.md).
-In five seeds of 374 since then, an owner's `_low` is above the truth, by up to 0.4 Wh. One had 6.455 Wh for a true 6.274.
+In five seeds of 374 since then, an owner's `_low` was above the truth, by up to 0.4 Wh. Four of five such units were in a prequalification test.
 
-**Cause.** Not traced. Of five such units that were looked at, four were in a prequalification test. The world counts a fall into a test as the test's from its first command on, so the checker may be what is wrong. A first guess, that these units had moved, was wrong.
+**Cause.** In seed 700130 a unit was started for another pool, and its first record there had the end of its load in the pool before. The same can follow a test.
 
-**Test.** None is marked, since any change of the product moves it to other seeds. A run counts "owners whose energy was outside its bounds". Any seed fails if an owner's up less down is off by more than a second of its unit's power. That allowance goes with the fix.
+**Fix.** What a unit's first records show beyond their setpoints is in doubt (`LeftOver`). The node world's allowance of 2.8 Wh is gone.
+
+**Test.** `BoundsTest.whatIsLeftOfAnEarlierLoadIsInDoubt`, and every seed of the node world.

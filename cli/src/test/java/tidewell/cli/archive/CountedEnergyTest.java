@@ -195,7 +195,8 @@ class CountedEnergyTest {
     /** They are idle for most of the time, and counters run for only 10 s after a command. */
     @Test
     void whatUnitsGiveWhateverTheyAreToldIsCounted() throws IOException {
-        VirtualPool pool = run(scenario("events: [{at_s: 10, for_s: 250, do: own_power, to_pct: -50, units: {share: 0.1}}]"));
+        VirtualPool pool =
+                run(scenario("events: [{at_s: 10, for_s: 250, do: own_power, to_pct: -50, units: {share: 0.1}}]"));
         Stated stated = ArchiveFigures.stated(chain());
 
         stated.expectBounds(pool.truth(), WIDEST_SHARE_WITH_TRIPS);
@@ -214,7 +215,10 @@ class CountedEnergyTest {
     @ParameterizedTest
     @CsvSource({"1, 0.15", "10, 0.3"})
     void eachOwnersBoundsHoldBehindACoarseCounter(int stepWattHours, double widestShare) throws IOException {
-        expectBounded("hardware: real, columns: {sim_counter_step_wh: " + stepWattHours + "}, seed: 7", pool -> pool, widestShare);
+        expectBounded(
+                "hardware: real, columns: {sim_counter_step_wh: " + stepWattHours + "}, seed: 7",
+                pool -> pool,
+                widestShare);
     }
 
     private VirtualPool run(Scenario scenario) {

@@ -75,7 +75,7 @@ public enum Document {
             case REVISIONS -> CsvExport.revisions(scanner.scan(question.selection()), edition, out);
             case NOTICES -> CsvExport.notices(scanner.scan(question.selection()), edition, out);
             case CHANGES -> CsvExport.changes(scanner.scan(question.selection()), out);
-            case UNMATCHED -> CsvExport.unmatched(scanner.scan(question.selection()), out);
+            case UNMATCHED -> CsvExport.unmatched(scanner.scan(question.selection()), edition, out);
             case AVAILABILITY -> CsvExport.availability(scanner.scan(question.selection()), out);
             case SERIES ->
                 new Series(scanner, question.flag("tested"), readsRows(question), edition)

@@ -61,6 +61,22 @@ class StatementTest {
         }
     }
 
+    /** It is logged as it was last heard, then whole, and again by an agent that restarts after another restore. */
+    @Test
+    void aRecordOfALostCommandCountsOnceHoweverOftenItIsLogged(@TempDir Path restored) {
+        var record = new Books(restored, Books.POOL, "Ash");
+        record.command(1, 0, 10_000, 9_000);
+        record.command(1_000, 60_000, 10_000, 0);
+        for (int millis : List.of(4_000, 10_000, 10_000)) {
+            record.replicas.sealAll();
+            record.report(0, 2, 9_000, millis);
+        }
+
+        assertThat(record.sum(Document.UNMATCHED, "in_force_ms")).isEqualTo(10_000);
+        assertThat(record.sum(Document.STATEMENT, "unmatched_up_kwh")).isEqualTo(0.025);
+        assertThat(record.sum(Document.OWNERS, "unmatched_up_kwh")).isEqualTo(0.025);
+    }
+
     /** Epochs 2 to 4 were lost in a restore. The last record is beyond its unit's ratings. */
     @Test
     void deliveriesUnderLostCommandsAreStatedApartWhereTheRecordGoesOn(@TempDir Path restored) {

@@ -56,7 +56,8 @@ final class CounterLead {
         smooth(read, readJoules);
         countedJoules = readJoules = 0;
         float readWatts = ago(read, WAITED_TICKS);
-        double changeWatts = Math.max(Math.abs(ago(counted, 0) - readWatts), Math.abs(ago(counted, DELAYS - 1) - readWatts));
+        double changeWatts =
+                Math.max(Math.abs(ago(counted, 0) - readWatts), Math.abs(ago(counted, DELAYS - 1) - readWatts));
         if (changeWatts <= TELLING_SHARE * spanWatts) {
             return;
         }

@@ -154,7 +154,8 @@ final class OwnControl {
         if (resting || !followsItsHouse()) {
             surplus.rested(lastingHouseWatts, nowMillis);
         } else {
-            surplus.loaded(lastingHouseWatts, steeredWatts + importWatts(), setpointWatts, slackWatts, stepWatts(), nowMillis);
+            surplus.loaded(
+                    lastingHouseWatts, steeredWatts + importWatts(), setpointWatts, slackWatts, stepWatts(), nowMillis);
         }
     }
 
@@ -265,7 +266,9 @@ final class OwnControl {
 
     /** The steered power of one that does. */
     double followingWatts() {
-        return houseWatts - surplus.takenWatts() - trial.importSign() * habit.zero().watts();
+        return houseWatts
+                - surplus.takenWatts()
+                - trial.importSign() * habit.zero().watts();
     }
 
     /** The part of that which may still be one wrong reading. */
@@ -302,7 +305,8 @@ final class OwnControl {
     /** The house has gone where the inverter was never seen, or may have answered the load, so a rest must show what it does there. */
     boolean hasOutdated(double baselineWatts, double deliveredWatts) {
         return surplus.needsARest()
-                || (isMetered() && unseenWatts(baselineWatts, houseWatts - steeredWatts + deliveredWatts) > stepWatts());
+                || (isMetered()
+                        && unseenWatts(baselineWatts, houseWatts - steeredWatts + deliveredWatts) > stepWatts());
     }
 
     private double unseenWatts(double baselineWatts, double wouldImportWatts) {

@@ -39,7 +39,13 @@ final class Surplus {
      * @param shownHouseWatts by the newest readings, whether that lasts or not
      * @param slackWatts less is noise, and less than {@code stepWatts} tells nothing
      */
-    void loaded(double lastingHouseWatts, double shownHouseWatts, int setpointWatts, double slackWatts, double stepWatts, long nowMillis) {
+    void loaded(
+            double lastingHouseWatts,
+            double shownHouseWatts,
+            int setpointWatts,
+            double slackWatts,
+            double stepWatts,
+            long nowMillis) {
         this.setpointWatts = setpointWatts;
         this.slackWatts = slackWatts;
         seenMillis = nowMillis;

@@ -254,9 +254,8 @@ final class RowWriter {
             return unit.link.sentSeconds() + unit.link.fenceSeconds();
         }
         if (setpointWatts == 0) {
-            double checkSeconds = unit.unasked.isShown()
-                    ? ASTRAY_CHECK_SECONDS
-                    : IDLE_CHECK_SECONDS * (1 + Stagger.phase(unit.slot));
+            double checkSeconds =
+                    unit.unasked.isShown() ? ASTRAY_CHECK_SECONDS : IDLE_CHECK_SECONDS * (1 + Stagger.phase(unit.slot));
             return unit.isActive() ? unit.link.sentSeconds() + checkSeconds : Double.POSITIVE_INFINITY;
         }
         double usableWatts = table.value(unit.slot, setpointWatts > 0 ? UnitTable.UP_WATTS : UnitTable.DOWN_WATTS);

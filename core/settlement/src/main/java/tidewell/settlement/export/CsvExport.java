@@ -170,9 +170,9 @@ public final class CsvExport {
         table.flush();
     }
 
-    public static void unmatched(Scan scan, OutputStream out) throws IOException {
+    public static void unmatched(Scan scan, Edition edition, OutputStream out) throws IOException {
         var table = TableWriter.to(out, "pool,epoch,revision,unit,delivered_w,in_force_ms,owner");
-        scan.unmatched(Unmatched.Kind.ALL, row -> {
+        scan.unmatched(edition.includes(Edition.EIGHTH) ? Unmatched.Kind.ALL : Unmatched.Kind.EACH_COPY, row -> {
             table.text(scan.pool()).whole(Stamp.epoch(row.stamp())).whole(Stamp.revision(row.stamp()));
             table.text(row.unit()).whole(row.deliveredWatts()).whole(row.inForceMillis());
             table.text(row.owner()).endRow();

@@ -18,7 +18,7 @@ public enum Edition {
     SIXTH,
     /** Adds the columns {@code doubt_j}, {@code unknown_kw} and {@code order}. */
     SEVENTH,
-    /** Its series has the schedule as a statement does, also where the pool made no revision, and hides no doubt of time. */
+    /** Its series has the schedule as a statement does, also where the pool made no revision, and hides no doubt of time. It lists an unmatched record once. */
     EIGHTH;
 
     public static final Edition CURRENT = EIGHTH;

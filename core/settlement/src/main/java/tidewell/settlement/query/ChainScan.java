@@ -378,7 +378,7 @@ public final class ChainScan {
         for (long number : selected()) {
             Link link = chain.link(number);
             // An export lists them all, and may lack the link before.
-            long afterMicros = kind == Unmatched.Kind.ALL || number == 1
+            long afterMicros = kind != Unmatched.Kind.OF_LOST_REVISIONS || number == 1
                     ? 0
                     : chain.link(number - 1).lastMicros();
             unmatched.searchIn(link.afterStamp(), afterMicros, link.throughStamp(), () -> open(number));

@@ -184,7 +184,19 @@ public final class Scan {
     /** The records that stand beside no command. */
     public void unmatched(Unmatched.Kind kind, Visitor<Unmatched.Row> visitor) throws IOException {
         for (String log : record.logs()) {
-            scanOf(log).unmatched(kind, visitor);
+            if (kind == Unmatched.Kind.EACH_COPY) {
+                scanOf(log).unmatched(kind, visitor);
+                continue;
+            }
+            var copies = new BestCopies();
+            scanOf(log).unmatched(kind, copies::see);
+            if (!copies.isEmpty()) {
+                scanOf(log).unmatched(kind, row -> {
+                    if (copies.take(row)) {
+                        visitor.visit(row);
+                    }
+                });
+            }
         }
     }
 

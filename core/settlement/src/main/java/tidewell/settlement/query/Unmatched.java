@@ -52,6 +52,8 @@ public final class Unmatched {
     /** Which of them to find. */
     public enum Kind {
         ALL,
+        /** Also those that the log has again, as exports before the eighth edition list them. */
+        EACH_COPY,
         /** The log lacks their whole revision, so no block of commands need be read. */
         OF_LOST_REVISIONS
     }

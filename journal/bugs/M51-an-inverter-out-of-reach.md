@@ -1,0 +1,15 @@
+# M51: The load of an inverter out of reach was in no bound (partly open)
+
+Found by: looking for the mistake of [M50](M50-power-that-no-command-explains.md) elsewhere.
+
+**Showed.** A fifth of the inverters went on as they were for 100 s, while their agents could not reach them. The pool's energy was up to 11% off, with bounds 0.6% apart.
+
+**Cause.** The agent ended the record with the hold, though its release had failed.
+
+**Fix.** While it can read neither counter nor power, it adds the last setpoint that it could write to its doubt. A statement lays the doubt of a record that follows a gap into that gap.
+
+**Cost.** The figure is as it was. In those runs its bounds are 7 to 44% apart.
+
+**Open.** A statement forgets a unit after ten minutes, so a longer outage is not in the bounds of its own quarter-hours. Nor is one that no record follows. Reading such doubts ahead, as `LaterDoubts` does, was not tried.
+
+**Test.** `CountedEnergyTest.whatInvertersGoOnGivingOutOfReachLiesWithinTheBounds`. `BoundsTest.aLoadThatGoesOnForLongIsInTheBoundsOfEachQuarterHour` is expected to fail.
