@@ -242,6 +242,21 @@ class WholeBackupTest {
     }
 
     @Test
+    void aNewPoolThatFailsWithoutTheCatalogIsListedAsLacking() throws IOException {
+        Path first = backup.resolveSibling("first");
+        desk.catalogIsUp = false;
+        desk.poolIsUp = false;
+        expect(1, desk.run("backup", first), "pool p01");
+
+        expect(1, Desk.offline("verify", first), "p01", "its record is not all here");
+
+        desk.catalogIsUp = true;
+        desk.poolIsUp = true;
+        expect(0, desk.run("backup", first), "pool p01");
+        expect(0, Desk.offline("verify", first), "ok pool p01");
+    }
+
+    @Test
     void aPoolThatFailsAfterItsSegmentsWereCopiedLeavesTheBackupSound() throws IOException {
         desk.unlogged = List.of(
                 Unit.newBuilder().setSlot(20).setName("new").setMaker("acme").build());

@@ -98,6 +98,9 @@ record Backup(SegmentFolder folder, BackupList.Entry entry) {
         if (hash != null) {
             return SavedPool.parseFrom(checked(BackupList.fleetFile(hash), hash));
         }
+        if (entry.uncopied() != null && !FleetTables.areIn(folder.path())) {
+            throw new AuditFailure("nothing of it was saved: " + entry.uncopied());
+        }
         SavedPool fleet = FleetTables.read(
                 folder.path(), FleetTables.logged(folder, entry.extent(pool()).segments()));
         checkSlots(fleet);

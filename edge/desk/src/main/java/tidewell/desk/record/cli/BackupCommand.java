@@ -147,7 +147,11 @@ public final class BackupCommand extends ClusterCommand {
         } catch (InputException unanswered) {
             fail("the revoked certificates were not saved: " + unanswered.getMessage());
         }
-        attempts.problems().forEach(backup::noteFailure);
+        attempts.problems().forEach((pool, problem) -> {
+            if (backup.pools().contains(pool) || !showsAnotherCluster()) {
+                backup.noteFailure(pool, problem);
+            }
+        });
         backup.commit(attempts);
     }
 

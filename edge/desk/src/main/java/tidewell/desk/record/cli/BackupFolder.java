@@ -184,8 +184,9 @@ final class BackupFolder {
         revoked.addAll(serials);
     }
 
+    /** A pool of which nothing was saved is listed too, or the backup would pass for whole. */
     void noteFailure(String pool, String problem) {
-        entries.computeIfPresent(pool, (_, entry) -> entry.withFailure(problem));
+        entries.put(pool, pool(pool).entry().withFailure(problem));
     }
 
     /** It counts from the commit on. */
