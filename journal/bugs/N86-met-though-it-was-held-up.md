@@ -12,9 +12,12 @@ The check's excuse for such targets is gone.
 
 **A first fix fell short.** It counted only a doubt of over a period, to spare targets that are sent by hand. But a target that is sent 1.9 s off the beat and one that was held up for 1.9 s look the same.
 
+**Nor was the second whole.** A tester of it stalled the operator's route for 3.7 s, so that two targets came together. The first was doubted by only 1.9 s, and the second not at all.
+Targets that come within half a period now count as making up for the gap before them, and each is dated back from the next (`norIfTwoWereHeldUpTogether`).
+
 **Cost.** A target that comes off the pool's beat has up to half of its deadline less for its proof. So an operator who keeps no beat gets `unproved` for many that were reached. That is no alarm.
 So does the next target of one that sends nothing for a while as the coordinator changes.
 
-**Not seen.** A hold-up that leaves a target on the beat, or of a pool's very first one. Only an honest `age_ms` shows that.
+**Not seen.** A hold-up of whole periods with no target just behind it, or of a pool's very first one. Only an honest `age_ms` shows that.
 
 **Tests.** `MetOnlyInTimeTest.notIfItWasHeldUpOnItsWayToTheFirstNode` and `evenForLessThanAPeriod`. Seed 520207 had taken another course before the second fix, and passes with or without it.

@@ -48,6 +48,8 @@ final class OpenTargets {
         Due due;
         /** How much older than it said the target may have been when it reached the first node. */
         long doubtMillis;
+        /** The most that this can be, which it is if the operator has skipped no beat. */
+        long behindMillis;
         /** The first revision that cut it to the award, if one has. The planner can then only prove the cut value. */
         Allocation cut;
 
@@ -65,7 +67,7 @@ final class OpenTargets {
             this.token = token;
             this.arrivedMillis = arrivedMillis;
             this.due = due;
-            doubtMillis = first.getOffBeatMs();
+            doubtMillis = behindMillis = first.getOffBeatMs();
         }
 
         long epoch() {
@@ -112,6 +114,9 @@ final class OpenTargets {
     /** The open targets that were read from the disk. Only the timer takes them up, once a coordinator dates and lists them. */
     private final NavigableMap<Long, Open> readBack = new TreeMap<>();
 
+    /** It may have been closed. */
+    private @Nullable Open newest;
+
     private long owningShards;
     private Assurance lastHeard = Assurance.getDefaultInstance();
 
@@ -136,7 +141,7 @@ final class OpenTargets {
             byEpoch.tailMap(epoch, true).clear();
             if (allocation.getKeptMs() == 0) {
                 var target = new Open(allocation, token, nowMillis, dating.of(allocation, nowMillis));
-                doubtTheOneBefore(target);
+                doubtTheBunch(target);
                 byEpoch.put(epoch, target);
             }
         }
@@ -171,12 +176,32 @@ final class OpenTargets {
         }
     }
 
-    /** One that came behind the beat was due a period before the next at the latest, however long it was held up. */
-    private void doubtTheOneBefore(Open next) {
-        Open before = byEpoch.get(next.epoch() - 1);
-        if (before != null && before.doubtMillis > 0 && next.due.isDated()) {
-            long beatMillis = next.due.earliestMillis() - state.settings().getPeriodMs();
-            before.doubtMillis = Math.max(before.doubtMillis, before.due.earliestMillis() - beatMillis);
+    /**
+     * Targets that were held up come in a bunch, which makes up for the gap before it. Each was then due a period before the
+     * next at the latest, however long it was held up.
+     */
+    private void doubtTheBunch(Open next) {
+        Open before = newest;
+        newest = next;
+        if (before == null || before.epoch() != next.epoch() - 1 || !before.due.isDated() || !next.due.isDated()) {
+            return;
+        }
+        int periodMillis = state.settings().getPeriodMs();
+        long gapMillis = next.due.earliestMillis() - before.due.earliestMillis();
+        boolean bunched = gapMillis < periodMillis / 2;
+        next.behindMillis =
+                Math.max(0, (bunched ? before.behindMillis : before.doubtMillis) + gapMillis - periodMillis);
+        if (bunched) {
+            next.doubtMillis = Math.max(next.doubtMillis, next.behindMillis % periodMillis);
+        }
+        if (before.doubtMillis > 0) {
+            before.doubtMillis = Math.max(before.doubtMillis, periodMillis - gapMillis);
+        }
+        long beatMillis = next.due.earliestMillis() - next.doubtMillis;
+        for (Open each :
+                bunched ? byEpoch.headMap(next.epoch(), false).reversed().values() : List.<Open>of()) {
+            long heldMillis = each.due.earliestMillis() - (beatMillis - (next.epoch() - each.epoch()) * periodMillis);
+            each.doubtMillis = Math.max(each.doubtMillis, Math.min(heldMillis, each.behindMillis));
         }
     }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.dispatch.notices.Repeats;
 import tidewell.planner.Outlook;
 import tidewell.protocol.log.Notice;
@@ -102,6 +104,25 @@ class MetOnlyInTimeTest {
 
         assertThat(bench.heard)
                 .filteredOn(notice -> notice.getSeq() == seq)
+                .isNotEmpty()
+                .noneMatch(notice -> notice.getKind() == Notice.Kind.MET);
+    }
+
+    /** The second and third were due 2 and 4 s after the first. */
+    @ParameterizedTest
+    @CsvSource({"3700, 1100, 2", "3700, 2500, 3", "2000, 2300, 2"})
+    void norIfTwoWereHeldUpTogether(int heldMillis, int reachedInMillis, long lateSeq) {
+        bench.answer(0, 1, 30_000);
+        bench.run(2_000 + heldMillis);
+        bench.node(0).planner.outlook = DOUBT;
+        bench.node(0).planner.zeroSinceMillis = bench.node(0).nowMillis() + reachedInMillis;
+        bench.answer(0, 2, 0);
+        bench.run(50);
+        bench.answer(0, 3, 0);
+        bench.run(8_000);
+
+        assertThat(bench.heard)
+                .filteredOn(notice -> notice.getSeq() == lateSeq)
                 .isNotEmpty()
                 .noneMatch(notice -> notice.getKind() == Notice.Kind.MET);
     }
