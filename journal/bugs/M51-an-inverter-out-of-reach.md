@@ -10,6 +10,6 @@ Found by: looking for the mistake of [M50](M50-power-that-no-command-explains.md
 
 **Cost.** The figure is as it was. In those runs its bounds are 7 to 44% apart.
 
-**Open.** A statement forgets a unit after ten minutes, so a longer outage is not in the bounds of its own quarter-hours. Nor is one that no record follows. Reading such doubts ahead, as `LaterDoubts` does, was not tried.
+**Open.** Owners' accounts and a series are closed quarter-hour by quarter-hour, so an outage of over ten minutes is not in their bounds. A pool's statement has it only once a record of that day follows. Reading such doubts ahead, as `LaterDoubts` does, was not tried.
 
-**Test.** `CountedEnergyTest.whatInvertersGoOnGivingOutOfReachLiesWithinTheBounds`. `BoundsTest.aLoadThatGoesOnForLongIsInTheBoundsOfEachQuarterHour` is expected to fail.
+**Test.** `CountedEnergyTest.whatInvertersGoOnGivingOutOfReachLiesWithinTheBounds`, and `BoundsTest.aLoadThatGoesOnForLongIsInTheBoundsOfEachQuarterHour`. The one after that is expected to fail.

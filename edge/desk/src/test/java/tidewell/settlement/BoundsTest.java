@@ -141,17 +141,26 @@ class BoundsTest {
         }
     }
 
-    /** Its inverter was out of reach for 40 minutes, and went on. Its next record states all of that as a doubt. */
+    @Test
+    void aLoadThatGoesOnForLongIsInTheBoundsOfEachQuarterHour() {
+        expectALongLoadInTheBounds(STATEMENT);
+    }
+
     @Test
     @ExpectedToFail("M51")
-    void aLoadThatGoesOnForLongIsInTheBoundsOfEachQuarterHour() {
+    void andInThoseOfItsOwner() {
+        expectALongLoadInTheBounds(OWNERS);
+    }
+
+    /** Its inverter was out of reach for 40 minutes, and went on. Its next record states all of that as a doubt. */
+    private void expectALongLoadInTheBounds(Document document) {
         var books = new Books(root.resolve("nodes"), Books.POOL, "Ash");
         books.command(1, 2_000, 2_000, 9_000);
         books.report(0, 1, 9_000, 2_000, true, new Counted(COUNTED, 2_000, RECORD_JOULES, 0, 0, 0));
         books.command(2, 2_404_000, 2_000, 0);
         books.report(0, 2, 0, 2_000, false, new Counted(COUNTED, 2_404_000, 0, 0, 0, 0).stating(9_000 * 2_400));
 
-        assertThat(books.sum(STATEMENT, "delivered_up_kwh_high", "quarter", Books.FIRST_QUARTER + 1))
+        assertThat(books.sum(document, "delivered_up_kwh_high", "quarter", Books.FIRST_QUARTER + 1))
                 .isGreaterThanOrEqualTo(9 / 4.0);
     }
 

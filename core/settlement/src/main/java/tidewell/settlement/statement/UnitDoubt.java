@@ -66,7 +66,9 @@ final class UnitDoubt {
     private long laterMillis;
     private long slowUntilMillis;
     private int readLateMillis;
+    // Of the last record, however long ago.
     private int lastSetpointWatts;
+    private long lastEndMillis;
 
     UnitDoubt(UnitPower.Sink sink, @Nullable LaterDoubts later) {
         this.later = later;
@@ -78,10 +80,11 @@ final class UnitDoubt {
      * @param paidInFull false if the record is paid less than it says, or by a mean that its counters deny
      */
     void recorded(Command command, long fromMillis, long startMillis, long endMillis, boolean paidInFull) {
-        if (settledMillis > 0 && startMillis > settledMillis + Commanding.LONGEST_HOLD_MILLIS) {
+        if (lastEndMillis > 0 && startMillis > lastEndMillis + Commanding.LONGEST_HOLD_MILLIS) {
             uncountedUntil(command, startMillis);
         }
         lastSetpointWatts = command.setpointWatts();
+        lastEndMillis = endMillis;
         leftOver.recorded(command, startMillis, endMillis, sink);
         settle(startMillis);
         slow.endAt(startMillis, sink);
@@ -137,12 +140,19 @@ final class UnitDoubt {
      */
     private void uncountedUntil(Command command, long startMillis) {
         long doubtWattMillis = command.counted().knownDoubtJoules().orElse(0) * 1_000;
+        boolean rested = settledMillis == 0;
         if (doubtWattMillis > 0 && lastSetpointWatts != 0) {
-            mayHaveGiven(
-                    Math.round(OVER_SETPOINT * lastSetpointWatts),
-                    settledMillis + doubtWattMillis / Math.abs((long) lastSetpointWatts));
+            long watts = Math.round(OVER_SETPOINT * lastSetpointWatts);
+            long untilMillis = Math.min(startMillis, lastEndMillis + doubtWattMillis / Math.abs((long) lastSetpointWatts));
+            if (rested) {
+                // Its owner's account of that time is closed.
+                sink.doubt(lastEndMillis, untilMillis, Math.max(0, -watts * 1_000), Math.max(0, watts * 1_000));
+            } else {
+                mayHaveGiven(watts, untilMillis);
+            }
         }
-        if (command.setpointWatts() == 0
+        if (!rested
+                && command.setpointWatts() == 0
                 && command.inForceMillis() >= UNCOUNTED_MILLIS
                 && Math.abs((long) command.deliveredWatts())
                         > NOISE_SHARE * RecordLimits.ratedWatts(command.spanWatts())) {
