@@ -7,4 +7,5 @@ Found by: `StatedTimeInBandTest`, whose seed 6 began to show it when small pools
 **Fix.** Time in band is judged on the curve smoothed over half a second, by no more than its margin. On 48 fresh runs of 30 real units, the mean error went from -1.5 to -0.3% of the requested time.
 Three runs were over 4% off, and one still is, at 6.3%: no record says where power lay within it. The bounds are for that.
 
-**Open again.** Since [the bound on overdrive](../decisions/overdrive.md) and [M49](M49-arrears-in-one-record.md), seed 12 is off by 4.3%, where 4% is allowed. It is not traced. `andIsNearTheTruthOnEverySeed` has that seed and limit, and is expected to fail.
+**Open.** After [the bound on overdrive](../decisions/overdrive.md), seed 12 was off by 4.3%, where 4% is allowed. That was no new bias: on 24 fresh seeds the mean error is 0.1%, its deviation 1.2% and the worst 2.5%.
+Later changes moved that seed to 3.3%, so it is held to the limit again. Nothing was mended: a run in some dozens is over 4%, and more are with fewer units. `andIsAsNearTheTruthWithFewerUnits` is expected to fail.

@@ -27,6 +27,7 @@ import tidewell.scenario.Scenario;
 import tidewell.scenario.SimUnit;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
+import tidewell.testkit.ExpectedToFail;
 
 /** With counters, each direction of a pool is paid within 0.5% of its meters, and each owner within 1%. The bounds hold both. */
 class CountedEnergyTest {
@@ -219,6 +220,12 @@ class CountedEnergyTest {
                 "hardware: real, columns: {sim_counter_step_wh: " + stepWattHours + "}, seed: 7",
                 pool -> pool,
                 widestShare);
+    }
+
+    @Test
+    @ExpectedToFail("M54")
+    void aCounterOfWholeWattHoursKeepsThemNarrow() throws IOException {
+        expectBounded("hardware: real, seed: 7, columns: {sim_counter_step_wh: 1}", pool -> pool, WIDEST_SHARE);
     }
 
     private VirtualPool run(Scenario scenario) {

@@ -29,8 +29,6 @@ class StatedTimeInBandTest {
     /** Bounds so wide say little, so the figure itself is held to this share. */
     private static final double FURTHEST_SHARE = 0.04;
 
-    private static final int MARKED_SEED = 12;
-
     @TempDir
     Path root;
 
@@ -42,17 +40,18 @@ class StatedTimeInBandTest {
             ArchiveFigures.Range inBand = ArchiveFigures.statedRange(run.chain, "in_band_s");
 
             assertThat(run.trueSeconds()).as("seed %d", seed).isBetween(inBand.low(), inBand.high());
-            if (seed != MARKED_SEED) {
-                assertThat(run.offShare()).as("seed %d", seed).isLessThanOrEqualTo(FURTHEST_SHARE);
-            }
+            assertThat(run.offShare()).as("seed %d", seed).isLessThanOrEqualTo(FURTHEST_SHARE);
             assertThat(inBand.width()).as("seed %d", seed).isLessThan(WIDEST_SHARE * run.stated("requested_s"));
         }
     }
 
+    /** With 30 units it misses too seldom for a test. */
     @Test
     @ExpectedToFail("M20")
-    void andIsNearTheTruthOnEverySeed() throws IOException {
-        assertThat(run(MARKED_SEED, root.resolve("marked")).offShare()).isLessThanOrEqualTo(FURTHEST_SHARE);
+    void andIsAsNearTheTruthWithFewerUnits() throws IOException {
+        for (int seed = 4; seed <= 60; seed++) {
+            assertThat(run(seed, 8, root.resolve("seed" + seed)).offShare()).isLessThanOrEqualTo(FURTHEST_SHARE);
+        }
     }
 
     @Test
@@ -92,9 +91,13 @@ class StatedTimeInBandTest {
     }
 
     private static Run run(int seed, Path archive) throws IOException {
+        return run(seed, 30, archive);
+    }
+
+    private static Run run(int seed, int units, Path archive) throws IOException {
         Scenario scenario = Recipe.parse(
-                        "{pools: 1, seed: %d, units: 30, duration_s: 200, shape: sharp, hardware: real}"
-                                .formatted(seed))
+                        "{pools: 1, seed: %d, units: %d, duration_s: 200, shape: sharp, hardware: real}"
+                                .formatted(seed, units))
                 .generate();
         PoolRow row = scenario.pools().getFirst();
         PoolSettings settings = Pools.defaults(row.name(), row.soldWatts());

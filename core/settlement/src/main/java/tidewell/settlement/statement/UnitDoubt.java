@@ -143,7 +143,8 @@ final class UnitDoubt {
         boolean rested = settledMillis == 0;
         if (doubtWattMillis > 0 && lastSetpointWatts != 0) {
             long watts = Math.round(OVER_SETPOINT * lastSetpointWatts);
-            long untilMillis = Math.min(startMillis, lastEndMillis + doubtWattMillis / Math.abs((long) lastSetpointWatts));
+            long untilMillis =
+                    Math.min(startMillis, lastEndMillis + doubtWattMillis / Math.abs((long) lastSetpointWatts));
             if (rested) {
                 // Its owner's account of that time is closed.
                 sink.doubt(lastEndMillis, untilMillis, Math.max(0, -watts * 1_000), Math.max(0, watts * 1_000));
