@@ -68,6 +68,7 @@ None of these has a fix or a test.
 | none | `thousand-pools` | Two drills of three did not finish. | See [one judge](../decisions/one-judge.md). |
 | D2, D6 | 11010, 11015, 11017, 11018, 12013, 12015, 13011, 13013 | Bounds were up to 48% too wide for energy, and 57% for a shortfall. | The truth lay within them. 5d42f7e7 states bounds as wide from the record of 12015. |
 | C15 | `staged`, 11027 | Two sound nodes streamed an `unconfirmed` for `seq` 83 under epoch 29, which went to `seq` 87. | Since traced: [N72](N72-void-warning-is-recorded.md). |
+| D18 | 14012 | PJM's accuracy was stated as 0.08 for a true 0.2, within bounds of 0 and 1. | The window had four samples with a target, and their stated power was within 5% of the truth. The statement had a fifth: two targets came at once, and the record dates the first 0.19 s earlier than the audit does, across that sample. Why is not known. |
 | C24 | `rejoin`, 11005 | A marked notice came 0.24 s after one that a shard's setpoints were not known to be stored. | Power stayed off its target for 8 s more. |
 | C50 | 11010, 11022 | One episode had two ids, 101 and 28 ms apart. | Since traced: [X41](X41-two-ids-from-a-held-up-coordinator.md). |
 | E4 | `staged`, 11027 | With one slow disk of three, one target of 19 took 1.64 s to be accepted. | Since traced: [L58](L58-hand-over-of-a-slow-disk.md). |
