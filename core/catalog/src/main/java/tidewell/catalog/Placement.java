@@ -1,5 +1,7 @@
 package tidewell.catalog;
 
+import tidewell.protocol.Shards;
+import tidewell.protocol.LogIds;
 import java.util.List;
 import tidewell.protocol.Layout;
 import tidewell.protocol.log.PoolSettings;
@@ -43,6 +45,11 @@ public record Placement(
     /** What a node that does not hold the pool tells its units. */
     public Welcome directions() {
         return layout.welcome(settings.getLeap()).build();
+    }
+
+    /** See {@link tidewell.replication.RaftLog.Group#era}. */
+    public long era() {
+        return LogIds.stored(settings, Shards.numberOf(pool())) == 0 ? 0 : settings.getLeap() + 1;
     }
 
     public String pool() {

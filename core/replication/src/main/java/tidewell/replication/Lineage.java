@@ -45,9 +45,15 @@ final class Lineage {
                     .findFirst();
         }
 
+        /** That in which several founded the group again, or 0. Only such a founding has an even mark. */
+        long era() {
+            long first = ancestors.isEmpty() ? mark : ancestors.getFirst().getLineage();
+            return first % 2 == 0 ? first / 2 : 0;
+        }
+
         boolean takes(int node, long theirs, LogEnd end) {
             return theirs == mark
-                    || ((theirs == UNMARKED || descendsFrom(theirs))
+                    || (((theirs == UNMARKED && era() == 0) || descendsFrom(theirs))
                             && parting(node, theirs, end).isEmpty());
         }
 
@@ -77,7 +83,12 @@ final class Lineage {
 
     /** For a founder that is the only one, when no member has any history. */
     void found(Runnable then) {
-        begin(random.nextLong(), List.of(), then);
+        begin(random.nextLong() | 1, List.of(), then);
+    }
+
+    /** For each of several founders, when all have lost their logs. They must agree, and a disk from before may yet return. */
+    void foundAgain(Runnable then) {
+        begin(2 * group.era(), List.of(), then);
     }
 
     /**
@@ -108,7 +119,7 @@ final class Lineage {
         last.setLineage(line.mark);
         long dropped = Math.max(0, line.ancestors.size() + 1 - MAX_ANCESTORS);
         begin(
-                mark,
+                mark | 1,
                 Stream.concat(line.ancestors.stream().skip(dropped), Stream.of(last.build()))
                         .toList(),
                 then);
@@ -139,6 +150,8 @@ final class Lineage {
             blame(from, line.parting(from, theirs.mark, theirEnd).orElseThrow(), group.self(), from, theirEnd);
         } else if (theirs.descendsFrom(line.mark)) {
             blame(from, theirs.parting(group.self(), line.mark, end).orElseThrow(), from, group.self(), end);
+        } else if (theirs.era() != line.era() && !alone) {
+            outlived(from, theirs.era() < line.era() ? from : group.self());
         } else {
             // With a full list, theirs may be an ancestor that has been forgotten.
             forked(from, alone && line.ancestors.size() < MAX_ANCESTORS ? group.self() : from);
@@ -169,7 +182,7 @@ final class Lineage {
 
     /** Nobody hears of a mark before it is durable. After a crash it would look like that of a fork. */
     private void begin(long mark, List<Ancestor> ancestors, Runnable then) {
-        var next = new Line(mark | 1, ancestors);
+        var next = new Line(mark, ancestors);
         store.lineage(next.mark, next.ancestors);
         store.whenDurable(() -> {
             adopt(next);
@@ -198,10 +211,22 @@ final class Lineage {
                         .formatted(group.name(), group.self(), peer, stray));
     }
 
+    /** Neither is superseded, since the old log is the only record until a restore. Most of the voters may have it again. */
+    private void outlived(int peer, int older) {
+        note(
+                peer,
+                "%s was founded twice, since all its disks were empty. Unless it still waits for its restore, the node to empty is node %d, which has the log from before"
+                        .formatted(group.name(), older));
+    }
+
     private void keepOut(int peer, int stray, String cause) {
         if (stray == group.self()) {
             supersededBy.add(peer);
         }
+        note(peer, cause);
+    }
+
+    private void note(int peer, String cause) {
         if (conflicts.put(peer, cause) == null) {
             LOG.error(cause);
         }

@@ -34,15 +34,21 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
      *     favoured as leader.
      * @param joined this replica was added after the founding, so it must never help to found the group again
      * @param kind keeps apart the beats of two groups of one name
+     * @param era 0 until the group is known to have been founded. From then on it is the same on every founder, and rises
+     *     with each restore.
      */
-    public record Group(String name, int self, List<Integer> founders, boolean joined, Limits limits, Kind kind) {
+    public record Group(String name, int self, List<Integer> founders, boolean joined, Limits limits, Kind kind, long era) {
         public enum Kind {
             POOL,
             CATALOG
         }
 
         public Group(String name, int self, List<Integer> founders, boolean joined, Limits limits) {
-            this(name, self, founders, joined, limits, Kind.POOL);
+            this(name, self, founders, joined, limits, Kind.POOL, 0);
+        }
+
+        public Group inEra(long known) {
+            return new Group(name, self, founders, joined, limits, kind, known);
         }
 
         public Group(String name, int self, List<Integer> founders, boolean joined) {
@@ -54,7 +60,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         }
 
         public static Group ofCatalog(int self, List<Integer> founders, boolean joined) {
-            return new Group("catalog", self, founders, joined, Limits.USUAL, Kind.CATALOG);
+            return new Group("catalog", self, founders, joined, Limits.USUAL, Kind.CATALOG, 0);
         }
 
         boolean foundsAlone() {

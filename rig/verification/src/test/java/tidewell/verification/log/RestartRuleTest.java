@@ -1,5 +1,6 @@
 package tidewell.verification.log;
 
+import tidewell.protocol.ReplicatedLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -78,6 +79,54 @@ class RestartRuleTest {
 
         stage.assertWell();
         assertThat(stage.cluster.replica(0).position()).isEqualTo(121);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aDiskFromBeforeAllWereLostIsKeptOutUntilItIsEmptied(int losses) {
+        var stage = new Stage(3);
+        for (int loss = 1; loss < losses; loss++) {
+            loseAll(stage);
+        }
+        stage.commit(5);
+        var before = stage.cluster.volume(2).image();
+        loseAll(stage);
+        stage.restart(2, () -> stage.cluster.volume(2).replaceWith(before));
+        stage.time.run(5_000);
+
+        assertThat(stage.log(2).leader()).isEqualTo(ReplicatedLog.NOBODY);
+        assertThat(stage.log(0).leader()).isIn(0, 1);
+        assertThat(stage.cluster.running())
+                .allSatisfy(replica -> assertThat(replica.log.status().conflict().orElseThrow())
+                        .contains("founded twice", "to empty is node 2"));
+
+        stage.wipe(2);
+        stage.await(() -> stage.log(2).caughtUp(), 3_000);
+        assertThat(stage.cluster.running())
+                .allMatch(replica -> replica.log.status().conflict().isEmpty());
+    }
+
+    @Test
+    void mostDisksThatWereOnlyMislaidGoOnWithTheirLog() {
+        var stage = new Stage(3);
+        stage.commit(5);
+        stage.await(stage.cluster::settled, 3_000);
+        var before = List.of(stage.cluster.volume(0).image(), stage.cluster.volume(1).image());
+        loseAll(stage);
+        List.of(0, 1).forEach(stage.cluster::cutPower);
+        List.of(0, 1).forEach(node -> stage.cluster.volume(node).replaceWith(before.get(node)));
+        List.of(0, 1).forEach(stage.cluster::start);
+
+        stage.await(() -> stage.log(0).caughtUp() && stage.log(1).caughtUp(), 5_000);
+        assertThat(stage.cluster.replica(0).position()).isEqualTo(5);
+    }
+
+    private static void loseAll(Stage stage) {
+        stage.cluster.wanted().forEach(stage.cluster::cutPower);
+        stage.cluster.wanted().forEach(node -> stage.cluster.volume(node).replaceWith(Map.of()));
+        stage.cluster.era++;
+        stage.cluster.wanted().forEach(stage.cluster::start);
+        stage.await(() -> stage.cluster.running().stream().allMatch(replica -> replica.log.caughtUp()), 5_000);
     }
 
     private static Stage grownFromOne() {

@@ -73,6 +73,9 @@ public final class Cluster<T extends Tenant> {
     private Weather weather = Weather.LAN;
     private Predicate<Packet> passes = _ -> true;
 
+    /** What replicas are told as they start: see {@link RaftLog.Group#era}. */
+    public long era;
+
     public Cluster(Timeline timeline, int replicas, RaftLog.Limits limits, Tenant.Factory<T> tenants) {
         this.timeline = timeline;
         this.limits = limits;
@@ -111,7 +114,7 @@ public final class Cluster<T extends Tenant> {
         var syncs = new SharedSyncs(
                 volume(node).mount(life), _ -> volume(node).mount(life), List.of("pool"), life, life, shareBytes);
         var log = RaftLog.open(
-                new RaftLog.Group("pool", node, founders, joined.contains(node), limits),
+                new RaftLog.Group("pool", node, founders, joined.contains(node), limits).inEra(era),
                 volume(node).mount(life),
                 new Commons(shareBytes == 0 ? null : syncs, Pulse.start(life, life, wire(node, life))),
                 life,
