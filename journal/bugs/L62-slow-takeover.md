@@ -10,6 +10,8 @@ Found by: the drill `large-fleet` (K16).
 
 **Cost.** Such a node estimates every unit that it holds. When followers last did, on half of the reports, that took a fifth of all CPU, so expect more. By the same page's figures a follower needs about 6 KB a unit in place of 3.6. Neither was measured again, and the drill, which needs most of a machine, was not run.
 
+**Checked** with the threshold at 0, so that every follower stood by. 150 seeds of whole nodes passed, and so did the gate's four families of failovers. In those, `met` rose from 81.7 to 84.4%, overshoot from 0.4 to 1.2%, and one miss in 40 runs had no alarm, where none had.
+
 **What stays open.** A node gives these planners up when it sheds work, since they would cost it targets at all times, to save one at a failover. A node that has just started makes them at 10,000 units a second. Without one, a takeover is as slow as before.
 
 | other ways out | why not |

@@ -10,4 +10,6 @@ Found by: a tester of the core.
 
 **Cost.** One message and one field between nodes. Such a handover takes about 6 s longer than usual.
 
+**Checked.** In the tester's case the pool is back at 240 kW within 30 s of the kill. 150 seeds of whole nodes also passed on a build with no grace, and with a catalog that took steps only half of the time, so that the two raced.
+
 **Test.** `SplitWithoutTheCatalogTest`, and the two tests of handovers in `RosterTest`.

@@ -10,4 +10,6 @@ Found by: [a run at the limits](X12-known-faults-of-the-log.md#at-the-limits).
 
 **Cost.** With 1,300 pools, a cause that does not pass is shown after 15 s, but ends the command only after 22 minutes.
 
+**Run again.** Beside twelve busy loops the restore waited for the catalog, and went on. The loops were ended after four minutes, and other tests then shared the cores. It had restored over 1,230 pools with no failure when our own limit of 25 minutes ended it.
+
 **Test.** `NodeClientTest.aCommandThatWaitsLonger...`, and the one after it.

@@ -9,6 +9,7 @@ Found by: a reader of the documents, the journal and the tests, and the testers 
 | K1 | A wrong clock at a start erased awards and limits. | [L20](L20-wrong-clock-at-a-start.md) |
 | K2 | A pool that was lost just after its first target reported no loss. | [L22](L22-lost-before-it-was-noted.md) |
 | K3 | A pool that was lost during a move could not be restored. | [L26](L26-lost-in-a-move.md) |
+| K5 | A late report of an earlier boot left an open record in place of the closed one. | [M21](M21-a-receipt-by-a-mark.md) |
 | K8 | The catalog stopped when its only voter lost its disk. | [L56](L56-only-voter-and-its-learner.md) |
 | K9 | A held change with no ticket undid a later one. It had gone before: `HeldChangeTest` passes. | [L32](L32-no-epoll.md) |
 | K18 | A unit that was suspended since the backup got load in a restore. | [R75](R75-todays-tables.md) |

@@ -1,9 +1,9 @@
 package tidewell.catalog;
 
-import tidewell.protocol.Shards;
-import tidewell.protocol.LogIds;
 import java.util.List;
 import tidewell.protocol.Layout;
+import tidewell.protocol.LogIds;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.unit.Welcome;
 import tidewell.replication.Lineup;

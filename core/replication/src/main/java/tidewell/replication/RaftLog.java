@@ -37,7 +37,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
      * @param era 0 until the group is known to have been founded. From then on it is the same on every founder, and rises
      *     with each restore.
      */
-    public record Group(String name, int self, List<Integer> founders, boolean joined, Limits limits, Kind kind, long era) {
+    public record Group(
+            String name, int self, List<Integer> founders, boolean joined, Limits limits, Kind kind, long era) {
         public enum Kind {
             POOL,
             CATALOG

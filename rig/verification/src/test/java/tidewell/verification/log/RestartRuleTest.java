@@ -1,6 +1,5 @@
 package tidewell.verification.log;
 
-import tidewell.protocol.ReplicatedLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.protocol.ReplicatedLog;
 import tidewell.replication.ReplicaStatus.Phase;
 import tidewell.verification.world.Run;
 
@@ -97,8 +97,9 @@ class RestartRuleTest {
         assertThat(stage.log(2).leader()).isEqualTo(ReplicatedLog.NOBODY);
         assertThat(stage.log(0).leader()).isIn(0, 1);
         assertThat(stage.cluster.running())
-                .allSatisfy(replica -> assertThat(replica.log.status().conflict().orElseThrow())
-                        .contains("founded twice", "to empty is node 2"));
+                .allSatisfy(
+                        replica -> assertThat(replica.log.status().conflict().orElseThrow())
+                                .contains("founded twice", "to empty is node 2"));
 
         stage.wipe(2);
         stage.await(() -> stage.log(2).caughtUp(), 3_000);
@@ -111,7 +112,8 @@ class RestartRuleTest {
         var stage = new Stage(3);
         stage.commit(5);
         stage.await(stage.cluster::settled, 3_000);
-        var before = List.of(stage.cluster.volume(0).image(), stage.cluster.volume(1).image());
+        var before =
+                List.of(stage.cluster.volume(0).image(), stage.cluster.volume(1).image());
         loseAll(stage);
         List.of(0, 1).forEach(stage.cluster::cutPower);
         List.of(0, 1).forEach(node -> stage.cluster.volume(node).replaceWith(before.get(node)));
