@@ -23,6 +23,7 @@ Its forecast then has that power die away after each report, and stray power lef
 
 **Fix.** Readings of steered units that no order explains are summed once they have lasted, and a pool at rest is judged with them. So is one with no epoch, whose notices have epoch 0.
 
-**Wrong guess.** All such readings could count. But a draw that is not yet known for one then raised an alarm in a sound real pool, so what may be a draw is left out here too.
+**Wrong guesses.** They could be added to the forecast's end. But a planner that has learned the unit to be very slow keeps its power there, and stated it twice. The larger of the two counts.
+All such readings could count. But a draw that is not yet known for one then raised an alarm in a sound real pool, so what may be a draw is left out here too.
 
 **Tests.** `UnrestTest`, `ControlRoomTest.soHasOneThatNeverHadATargetUntilTheyStop`.

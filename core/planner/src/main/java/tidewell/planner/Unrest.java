@@ -23,8 +23,8 @@ final class Unrest {
         double tailWatts = woundDownMillis > nowMillis - TAIL_MILLIS ? Pools.bandWatts(pool, pool.getSoldW()) : 0;
         Stray stray = sums.stray();
         // Counters are read only under a command, and would show a draw a second time.
-        double readWatts = Sizes.larger((double) Aggregate.at(sums.forecastWatts(), 0), (double)
-                (Aggregate.at(sums.forecastWatts(), Integer.MAX_VALUE) + stray.ownWatts()));
+        double readWatts = Sizes.larger(
+                (double) Aggregate.at(sums.forecastWatts(), 0), (double) (stray.ownWatts() - stray.drawWatts()));
         double watts = Math.abs(readWatts) > tailWatts ? readWatts : 0;
         double givenWatts = beyondDraw(watts, stray);
         double worstWatts =

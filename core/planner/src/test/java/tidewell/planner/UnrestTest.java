@@ -82,6 +82,20 @@ class UnrestTest {
     }
 
     @Test
+    void powerThatTheForecastKeepsTooCountsOnce() {
+        var side = new Aggregate.Side(0, 0, 0, 0, 0, 0, 0);
+        var sums = new Aggregate(
+                side, side, 0, List.of(2_000L, 1_900L), List.of(), 0, 0, 0, 0, new Stray(0, 0, 0, STUCK_WATTS));
+
+        assertThat(new Unrest()
+                        .outlook(Pools.defaults("p", 160_000), 100_000, 0, sums)
+                        .orElseThrow())
+                .isInstanceOfSatisfying(
+                        Outlook.Unconfirmed.class,
+                        alarm -> assertThat(alarm.doubtfulWatts()).isEqualTo(-STUCK_WATTS));
+    }
+
+    @Test
     void soDoesANewOneAsAfterARestart() {
         var _ = alarmsWhileHearing(80_000, 99_500);
 
