@@ -48,6 +48,9 @@ A paused shard's run-down is kept between zero and its load, so the others do no
 
 **Left.** On other seeds and moments, about half of the small pools still stray by over 1%, and the worst by 5 to 6%. That is a tail which nothing cancels, or the cancelling load once the tail has gone. Large pools stray as before.
 
+**Tried last.** Large pools got the bound of small ones: 0.5% of the sold power standing against other load, and 2% to cancel tails. On twelve fresh seeds of 1,000 real units the mean stray fell from 2.0 to 0.4%, and the worst from 4.5 to 1.5%.
+But targets delivered fell from 97.2 to 87.5%, so it is not in. Those loads are what gets a pool of slow homes into a small target's band in time.
+
 `StrayPowerTest.andByUnderThreePercent` is expected to fail.
 
 **Paused shards, and a release at a jump.** Their two tests now pass as they were. There were three causes.

@@ -31,4 +31,13 @@ A rule for lone large units alone mended one run of `tiny-outage`, and not the n
 With 40 real units, or units that all ring, about one run in 400 passes 3%, by up to 5.4%. Which seed does so moves with each change of timing.
 On real processes, a tester of the fix saw 200 ringing homes pass their first target by 15% of the sold power, where it was 22%, and 40 of them by up to 9.5%. No reading has shown their ringing by then.
 
+**Tried last,** on fresh seeds: every unread move stops short by a fixed share, whatever the pool's size and however well it is known. It is not in.
+
+| case | runs over 3% now | with a quarter | with 35% |
+| --- | --- | --- | --- |
+| First target of 200 ringing homes behind late meters, 30 runs | 30, worst 8.6% | 8, worst 5.8% | 6, worst 10.3% |
+| Reversal of 24 real units, 150 runs | 3, worst 6.8% | | 9, worst 8.7% |
+
+With 35%, 120 real units on a sharp signal delivered 75% of their targets, and not 94%. In the tiny pools the excess comes 4 to 9 s after the jump, when stopping short is over.
+
 **Tests.** `UnaskedPowerOfFamiliesTest`, and `soDoUnitsThatRing` and `aPoolsFirstTargetBringsNoUnaskedPower` in `OvershootWithoutFaultTest`. Its `noJumpBringsUnaskedPower` is expected to fail.

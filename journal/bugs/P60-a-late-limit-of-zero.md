@@ -5,10 +5,20 @@ Found by: [the audit](X6-seen-and-not-traced.md), which saw up to 124 W.
 **Cause.** It was put down to inverters that rest before they turn. In the test it is plain lag. Areas with 35 to 96 kW are stopped 5 s before the limit. They give up to 4 kW as it begins, 800 W a deadline later, and reach the checker's 10 W after 15 s.
 Nearly all of that is one home in each area, which settles with a time constant of 2.5 to 3 s.
 
-**Why it is not mended.** Only a load against the tail could end it sooner.
+**No dispatcher can keep the promise for every supported fleet.** Take an area with one home, whose battery would charge at 500 W by itself, and whose inverter rests for 20 s before it turns.
 
-- The limit is zero both ways. That load passes it by itself as the tail fades, if its revision is the last or its unit falls silent.
+1. Until the limit is loaded, nothing tells of it. So the home may be discharging for a target.
+2. Its delivery is its power less that baseline. While its power is zero or more, it delivers 500 W or more.
+3. Its power can be under zero only after 20 s at zero, whatever it is told.
+
+So a limit that is loaded 5 s ahead is passed by 500 W for 15 s at least. Only never turning such a home would avoid that, and no limit can be foreseen.
+
+**What that does not show.** In an area of many units, a load against the tail could end the excess sooner. It is not used, for two reasons.
+
+- The limit is zero both ways. That load is asked-for power, and passes the limit by itself if the tail is smaller than forecast, or its unit trips.
 - It would have to match the tail to 10 W. Those homes' meters are seconds late, and the noise of one is more than that.
-- A lone unit that must rest before it turns is off its baseline for that time under any setpoint.
 
-**Tests.** In `GridLimitsTest`, `soIsOneThatIsLoadedOnlySecondsAhead` is expected to fail. `itsUnitsAreAllStoppedAtOnceAndStayStopped` has the bound that holds.
+**The bound that holds.** Within a second of the loading every unit of the area has a setpoint of zero, and keeps it. What is left is the hardware's own way back.
+
+**Tests.** In `GridLimitsTest`, `soIsOneThatIsLoadedOnlySecondsAhead` is expected to fail, and `itsUnitsAreAllStoppedAtOnceAndStayStopped` has the bound.
+`InverterLimitsTest.noSetpointsBringAUnitThatMustRestBackToItsBaselineSooner` has the argument's home, under 200 sequences of setpoints.

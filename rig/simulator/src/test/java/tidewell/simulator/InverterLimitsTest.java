@@ -137,6 +137,20 @@ class InverterLimitsTest {
                 .isEqualTo(301);
     }
 
+    /** So a grid limit of zero can come too late for any dispatcher. See journal/bugs/P60-a-late-limit-of-zero.md. */
+    @Test
+    void noSetpointsBringAUnitThatMustRestBackToItsBaselineSooner() {
+        for (int run = 0; run < 200; run++) {
+            Battery battery = battery(Map.of(REVERSE_MS, 20_000.0, HOUSE_KW, -0.5));
+            after(battery, 3_000, 30_000);
+            for (int step = 0; step < 40; step++) {
+                int watts = run < 3 ? 5_000 * (run - 1) : random.nextInt(-5_000, 5_001);
+                assertThat(Arrays.stream(after(battery, watts, 500)).min().orElseThrow())
+                        .isGreaterThan(499);
+            }
+        }
+    }
+
     @Test
     void aReversalDeliversTheSameEnergyInLongStepsAsInShortOnes() {
         Battery fine = battery(Map.of(REVERSE_MS, 730.0));
