@@ -1,5 +1,6 @@
 package tidewell.planner.estimate;
 
+import static tidewell.planner.estimate.Tuning.NOISE_DEVIATIONS;
 import static tidewell.planner.estimate.Tuning.RAMPING_MOVE;
 import static tidewell.planner.estimate.Tuning.RAMP_TIMING_SECONDS;
 import static tidewell.planner.estimate.Tuning.READINGS_PER_LESSON;
@@ -47,6 +48,9 @@ public final class Response {
     /** A settled reading that is off by more than this share of nameplate shows a fault, and not a step. */
     private static final double MOST_ROUNDING_SHARE = 0.04;
 
+    /** So many readings in a row show that a unit stands short of its limit, and is not just late to get there. */
+    private static final int STANDING_READINGS = 4;
+
     private Kind kind;
     private float nameplateWatts;
     private final float[] covariance = new float[TERMS * TERMS];
@@ -60,6 +64,7 @@ public final class Response {
     private float rampWattsPerSecond;
     private float gain;
     private byte movingReadings;
+    private byte readingsShortOfLimit;
 
     // These follow from the rest, and are kept because a steady unit's reports read them far more often than they
     // change.
@@ -125,6 +130,30 @@ public final class Response {
             covariance[i * TERMS + GAIN] = covariance[GAIN * TERMS + i] = (float) ResponsePrior.spread(i, GAIN);
         }
         derive(false);
+    }
+
+    /**
+     * A gain that is too high holds the setpoint under the unit's limit. More gain would predict the same there, so no
+     * slope leads back, and the filter blames the timing. Both are forgotten then. Says whether they were.
+     *
+     * @param fellShort the reading would become a ceiling, and each setpoint under that would fall short in turn
+     */
+    boolean forgetsTooHighAGain(Trajectory trajectory, double setpointWatts, double meteredWatts, boolean fellShort) {
+        boolean tooHigh =
+                gain > 1 + TELLING_MOVE && Math.abs(meteredWatts - setpointWatts) < TELLING_MOVE * nameplateWatts;
+        double beyondWatts = (gain + TELLING_MOVE) * setpointWatts;
+        boolean standsShort = tooHigh
+                && trajectory.limited(beyondWatts) != beyondWatts
+                && Math.abs(meteredWatts - trajectory.startWatts()) < NOISE_DEVIATIONS * noiseWatts()
+                && !hasSettled(meteredWatts, trajectory.limited(gain * setpointWatts));
+        readingsShortOfLimit = (byte) (standsShort ? readingsShortOfLimit + 1 : 0);
+        if (readingsShortOfLimit < STANDING_READINGS && !(tooHigh && fellShort)) {
+            return false;
+        }
+        readingsShortOfLimit = 0;
+        startFromKind();
+        forgetGain();
+        return true;
     }
 
     /** Where power is, this long after it set out for a goal. */

@@ -222,7 +222,7 @@ public final class Trajectory {
         return wayWatts;
     }
 
-    private double limited(double watts) {
+    double limited(double watts) {
         return watts > upWatts ? upWatts : watts < -downWatts ? -downWatts : watts;
     }
 }

@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** A shortfall that lasts is told again with what lacks then. */
@@ -35,12 +34,22 @@ class StandingShortfallTest {
     }
 
     @Test
+    void aPoolThatIsShortKeepsGivingAllThatItHas() {
+        ManySeeds.upTo(12).allPass(seed -> {
+            var scene = new Scene(seed, KEEPING, 4);
+            scene.offer(scene.coordinator(), 1, 130_000);
+            scene.timeline.run(40_000);
+
+            assertThat((double) scene.watts()).isGreaterThan(0.985 * Scene.UNITS * Battery.RATED_WATTS);
+        });
+    }
+
+    @Test
     void alsoWhenMostUnitsHaveTrippedAndAShardIsLost() {
         assertSizesThroughTheLossOfAShard(2, 200_000, slot -> slot < 7);
     }
 
     @Test
-    @ExpectedToFail("P91")
     void orOnlyUnitsOfThatShard() {
         assertSizesThroughTheLossOfAShard(4, 130_000, slot -> slot == 0 || slot == 4);
     }
