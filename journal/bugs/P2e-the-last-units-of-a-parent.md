@@ -1,4 +1,4 @@
-# P2e: A split stopped its parent's opposed loads all at once (partly open as P2)
+# P2e: A split stopped its parent's opposed loads all at once
 
 Found by: a developer, while fixing or checking related bugs.
 
@@ -17,9 +17,16 @@ The load of a retired or suspended unit goes at once only to its own tier, and t
 
 **Tried.** Waiting 6 s longer before the last units, which left one of the 42. It would have moved the second handover of `ShardWorld` out of its faults, and was not kept.
 
-**Still open** (`evenAsWholeUnitsAreReplaced`, expected to fail). In two of the three, the holds of the last units did not end evenly enough.
-The third is another case. The first heir's units are replaced in one step, which in a split in two is half of the load. Their substitutes were a little quicker, and overshot by 3.5% for 0.4 s.
-A split that Tidewell begins by itself has eleven shards or more, so its steps are far smaller.
+**Later,** about one split in a hundred still passed 3%, for two causes.
+
+| cause | fix |
+| --- | --- |
+| Shares may count a band twice. The parent's tail used all of that, so any error in its forecast overshot: 3.2% on seed 50. | No such slack once a log that gives load up has no share left. |
+| In a split in two, half of the load is replaced in one step. Substitutes that were a little quicker than forecast overshot by up to 6% for 0.4 s. | The load of large retired units is taken to end 0.1 s late. On 120 seeds the worst went from 6.0 to 1.7%. |
+
+Tests: `evenAsWholeUnitsAreReplaced` and `alsoIfTheirSubstitutesAreQuickerThanTheForecastHasThem`.
+With no slack all through the shift, ten splits near full activation missed 47 targets, where under 20 are allowed. With 0.4 s, power dipped by 18% of the target.
+Holds that end unevenly were not touched. They gave up to 2.7% in 200 seeds.
 
 **Cost.** Power errs toward too little while load is shifted: about 8 targets are missed in such a split, before and after. If the other shards cannot carry the target, the last units
 follow no change of it for the few seconds that their holds have left.

@@ -138,7 +138,11 @@ final class Sharing {
     Map<Integer, Long> grantable(long targetWatts, double bandWatts, long nowMillis) {
         int sign = Long.signum(targetWatts);
         var steered = new HashMap<Integer, Long>();
-        double roomWatts = (double) sign * targetWatts + DOUBLED_BANDS * bandWatts;
+        // The tail of a log that has handed all its load on would use up the slack, and leave none for errors in its
+        // forecast.
+        double slackWatts =
+                table.steering().stream().anyMatch(view -> view.isGivingUp() && wattsOf(view) == 0) ? 0 : bandWatts;
+        double roomWatts = (double) sign * targetWatts + DOUBLED_BANDS * slackWatts;
         long laggingWatts = 0;
         long beyondWatts = 0;
         for (ShardView view : table.steering()) {
@@ -152,7 +156,7 @@ final class Sharing {
             beyondWatts += lost ? 0 : Math.max(0, sign * view.deliveredWatts(nowMillis + ANSWER_MILLIS) - ownWatts);
         }
         double unshedWatts = Math.clamp(2 * ((double) beyondWatts - SHED_BANDS * bandWatts), 0, (double) beyondWatts);
-        roomWatts -= Math.max(unshedWatts, (double) laggingWatts - LAGGING_BANDS * bandWatts);
+        roomWatts -= Math.max(unshedWatts, (double) laggingWatts - LAGGING_BANDS * slackWatts);
         if (roomWatts < 0) {
             // A shard that was lost still names its old share, which the others may have taken over.
             grantedByShard.forEach(

@@ -13,10 +13,19 @@ final class StandingOrders {
     /** A silent unit's stop can come so many steps of the forecast later than its substitutes' start. */
     private static final int LATE_STEPS = 4;
 
+    /** The same for a unit that is told to stop, whose time is known but for its inverter's cycle. */
+    private static final int TOLD_LATE_STEPS = 1;
+
+    /** Many such units stop at once, so this share of a large load counts. */
+    private static final double DISMISSED_SHARE = 0.3;
+
     private final Forecast beyond = new Forecast();
 
     /** The power of silent units with a large load. Errors in timing small ones cancel. */
     private final Forecast large = new Forecast();
+
+    /** The same of retired and suspended units. */
+    private final Forecast dismissed = new Forecast();
 
     private final Trajectory trajectory = new Trajectory();
     private double nowSeconds;
@@ -28,6 +37,7 @@ final class StandingOrders {
         this.nowSeconds = nowSeconds;
         beyond.clear(nowSeconds);
         large.clear(nowSeconds);
+        dismissed.clear(nowSeconds);
     }
 
     /** The next revision takes back what it is asked beyond its usable power, and renews the rest. */
@@ -66,6 +76,14 @@ final class StandingOrders {
         }
     }
 
+    void addSetAside(TrackedUnit unit, double largeWatts) {
+        if (!unit.isActive() && sign * unit.watts() > DISMISSED_SHARE * largeWatts) {
+            unit.commands.write(trajectory.schedule, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
+            unit.limit(trajectory);
+            dismissed.add(unit.response, trajectory, unit.watts(), unit.link.reportSeconds());
+        }
+    }
+
     private void takeBack(TrackedUnit unit, double atSeconds) {
         double gain = unit.response.gain();
         trajectory.schedule.step(
@@ -94,10 +112,16 @@ final class StandingOrders {
     double[] watts() {
         double[] watts = beyond.watts();
         double[] largeWatts = large.watts();
+        double[] dismissedWatts = dismissed.watts();
         for (int step = 0; step < watts.length; step++) {
-            double lateWatts = largeWatts[Math.max(0, step - LATE_STEPS)] - largeWatts[step];
+            double lateWatts =
+                    lateWatts(largeWatts, step, LATE_STEPS) + lateWatts(dismissedWatts, step, TOLD_LATE_STEPS);
             watts[step] = sign * (Math.max(0, sign * watts[step]) + Math.max(0, sign * lateWatts));
         }
         return watts;
+    }
+
+    private static double lateWatts(double[] watts, int step, int lateSteps) {
+        return watts[Math.max(0, step - lateSteps)] - watts[step];
     }
 }
