@@ -169,7 +169,7 @@ final class TargetVerdicts {
     /** A gap that was never told is not hidden by a smaller doubt. */
     private static Outlook withGap(Outlook outlook, long gapWatts) {
         return outlook instanceof Outlook.Unconfirmed doubt && Math.abs(doubt.doubtfulWatts()) < Math.abs(gapWatts)
-                ? new Outlook.Unconfirmed(gapWatts, Notices.UNALLOCATED, doubt.onTrack())
+                ? new Outlook.Unconfirmed(doubt.size().statedAs(gapWatts), Notices.UNALLOCATED, doubt.onTrack())
                 : outlook;
     }
 

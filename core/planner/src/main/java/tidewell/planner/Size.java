@@ -26,4 +26,9 @@ public record Size(long watts, long leastWatts, long mostWatts, long asOfMillis)
     public static Size exactly(long watts, long nowMillis) {
         return new Size(watts, watts, watts, nowMillis);
     }
+
+    /** With another figure, which its bounds are widened to hold. */
+    public Size statedAs(long otherWatts) {
+        return new Size(otherWatts, Math.min(leastWatts, otherWatts), Math.max(mostWatts, otherWatts), asOfMillis);
+    }
 }
