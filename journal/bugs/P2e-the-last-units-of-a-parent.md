@@ -26,7 +26,7 @@ The load of a retired or suspended unit goes at once only to its own tier, and t
 
 Tests: `evenAsWholeUnitsAreReplaced` and `alsoIfTheirSubstitutesAreQuickerThanTheForecastHasThem`.
 With no slack all through the shift, ten splits near full activation missed 47 targets, where under 20 are allowed. With 0.4 s, power dipped by 18% of the target.
-Holds that end unevenly were not touched. They gave up to 2.7% in 200 seeds.
+Holds that end unevenly were not touched. They gave up to 2.7% in 200 seeds. Both rules together were run only on the tests' seeds.
 
 **Cost.** Power errs toward too little while load is shifted: about 8 targets are missed in such a split, before and after. If the other shards cannot carry the target, the last units
 follow no change of it for the few seconds that their holds have left.

@@ -12,7 +12,7 @@ If the reading became a ceiling, the next setpoint was that ceiling over the gai
 **Wrong guess.** [P9b](P9b-setpoints-of-weak-units.md)'s cut to the rating. It touches only gains under 1.
 
 **Fix.** A unit with a gain over 1.015 that gives just its setpoint has its response learned afresh, once it has stood short of its limit for four readings or would get a ceiling.
-The least of those 60 seeds is now 119.7 kW.
+The least of those 60 seeds is now 119.7 kW. The rule was shaped with them in view, and was not run on fresh ones.
 
 **Tests.** In `StandingShortfallTest`, that case and `aPoolThatIsShortKeepsGivingAllThatItHas`.
 
