@@ -45,3 +45,11 @@ Since 0.6.0, earlier baselines also took in less `met`: 64 to 51% in `real-failo
 | The node world's `hasRoom` | The product's own, with a count for each simulated process. | Nothing |
 | The audit's last word | `last-word` has the 9 s. `3l` keeps the manual's 31. | [X28](../bugs/X28-a-slow-last-word.md) |
 | The audit's `paid` | `exact` has the 0.5%, beside the bounds. | See D2 in [the list](../../audit/promises.md). |
+
+## Arguments that no fix is possible
+
+| bug | verdict |
+| --- | --- |
+| [P1f](../bugs/P1f-commands-that-a-successor-missed.md) | Accepted. The two cases leave the same disks and the same reports, and `unknown_kw` is the tested bound. |
+| [N33](../bugs/N33-first-short-of-a-jump.md) | Accepted for a sized `short` within 1.9 s, which is what its test asks. The twins part at 2 s, so they do not show that it must take 7. |
+| [N53](../bugs/N53-small-lack-is-not-short.md) | Not shown. Its twins have silent units, and those of the marked test answer. |
