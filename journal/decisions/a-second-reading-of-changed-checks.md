@@ -53,3 +53,4 @@ Since 0.6.0, earlier baselines also took in less `met`: 64 to 51% in `real-failo
 | [P1f](../bugs/P1f-commands-that-a-successor-missed.md) | Accepted. The two cases leave the same disks and the same reports, and `unknown_kw` is the tested bound. |
 | [N33](../bugs/N33-first-short-of-a-jump.md) | Accepted for a sized `short` within 1.9 s, which is what its test asks. The twins part at 2 s, so they do not show that it must take 7. |
 | [N53](../bugs/N53-small-lack-is-not-short.md) | Not shown. Its twins have silent units, and those of the marked test answer. |
+| [P60](../bugs/P60-a-late-limit-of-zero.md) | Accepted: one supported home breaks the promise whatever it is told. The marked case is another, of plain lag in large areas, and for that the page has reasons but no proof. |
