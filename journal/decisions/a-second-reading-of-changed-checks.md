@@ -33,7 +33,7 @@ Since 0.6.0, earlier baselines also took in less `met`: 64 to 51% in `real-failo
 | allowance | verdict |
 | --- | --- |
 | With late meters, a marked notice in time stands in for an alarm | No promise states it: it is the open bug N30. It is still stricter than 0.6.0, which asked for no alarm at all in such a run. |
-| An owner's energy may be 2.8 Wh outside its bounds | No promise states it: it is the bug X24. It is also wider than its comment says. Only up less down is then compared, so an error of any size passes if it is in both directions. 0.6.0 judged no owner. |
+| An owner's energy may be 2.8 Wh outside its bounds | No promise stated it, and it was wider than its comment said: only up less down was then compared, so an error of any size passed if it was in both directions. It went with the fix of X24. |
 | A unit that joins after a `short` may make it false | Too wide, and narrowed again. It had come to cover any unit's first power after any fault, but [the manual](../../docs/concepts/proof.md#what-it-cannot-see) excuses only limits that rise. It now covers units that the desk or a restore puts in service. None of 300 fresh seeds failed by that. |
 
 ## Made as strict as they were
