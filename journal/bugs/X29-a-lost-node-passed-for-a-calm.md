@@ -9,3 +9,9 @@ Found by: seed 1000600090 of the overloaded nodes.
 **Fix.** The moment of the loss is noted at once. The end of a run is judged as it was.
 
 **Test.** That seed, on the code that it was found on.
+
+## So did a planned move
+
+**Showed.** In seed 18, `nodes replace` moved a pool's coordinator with no fault near, and two seconds were `unknown`. The manual allows that around any change of coordinator.
+
+**Fix.** In a calm, a second may be `unknown` only if the record shows it between one coordinator's last revision and another's first, and that one within 6 s.

@@ -30,7 +30,7 @@ record SeriesChecker(Town town, Books books) {
     /** Empty if the node did not give it. */
     Optional<String> read(Person person, String query) {
         Optional<String> series = person.get(town.nodes.any(), "/v1/pools/" + books.name + "/series.csv" + query);
-        series.map(Rows::of).ifPresent(this::check);
+        series.map(Rows::of).ifPresent(rows -> check(person, rows));
         if (query.isEmpty()
                 && series.map(Rows::of).orElse(List.of()).stream()
                         .anyMatch(row -> !row.text("settled_kw").isEmpty())) {
@@ -48,7 +48,7 @@ record SeriesChecker(Town town, Books books) {
         if (sound) {
             town.count("exported series");
             try {
-                check(Rows.of(Files.readString(export.resolve("series.csv"))));
+                check(person, Rows.of(Files.readString(export.resolve("series.csv"))));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -59,9 +59,9 @@ record SeriesChecker(Town town, Books books) {
         return Instant.parse(row.text("time")).toEpochMilli() * 1_000 - Network.START_MICROS;
     }
 
-    private void check(List<Row> rows) {
+    private void check(Person person, List<Row> rows) {
         for (int i = 0; i < rows.size(); i++) {
-            check(rows.get(i), rows.get(Math.max(0, i - 1)));
+            check(person, rows.get(i), rows.get(Math.max(0, i - 1)));
         }
     }
 
@@ -69,12 +69,13 @@ record SeriesChecker(Town town, Books books) {
         return row.text("schedule_kw").isEmpty() ? 0 : row.watts("schedule_kw");
     }
 
-    private void check(Row row, Row before) {
+    private void check(Person person, Row row, Row before) {
         long fromMicros = micros(row) - Books.CLOCKS_APART_MICROS;
         long toMicros = micros(row) + SECOND + Books.CLOCKS_APART_MICROS;
         boolean kept = books.losses.stream()
                 .noneMatch(loss -> loss.meets(fromMicros - TROUBLE_MICROS, toMicros + TROUBLE_MICROS));
-        checkTarget(row, fromMicros, toMicros, kept && town.wasCalm(fromMicros, toMicros + OLDEST_FIGURE_MICROS));
+        checkTarget(
+                person, row, fromMicros, toMicros, kept && town.wasCalm(fromMicros, toMicros + OLDEST_FIGURE_MICROS));
         LongSummaryStatistics power = books.power(fromMicros - OLDEST_FIGURE_MICROS, toMicros);
         if (!kept || power.getMax() - power.getMin() > CLOSE_WATTS) {
             return;
@@ -107,7 +108,7 @@ record SeriesChecker(Town town, Books books) {
                                 && stood(row, fromMicros - step.getValue(), toMicros - step.getValue()));
     }
 
-    private void checkTarget(Row row, long fromMicros, long toMicros, boolean calm) {
+    private void checkTarget(Person person, Row row, long fromMicros, long toMicros, boolean calm) {
         Optional<Asked> standing = standingAt(fromMicros);
         if (!row.text("target_kw").isEmpty()) {
             town.count("seconds with a target");
@@ -121,11 +122,31 @@ record SeriesChecker(Town town, Books books) {
                         .isPresent()) {
             require(
                     !row.text("target_kw").isEmpty()
-                            && !row.text("quality").equals("unknown")
-                            && !row.text("available_up_kw").isEmpty(),
+                            && (row.text("quality").equals("unknown")
+                                    ? liesBetweenCoordinators(person, fromMicros, toMicros)
+                                    : !row.text("available_up_kw").isEmpty()),
                     "a target stood in a calm",
                     row);
         }
+    }
+
+    /** Figures ride on the next revision. So those between one coordinator's last and the next one's first are unknown, also in a planned move. */
+    private boolean liesBetweenCoordinators(Person person, long fromMicros, long toMicros) {
+        String path = "/v1/pools/" + books.name + "/revisions.csv";
+        List<Row> own = Rows.of(person.insist(() -> person.get(town.nodes.any(), path))).stream()
+                .filter(revision -> revision.text("shard").isEmpty())
+                .toList();
+        for (int i = 1; i < own.size(); i++) {
+            long lastMicros = own.get(i - 1).whole("proposed_us") - Network.START_MICROS;
+            long firstMicros = own.get(i).whole("proposed_us") - Network.START_MICROS;
+            if (own.get(i - 1).whole("node") != own.get(i).whole("node")
+                    && new Spell(lastMicros, firstMicros).meets(fromMicros, toMicros)
+                    && firstMicros < toMicros + OLDEST_FIGURE_MICROS) {
+                town.count("seconds between two coordinators in a calm");
+                return true;
+            }
+        }
+        return false;
     }
 
     private void checkPower(Row row, Row earliest, String low, String high, LongSummaryStatistics power, String kind) {
