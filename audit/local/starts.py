@@ -73,10 +73,11 @@ class Starts:
             self.cluster.start(keeper)
             await_true(partial(self._open_ports, keeper), START_S)
         # The manual's step for damage on a majority. With the keeper back, it must lose no accepted target.
-        time.sleep(SOON_S)
-        self.probe("syncs", "vouch --damaged exits with", 0, self.run.tidewell.run(
-            "vouch", losers[0], "--damaged", "--yes", "--node", self.run.nodes.http[losers[0]],
-            "--tls", self.run.pki / "admin"))
+        with self.harm.span("damaged", [losers], lambda: None):
+            time.sleep(SOON_S)
+            self.probe("syncs", "vouch --damaged exits with", 0, self.run.tidewell.run(
+                "vouch", losers[0], "--damaged", "--yes", "--node", self.run.nodes.http[losers[0]],
+                "--tls", self.run.pki / "admin"))
         self.probe("syncs", "dispatch resumes with that node", True,
                    await_true(partial(dispatches, self.run, now()), PATIENCE_S))
 

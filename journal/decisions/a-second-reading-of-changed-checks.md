@@ -14,6 +14,9 @@ Each was read by someone who wrote neither the change nor the code under it.
 | The market's world holds a `short` of a target that has run out against the rest of its ramp | Sound. That is what the pool then owes, and the former check refused the true size. The same change took out its excuse for `unproved`. |
 | Two cases of `LateVerdictTest` expect a `restored` after `unproved` | As strict. Both lists are still exact, and their scripted pool is proved by then. |
 | `InTimePowerTest` asks a small pool to be covered after 180 s, and not 30 | Looser. It is the cost of offering no reversal that was not shown (N47). At 30 s the pool must still offer 90% of what it sold. |
+| `StatedTimeInBandTest` holds seed 12 to its limit again | Stricter. That seed passes by a shift and not by a fix, and pools of 8 units now have the mark of M20. |
+| The test of every split but seed 50 was deleted | Sound. Its twin has all 100 seeds at the same limit, and has lost its mark. |
+| The script that showed L71 now empties the old node before it reads from it | Sound. It first asks that no node answers without the accepted targets, and keeps every later check. It does not ask that `status` names the node. |
 
 ## The gate's baseline
 
