@@ -15,7 +15,7 @@ STALL = re.compile(r"^the audit's own longest stall: ([\d.]+) s$", re.MULTILINE)
 RESULT = re.compile(r"^(kept|BROKEN|BLIND) +(\S+) +(\d+) of (\d+) ", re.MULTILINE)
 
 PROMISE_ROW = re.compile(r"^(\| [A-Z]\d+ \|.*\| )([^|]+) \| ([^|]+) \|$", re.MULTILINE)
-RUN_ROWS = re.compile(r"^(\| seed \|.*\n.*\n)(?:\|.*\n)*", re.MULTILINE)
+RUN_ROWS = re.compile(r"^(\| seed \| mode.*\n.*\n)(?:\|.*\n)*", re.MULTILINE)
 TOTALS = re.compile(r"\d+ promises were kept, \d+ broken, and \d+ unchecked")
 
 
