@@ -1,4 +1,4 @@
-# I74: A pool was at rest by the clock, whatever its power
+# I74: A pool was at rest by the clock, whatever its power (partly open)
 
 Found by: a tester of clients' histories.
 
@@ -27,3 +27,9 @@ Its forecast then has that power die away after each report, and stray power lef
 All such readings could count. But a draw that is not yet known for one then raised an alarm in a sound real pool, so what may be a draw is left out here too.
 
 **Tests.** `UnrestTest`, `ControlRoomTest.soHasOneThatNeverHadATargetUntilTheyStop`.
+
+**A false alarm that this brought.** A tester found sound small pools with ten times the nameplate that they sold in alarm at zero power. One reading of noise, rounded up to 100 W, had counted.
+A reading under a tenth of nameplate now counts only once it has stood for 3.5 s (`WatchedAtRestTest.theNoiseOfASmallPoolThatSoldLittleIsNoPower`).
+
+**Left.** A new planner takes that long for any reading, and until then goes by its forecast. So one gap between its warnings can be 6.4 s, and the first sizes are too small. `UnrestTest.fromItsFirstReportOn` is expected to fail.
+To count readings at once would raise an alarm for slow units after each ramp. Telling the two apart was not tried.

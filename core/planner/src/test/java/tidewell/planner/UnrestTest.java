@@ -14,6 +14,7 @@ import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
+import tidewell.testkit.ExpectedToFail;
 
 /** One unit of a pool at rest goes on at its last setpoint, which is about four bands. */
 class UnrestTest {
@@ -100,6 +101,12 @@ class UnrestTest {
         var _ = alarmsWhileHearing(80_000, 99_500);
 
         assertThat(alarmsWhileHearing(100_000, 120_000)).containsOnly(true);
+    }
+
+    @Test
+    @ExpectedToFail("I74")
+    void fromItsFirstReportOn() {
+        assertThat(alarmsWhileHearing(80_000, 90_000)).containsOnly(true);
     }
 
     @Test

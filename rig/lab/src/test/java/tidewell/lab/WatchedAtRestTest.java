@@ -56,6 +56,17 @@ class WatchedAtRestTest {
         assertAnAlarmInEachDeadline(run, 54_000, 70_000);
     }
 
+    /** One step of a coarse meter is more than its band. */
+    @Test
+    void theNoiseOfASmallPoolThatSoldLittleIsNoPower() {
+        ManySeeds.upTo(10).allPass(seed -> {
+            Hearing run = Hearing.of("seed: " + seed + ", units: 25, duration_s: 2, hardware: real, nameplate_ratio: 10", _ -> 0);
+            run.trial.runPastTheLastTarget(140_000);
+
+            assertThat(run.told).noneMatch(told -> told.notice().getCause().contains("wound down"));
+        });
+    }
+
     @Test
     void whichEndsWhenTheyStop() {
         Hearing run = run("events: [{at_s: 25, do: own_power, to_pct: 60, units: {share: 0.1}, for_s: 105}]");

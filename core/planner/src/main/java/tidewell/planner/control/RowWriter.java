@@ -183,6 +183,7 @@ final class RowWriter {
         table.put(unit.slot, UnitTable.REST_VARIANCE, unit.unasked.restVariance());
         table.put(unit.slot, UnitTable.UP_STRAY_WATTS, unit.unasked.doubtfulWatts(1));
         table.put(unit.slot, UnitTable.DOWN_STRAY_WATTS, unit.unasked.doubtfulWatts(-1));
+        table.put(unit.slot, UnitTable.OWN_WATTS, unit.unasked.ownWatts());
         table.put(unit.slot, UnitTable.PERIOD_SECONDS, unit.link.periodSeconds());
         table.putSeconds(unit.slot, UnitTable.REPORTED, unit.link.reportSeconds());
         table.putSeconds(unit.slot, UnitTable.HEARD, unit.link.heardSeconds());

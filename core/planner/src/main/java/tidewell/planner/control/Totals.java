@@ -1,7 +1,5 @@
 package tidewell.planner.control;
 
-import tidewell.planner.estimate.Unasked;
-
 /**
  * The sums over the rows of a {@link UnitTable}, kept up as they change: a row is taken out before anything in it changes, and
  * put in again after. So a survey reads no row that has stayed as it was. See journal/decisions/running-survey.md.
@@ -53,7 +51,7 @@ final class Totals {
     /** The power that comes as units end their rest before a change of sign. */
     static final int RESTING = 20;
 
-    /** The readings of steered units that no order explains, and that have lasted. What may be a draw is left out. */
+    /** The readings of steered units that no order explains, and that have lasted. */
     static final int OWN = 21;
 
     final Tier[] tiers = new Tier[Tier.Kind.values().length * Tier.CLASSES];
@@ -118,9 +116,7 @@ final class Totals {
             sums.add(UP_STRAY, sign, table.value(slot, UnitTable.UP_STRAY_WATTS));
             sums.add(DOWN_STRAY, sign, table.value(slot, UnitTable.DOWN_STRAY_WATTS));
         } else {
-            double downWatts = table.value(slot, UnitTable.DOWN_STRAY_WATTS);
-            boolean draws = Unasked.passesForADraw(downWatts, table.value(slot, UnitTable.NAMEPLATE_WATTS));
-            sums.add(OWN, sign, table.value(slot, UnitTable.UP_STRAY_WATTS) - (draws ? 0 : downWatts));
+            sums.add(OWN, sign, table.value(slot, UnitTable.OWN_WATTS));
         }
         if (table.is(slot, UnitTable.STEERED)) {
             sums.add(UP, sign, table.value(slot, UnitTable.UP_WATTS));

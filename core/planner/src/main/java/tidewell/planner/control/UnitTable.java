@@ -91,8 +91,9 @@ public final class UnitTable {
     static final int REST_VARIANCE = 43;
     static final int UP_STRAY_WATTS = 44;
     static final int DOWN_STRAY_WATTS = 45;
+    static final int OWN_WATTS = 46;
 
-    private static final int CELLS = 46;
+    private static final int CELLS = 48;
 
     static final int DEAF = 1;
     static final int CLOSED = 1 << 1;

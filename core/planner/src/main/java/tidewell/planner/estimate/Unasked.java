@@ -49,6 +49,8 @@ public final class Unasked {
     private float beyondWatts;
     private float lastWatts;
     private boolean lasting;
+    /** For longer than noise does, where a unit that was at rest counts as lasting at once. */
+    private boolean stood;
 
     private boolean resting;
     private float restWatts;
@@ -119,7 +121,7 @@ public final class Unasked {
     /** A reading shows no more than the unit was told. */
     void explained() {
         everRead = readHere = true;
-        unread = resting = lasting = false;
+        unread = resting = lasting = stood = false;
         beyondSeconds = Double.POSITIVE_INFINITY;
         mayKeep(0);
     }
@@ -157,7 +159,8 @@ public final class Unasked {
             beyondSeconds = atSeconds;
             beyondWatts = sign * (float) reading;
         }
-        lasting |= (resting && unloaded) || atSeconds > beyondSeconds + LONGEST_STILL_SECONDS;
+        stood |= atSeconds > beyondSeconds + LONGEST_STILL_SECONDS;
+        lasting |= (resting && unloaded) || stood;
         everRead = readHere = true;
         unread = resting = false;
         mayKeep(lasting ? reading : 0);
@@ -193,11 +196,11 @@ public final class Unasked {
     /** Less may be noise. More may be a fault of the meter, or a load that the unit does not give up. */
     boolean mayBeADraw(int reading) {
         return Math.abs(reading) > DRAW_DEVIATIONS * unit.response.noiseWatts()
-                && passesForADraw(reading, unit.nameplateWatts);
+                && passesForADraw(reading);
     }
 
-    public static boolean passesForADraw(double watts, double nameplateWatts) {
-        return Math.abs(watts) < WILD_SHARE * nameplateWatts;
+    private boolean passesForADraw(double watts) {
+        return Math.abs(watts) < WILD_SHARE * unit.nameplateWatts;
     }
 
     /** A coarse meter shows a small draw as 0. Such units may draw as the others do, up to as much again in all. */
@@ -223,6 +226,12 @@ public final class Unasked {
     /** The same, but for what it is known to give at rest. */
     public double doubtfulWatts(int sign) {
         return resting || !isCounted() ? 0 : sign > 0 ? mostWatts : -leastWatts;
+    }
+
+    /** The same with its sign, but for what may be a draw, or noise that a coarse meter has rounded up. */
+    public double ownWatts() {
+        double watts = doubtfulWatts(1) - doubtfulWatts(-1);
+        return !passesForADraw(watts) || (watts > 0 && stood) ? watts : 0;
     }
 
     /** Its last report had no reading, and nothing has shown the end of its load. */
