@@ -33,3 +33,4 @@ A reading under a tenth of nameplate now counts only once it has stood for 3.5 s
 
 **Left.** A new planner takes that long for any reading, and until then goes by its forecast. So one gap between its warnings can be 6.4 s, and the first sizes are too small. `UnrestTest.fromItsFirstReportOn` is expected to fail.
 To count readings at once would raise an alarm for slow units after each ramp. Telling the two apart was not tried.
+It also takes the noise of its first readings for power. So 4 of that tester's 12 pools with ten times the nameplate still had one false warning after a restart (`theNoiseOfItsFirstReadingsRaisesNoAlarm`, marked).

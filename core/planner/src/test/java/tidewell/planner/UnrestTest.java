@@ -110,6 +110,15 @@ class UnrestTest {
     }
 
     @Test
+    @ExpectedToFail("I74")
+    void theNoiseOfItsFirstReadingsRaisesNoAlarm() {
+        planner.enrol(Pools.defaults("p", 16_000), List.of());
+        IntStream.range(1, UNITS).forEach(slot -> planner.heard(ReportRow.of(report(slot, 80_000)), 80_000));
+
+        assertThat(planner.unrest(80_000)).isEmpty();
+    }
+
+    @Test
     void whichStatesWhatTheUnitMetersHoweverOldItsReport() {
         var _ = alarmsWhileHearing(80_000, 99_500);
 

@@ -7,6 +7,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Notice;
+import tidewell.testkit.ExpectedToFail;
+import tidewell.testkit.ManySeeds;
 
 /** A warning on every target is as useless as silence. */
 class StaysUsefulTest {
@@ -63,6 +65,28 @@ class StaysUsefulTest {
                             && told.atMillis() <= dueMillis + 4_000
                             && Math.abs((double) told.notice().getWatts() / 1e3 - lackKw) < lackKw / 5);
         }
+    }
+
+    @Test
+    @ExpectedToFail("N105")
+    void aRealPoolIsSaidToBeRestoredWithinTwoDeadlines() {
+        ManySeeds.upTo(20).allPass(seed -> {
+            Hearing run = Hearing.of(
+                            "seed: " + seed + ", units: 120, duration_s: 80, hardware: real, " + DERATE, _ -> 0.9)
+                    .run();
+            long backMillis = 1_000L
+                    * run.recording.samples.stream()
+                            .filter(sample -> sample.micros() > 32_000_000)
+                            .filter(sample -> Math.abs(sample.deliveredKw() - run.targetKw(0)) < run.bandKw(0))
+                            .mapToLong(sample -> Math.ceilDiv(sample.micros(), 1_000_000))
+                            .findFirst()
+                            .orElseThrow();
+
+            assertThat(run.told)
+                    .filteredOn(told -> told.is(Notice.Kind.RESTORED) && told.atMillis() > 32_000)
+                    .extracting(Hearing.Told::atMillis)
+                    .anyMatch(millis -> millis <= backMillis + 8_000);
+        });
     }
 
     /** A shard loses its leader too, and the new one has heard its units all along. */

@@ -60,7 +60,8 @@ class WatchedAtRestTest {
     @Test
     void theNoiseOfASmallPoolThatSoldLittleIsNoPower() {
         ManySeeds.upTo(10).allPass(seed -> {
-            Hearing run = Hearing.of("seed: " + seed + ", units: 25, duration_s: 2, hardware: real, nameplate_ratio: 10", _ -> 0);
+            Hearing run = Hearing.of(
+                    "seed: " + seed + ", units: 25, duration_s: 2, hardware: real, nameplate_ratio: 10", _ -> 0);
             run.trial.runPastTheLastTarget(140_000);
 
             assertThat(run.told).noneMatch(told -> told.notice().getCause().contains("wound down"));

@@ -195,8 +195,7 @@ public final class Unasked {
 
     /** Less may be noise. More may be a fault of the meter, or a load that the unit does not give up. */
     boolean mayBeADraw(int reading) {
-        return Math.abs(reading) > DRAW_DEVIATIONS * unit.response.noiseWatts()
-                && passesForADraw(reading);
+        return Math.abs(reading) > DRAW_DEVIATIONS * unit.response.noiseWatts() && passesForADraw(reading);
     }
 
     private boolean passesForADraw(double watts) {

@@ -1,0 +1,11 @@
+# N105: `restored` comes late on real hardware (open)
+
+Found by: the audit's check `standing`, in a real pool of 120 units.
+
+**Showed.** Two lapses had no `restored` within 8 s of their end.
+
+**Cause.** It needs readings that prove the pool to be on its target, and so waits for the latest meter. The audit's two cases were not traced further.
+
+**Not tried.** To give it by the estimate would be quick, but could be false. The alarm itself does end by the estimate.
+
+**Test.** `StaysUsefulTest.aRealPoolIsSaidToBeRestoredWithinTwoDeadlines`, marked.
