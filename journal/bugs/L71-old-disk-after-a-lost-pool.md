@@ -16,6 +16,8 @@ Neither is made to stop. Disks that were only mislaid must be able to go on, and
 
 **Cost.** One write at such a founding. The old disk has to be emptied by hand.
 
+**Later.** A tester put two old disks back after the restore, which is beyond the promise. The old log led again, and `status` advised emptying the nodes that had its new targets. It now says to empty none in that case.
+
 **Limit.** Two foundings with no restore between them have the same mark. Neither has taken a target. A pool that an earlier release founded again has no mark.
 
 **Test.** `RestartRuleTest.aDiskFromBeforeAllWereLost...`, and the one after it.

@@ -215,7 +215,7 @@ final class Lineage {
     private void outlived(int peer, int older) {
         note(
                 peer,
-                "%s was founded twice, since all its disks were empty. Unless it still waits for its restore, the node to empty is node %d, which has the log from before"
+                "%s was founded twice, since all its disks were empty. Empty no node if it still waits for its restore, or if most replicas are on old disks, since each log may then have targets that the other lacks: see the runbook. Otherwise the node to empty is node %d, which has the log from before"
                         .formatted(group.name(), older));
     }
 

@@ -121,6 +121,8 @@ class RestartRuleTest {
 
         stage.await(() -> stage.log(0).caughtUp() && stage.log(1).caughtUp(), 5_000);
         assertThat(stage.cluster.replica(0).position()).isEqualTo(5);
+        assertThat(stage.log(0).status().conflict().orElseThrow())
+                .contains("Empty no node", "if most replicas are on old disks");
     }
 
     private static void loseAll(Stage stage) {
