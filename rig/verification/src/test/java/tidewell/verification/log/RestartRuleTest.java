@@ -115,6 +115,9 @@ class RestartRuleTest {
         var before =
                 List.of(stage.cluster.volume(0).image(), stage.cluster.volume(1).image());
         loseAll(stage);
+        // A replica whose new log is still empty would follow the old one.
+        stage.writeFor(500);
+        assertThat(stage.log(2).status().lastIndex()).isPositive();
         List.of(0, 1).forEach(stage.cluster::cutPower);
         List.of(0, 1).forEach(node -> stage.cluster.volume(node).replaceWith(before.get(node)));
         List.of(0, 1).forEach(stage.cluster::start);
