@@ -8,6 +8,8 @@ Found by: a tester of the clients, with the example agent behind two brokers.
 
 **Fix.** A change of maker applies to every slot that the unit has or had, and each remembers the former maker. Any order of the two changes now ends as it did when the maker changed first. The change does not wait for the logs of pools that the unit has left.
 
-**Test.** `NewMakerInANewPoolTest`, and the tester's script on real processes.
+A tester of this fix saw that a backup without the catalog would keep such a slot's former maker. It now takes the log's.
+
+**Test.** `NewMakerInANewPoolTest`, `RosterOverlayTest`, and the tester's script on real processes.
 
 **Cost.** A listing shows the new maker on the slots that the unit has left. A unit that was in this state before the upgrade needs its maker changed back and forth.

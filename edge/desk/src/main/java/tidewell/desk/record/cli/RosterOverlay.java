@@ -34,12 +34,14 @@ final class RosterOverlay {
             if (!listed.getName().equals(saved.getUnit().getName())) {
                 return roster;
             }
-            // A retired slot stays as it is, and its row says where the unit is going.
+            // Only a retired slot's maker can change, and its row says where the unit is going.
+            SavedSlot handed = saved.toBuilder()
+                    .setUnit(Makers.handOver(saved.getUnit(), listed.getMaker()))
+                    .build();
             pool.setSlots(
                     number,
-                    saved.getUnit().getStanding() == Unit.Standing.RETIRED
-                            ? earlier.getSlots(number)
-                            : updated(saved, listed).toByteString());
+                    (saved.getUnit().getStanding() == Unit.Standing.RETIRED ? handed : updated(handed, listed))
+                            .toByteString());
         }
         return pool.build();
     }
@@ -67,9 +69,8 @@ final class RosterOverlay {
     }
 
     private static SavedSlot updated(SavedSlot saved, Unit listed) throws IOException {
-        var slot = saved.toBuilder().setUnit(Makers.handOver(saved.getUnit(), listed.getMaker()));
+        var slot = saved.toBuilder();
         Unit.Builder unit = slot.getUnitBuilder()
-                .setMaker(listed.getMaker())
                 .setDirect(listed.getDirect())
                 .setDischargeW(listed.getDischargeW())
                 .setChargeW(listed.getChargeW())

@@ -53,6 +53,16 @@ class RosterOverlayTest {
         assertThat(RosterOverlay.of(roster, pool(planned))).isEqualTo(roster);
     }
 
+    @Test
+    void aRetiredSlotFollowsAChangeOfMakerAndNoOther() throws IOException {
+        var left = Unit.newBuilder().setName("a").setStanding(Unit.Standing.RETIRED).setMaker("m1");
+        SavedPool earlier = pool(SavedSlot.newBuilder().setUnit(left));
+        SavedPool roster = pool(SavedSlot.newBuilder().setUnit(left.clone().setMaker("m2").setChargeW(7)));
+
+        assertThat(RosterOverlay.of(roster, earlier))
+                .isEqualTo(pool(SavedSlot.newBuilder().setUnit(left.setMaker("m2").addFormerMakers("m1"))));
+    }
+
     private static SavedSlot.Builder soldAt(long micros) {
         var former = FormerOwner.newBuilder().setOwner("Ada").setUntilUs(micros);
         return SavedSlot.newBuilder()
