@@ -55,12 +55,17 @@ class RosterOverlayTest {
 
     @Test
     void aRetiredSlotFollowsAChangeOfMakerAndNoOther() throws IOException {
-        var left = Unit.newBuilder().setName("a").setStanding(Unit.Standing.RETIRED).setMaker("m1");
+        var left = Unit.newBuilder()
+                .setName("a")
+                .setStanding(Unit.Standing.RETIRED)
+                .setMaker("m1");
         SavedPool earlier = pool(SavedSlot.newBuilder().setUnit(left));
-        SavedPool roster = pool(SavedSlot.newBuilder().setUnit(left.clone().setMaker("m2").setChargeW(7)));
+        SavedPool roster =
+                pool(SavedSlot.newBuilder().setUnit(left.clone().setMaker("m2").setChargeW(7)));
 
         assertThat(RosterOverlay.of(roster, earlier))
-                .isEqualTo(pool(SavedSlot.newBuilder().setUnit(left.setMaker("m2").addFormerMakers("m1"))));
+                .isEqualTo(
+                        pool(SavedSlot.newBuilder().setUnit(left.setMaker("m2").addFormerMakers("m1"))));
     }
 
     private static SavedSlot.Builder soldAt(long micros) {
