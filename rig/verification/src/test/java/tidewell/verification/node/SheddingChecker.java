@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import tidewell.dispatch.PoolStatus;
 import tidewell.dispatch.Strain;
+import tidewell.protocol.Shards;
 import tidewell.verification.world.Check;
 
 /** Checks nodes whose routine work has long had to wait for their processor. */
@@ -40,7 +42,7 @@ record SheddingChecker(Town town) {
                 });
             }
         }
-        town.timeline.after(noticeMillis, () -> look(watched, dueMillis, backlogMillis, fromMicros, all));
+        town.timeline.after(noticeMillis, () -> look(watched, dueMillis, backlogMillis, fromMicros, starved, all));
     }
 
     private void look(
@@ -48,6 +50,7 @@ record SheddingChecker(Town town) {
             Map<Nodes.Running, Long> dueMillis,
             long backlogMillis,
             long fromMicros,
+            List<Integer> starved,
             boolean all) {
         if (watched.isEmpty() || !watched.stream().allMatch(node -> hasOnlyStarved(node, fromMicros))) {
             return;
@@ -68,9 +71,9 @@ record SheddingChecker(Town town) {
         }
         if (all && backlogMillis >= BLINDING_BACKLOG_MILLIS) {
             town.count("looks at a blind cluster");
-            town.pools.values().forEach(this::checkNothingIsLoaded);
+            town.pools.values().forEach(books -> checkNothingIsLoaded(books, starved));
         }
-        town.timeline.after(LOOK_MILLIS, () -> look(watched, dueMillis, backlogMillis, fromMicros, all));
+        town.timeline.after(LOOK_MILLIS, () -> look(watched, dueMillis, backlogMillis, fromMicros, starved, all));
     }
 
     private static boolean hasOnlyStarved(Nodes.Running node, long fromMicros) {
@@ -83,10 +86,24 @@ record SheddingChecker(Town town) {
         return node.program().metronome().replicas() > 0;
     }
 
-    private void checkNothingIsLoaded(Books books) {
+    /** A node that was added since has no backlog, and so a fresh picture. */
+    private List<Long> tokensOfNewNodes(Books books, List<Integer> starved) {
+        return town.nodes.ids().stream()
+                .filter(node -> !starved.contains(node))
+                .flatMap(node -> town.nodes.find(node).stream()
+                        .flatMap(running -> running.core().pools().all().stream())
+                        .filter(log -> Shards.poolOf(log.placement().pool()).equals(books.name))
+                        .flatMap(log -> log.current().stream())
+                        .filter(status -> status.coordinator() == node))
+                .map(PoolStatus::token)
+                .toList();
+    }
+
+    private void checkNothingIsLoaded(Books books, List<Integer> starved) {
+        List<Long> fresh = tokensOfNewNodes(books, starved);
         long sinceMicros = town.timeline.nowMicros() - LOOK_MILLIS * 1_000;
         books.commands.forEach((command, sent) -> town.timeline.require(
-                sent.watts == 0 || sent.sentMicros < sinceMicros,
+                sent.watts == 0 || sent.sentMicros < sinceMicros || fresh.contains(sent.token),
                 Check.SHEDS,
                 "%s: %s was planned on a stale picture",
                 books.name,
