@@ -1,4 +1,4 @@
-# M34: Units whose records were late seemed to pull against the rest
+# M34: Units whose records were late seemed to pull against the rest (partly open)
 
 Found by: a tester of pay, once, and then in virtual time.
 
@@ -36,6 +36,8 @@ It was taken to be prompt. With a third of a real pool's 1 or 2 s late, the pool
 
 **Tried.** A regression on the slope of power. Behind meters that are 8 s late it found leads of 2 s, and sound pools were paid 1% too little.
 
-**Cost.** A new field, of about 4 bytes in a report with records. A few prompt counters pass for late for a while. An agent that does not state the field, as the example agent, has its counter taken for prompt.
+**Cost.** A new field, of about 4 bytes in a report with records. A few prompt counters pass for late for a while.
+
+**Open.** An agent that does not state the field, as the example agent and those of 0.6.0, has its counter taken for prompt. A tester saw 4 to 6% too little. `evenIfTheirAgentsStateNoLead` is expected to fail.
 
 **Test.** `CountedEnergyTest.andAreNoWiderThanTheFigure`, `unitsWithLateReadingsDoNotSeemToPullAgainstTheRest` and `norDoThoseWhoseCountersAreAsLateAsTheirReadings`.

@@ -1,4 +1,4 @@
-# M50: Power that a unit gave by itself was in no record
+# M50: Power that a unit gave by itself was in no record (partly open)
 
 Found by: a tester of the steering, as a lead, and then in virtual time.
 
@@ -6,8 +6,11 @@ Found by: a tester of the steering, as a lead, and then in virtual time.
 
 **Cause.** Counters run for 10 s after a command, and an idle unit got its zero only every 15 to 30 s.
 
-**Fix.** A unit whose reading shows a load that no command explains gets a zero every 8 s. The error is then under 0.2%. Power under a zero also puts the uncounted time before it in doubt, which covers smaller loads and silent units.
+**Fix.** A unit whose reading shows a load that no command explains gets a zero every 8 s. The error is then under 0.2%. Power under a zero also puts the uncounted time before it in doubt.
+A tester of this fix found that units without counters were still 11% outside, since nothing counts between their zeros. That time is now in doubt too, and their figure is as it was.
 
 **Cost.** Such a unit gets three times the zeros. A pool at rest sends none, and states no delivery.
 
-**Test.** `CountedEnergyTest.whatUnitsGiveWhateverTheyAreToldIsCounted`, `BoundsTest.powerUnderAZeroMayHaveBegunWhileNothingWasCounted`.
+**Open.** The same tester saw 4 to 22% outside the bounds where such units were silent or deaf, and had stopped before their next command. The agent could state what its counter moved meanwhile as a doubt. That was not tried.
+
+**Test.** `CountedEnergyTest.whatUnitsGiveWhateverTheyAreToldIsCounted`, `BoundsTest.powerUnderAZeroMayHaveBegunWhileNothingWasCounted`, and `CountedEnergyTest.andWhatUnitsWithoutCountersGiveByThemselves`. The one after that is expected to fail.

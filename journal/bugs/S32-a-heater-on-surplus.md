@@ -13,5 +13,6 @@ Found by: a tester of the site agents, as a lead, and then with a real agent and
 **Tried.** Doubting every change that a load could have caused took a busy site's doubt to 15%, and cost a common step of the house its proof. A rest alone does not help: the inverter's own control then feeds the heater.
 
 **Open.** A heater that waits for longer gives the same readings as a kettle that is switched on then. It still ratchets the battery up. The report is then true of the grid connection, but not of the battery.
+A tester of the fix showed that it does little for lasting loads. A relay heater that takes more than the load is not noticed. A smaller or a slow one is in doubt only until the rest, in which the inverter's own control feeds it, and it becomes baseline. The relay heaters gave 14 or more false `met`.
 
 **Test.** `SurplusHeaterTest`. Its second case is expected to fail.

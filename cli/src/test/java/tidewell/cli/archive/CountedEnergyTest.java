@@ -193,6 +193,15 @@ class CountedEnergyTest {
         }
     }
 
+    @Test
+    @ExpectedToFail("M34")
+    void evenIfTheirAgentsStateNoLead(@TempDir Path folder) throws IOException {
+        for (int seed = 302; seed <= 309; seed++) {
+            archive = Files.createTempDirectory(folder, "run");
+            expectBoundedWithAThirdLate("hardware: real, seed: " + seed, VirtualPool::withoutCounterLeads);
+        }
+    }
+
     /** They are idle for most of the time, and counters run for only 10 s after a command. */
     @Test
     void whatUnitsGiveWhateverTheyAreToldIsCounted() throws IOException {
@@ -210,6 +219,35 @@ class CountedEnergyTest {
         VirtualPool pool = run(scenario("events: [{at_s: 50, for_s: 100, do: inverter_lost, units: {share: 0.2}}]"));
 
         ArchiveFigures.stated(chain()).expectBounds(pool.truth(), 0.5);
+    }
+
+    /** As when a site's router fails. Its agent then makes no report. */
+    @Test
+    void alsoIfTheirAgentsHaveNoLink() throws IOException {
+        VirtualPool pool = run(scenario("""
+                duration_s: 140, events: [{at_s: 30, for_s: 70, do: inverter_lost, units: {share: 0.2}},
+                  {at_s: 30, for_s: 70, do: disconnect, units: {share: 0.2}}]"""));
+
+        ArchiveFigures.stated(chain()).expectBounds(pool.truth(), 1);
+    }
+
+    @Test
+    void andWhatUnitsWithoutCountersGiveByThemselves() throws IOException {
+        Scenario scenario = scenario(
+                "duration_s: 140, events: [{at_s: 20, for_s: 100, do: own_power, to_pct: -50, units: {share: 0.1}}]");
+        Truth truth = new VirtualPool(scenario, scenario.pools().getFirst(), archive).withoutCounters().watchingMeters().run();
+
+        ArchiveFigures.stated(chain()).expectBounds(truth, 1);
+    }
+
+    @Test
+    @ExpectedToFail("M50")
+    void andWhatUnitsGiveByThemselvesWhileNoCommandReachesThem() throws IOException {
+        VirtualPool pool = run(scenario("""
+                duration_s: 140, events: [{at_s: 25, for_s: 90, do: silence, units: {share: 0.1}},
+                  {at_s: 45, for_s: 60, do: own_power, to_pct: -50, units: {share: 0.1}}]"""));
+
+        ArchiveFigures.stated(chain()).expectBounds(pool.truth(), 1);
     }
 
     /** A very slow battery shows power long after its setpoint, and a counter's rounding does not cancel where it turns. */
@@ -239,6 +277,10 @@ class CountedEnergyTest {
     }
 
     private void expectBoundedWithAThirdLate(String keys) throws IOException {
+        expectBoundedWithAThirdLate(keys, pool -> pool);
+    }
+
+    private void expectBoundedWithAThirdLate(String keys, UnaryOperator<VirtualPool> conditions) throws IOException {
         Scenario prompt = scenario(keys);
         List<SimUnit> late =
                 scenario(keys + ", columns: {sim_counter_lag_ms: 2000}").fleet();
@@ -262,7 +304,7 @@ class CountedEnergyTest {
                         prompt.shards(),
                         prompt.limits(),
                         prompt.splits()),
-                pool -> pool,
+                conditions,
                 0.15);
     }
 

@@ -29,6 +29,11 @@ final class Tally {
         doubtJoules += moreJoules;
     }
 
+    /** The setpoint has not run out since the last reading, so its doubt goes on. */
+    double outlastedJoules(long nowMillis) {
+        return unreadWatts * Math.max(0, nowMillis - claimedMillis - Delivery.FRESH_MILLIS - Agent.MAX_HOLD_MILLIS) / 1_000;
+    }
+
     double joules(long nowMillis) {
         return joules + claimedWatts * Math.min(nowMillis - claimedMillis, Delivery.FRESH_MILLIS) / 1_000;
     }

@@ -110,6 +110,20 @@ class SetpointEndsTest {
                 .isEqualTo(broken);
     }
 
+    @Test
+    void whatItGaveMeanwhileIsInDoubt() {
+        var bench = Bench.ready(new Bench(device, null, new Options(5_000, true, false, Options.Control.NONE)));
+        device.timerReleases = false;
+        bench.keep(2_000, 4_000);
+        device.failingFrom = device.calls + 1;
+        device.failingCalls = 1_000_000;
+        bench.pass(120_000);
+        device.failingCalls = 0;
+        bench.pass(20_000);
+
+        bench.assertTruthWithinDoubt(2_000);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, false", "1, true", "7, false", "7, true"})
     void whicheverCallsToTheBusFail(int calls, boolean failedWritesAct) {

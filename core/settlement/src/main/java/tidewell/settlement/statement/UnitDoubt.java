@@ -68,6 +68,7 @@ final class UnitDoubt {
     private int readLateMillis;
     // Of the last record, however long ago.
     private int lastSetpointWatts;
+    private int lastUnaskedWatts;
     private long lastEndMillis;
 
     UnitDoubt(UnitPower.Sink sink, @Nullable LaterDoubts later) {
@@ -81,8 +82,9 @@ final class UnitDoubt {
      */
     void recorded(Command command, long fromMillis, long startMillis, long endMillis, boolean paidInFull) {
         if (lastEndMillis > 0 && startMillis > lastEndMillis + Commanding.LONGEST_HOLD_MILLIS) {
-            uncountedUntil(command, startMillis);
+            doubtedUntil(command, startMillis);
         }
+        unaskedAround(command, startMillis);
         lastSetpointWatts = command.setpointWatts();
         lastEndMillis = endMillis;
         leftOver.recorded(command, startMillis, endMillis, sink);
@@ -134,11 +136,8 @@ final class UnitDoubt {
         }
     }
 
-    /**
-     * No counter has all the time since the last record. The doubt of this one may be that of a load that went on, since its
-     * inverter could not be reached. And power that it shows under a zero may have begun at any time.
-     */
-    private void uncountedUntil(Command command, long startMillis) {
+    /** No counter has all the time since the last record. The doubt of this one may be that of a load that went on out of reach. */
+    private void doubtedUntil(Command command, long startMillis) {
         long doubtWattMillis = command.counted().knownDoubtJoules().orElse(0) * 1_000;
         boolean rested = settledMillis == 0;
         if (doubtWattMillis > 0 && lastSetpointWatts != 0) {
@@ -152,13 +151,26 @@ final class UnitDoubt {
                 mayHaveGiven(watts, untilMillis);
             }
         }
-        if (!rested
-                && command.setpointWatts() == 0
+    }
+
+    /** Power that a record shows under a zero, and that is no fall, may have lasted through any uncounted time on either side. */
+    private void unaskedAround(Command command, long startMillis) {
+        long gapMillis = startMillis - lastEndMillis;
+        boolean unasked = command.setpointWatts() == 0
+                && (lastSetpointWatts == 0 || gapMillis > FALL_MILLIS)
                 && command.inForceMillis() >= UNCOUNTED_MILLIS
-                && Math.abs((long) command.deliveredWatts())
-                        > NOISE_SHARE * RecordLimits.ratedWatts(command.spanWatts())) {
-            mayHaveGiven(command.deliveredWatts(), startMillis);
+                && Math.abs((long) command.deliveredWatts()) > NOISE_SHARE * RecordLimits.ratedWatts(command.spanWatts());
+        int watts = unasked ? command.deliveredWatts() : 0;
+        boolean counts = command.counted().hasCounters();
+        if (settledMillis > 0 && gapMillis > (counts ? Commanding.LONGEST_HOLD_MILLIS : Arrivals.HANDOVER_MILLIS)) {
+            // Counters show how the last one went on.
+            for (int each : new int[] {watts, counts ? 0 : lastUnaskedWatts}) {
+                if (each != 0) {
+                    mayHaveGiven(each, startMillis);
+                }
+            }
         }
+        lastUnaskedWatts = watts;
     }
 
     /**
