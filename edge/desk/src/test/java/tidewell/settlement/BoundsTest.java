@@ -164,6 +164,22 @@ class BoundsTest {
                 .isGreaterThanOrEqualTo(9 / 4.0);
     }
 
+    /** The unit's next record has a fall, which would show that it never applied the second command, but for the restore. */
+    @Test
+    void aRecordAfterARestoreShowsNothingOfTheCommandsBefore() {
+        var books = new Books(root.resolve("nodes"), Books.POOL, "Ash");
+        books.command(1, 2_000, 10_000, 9_000);
+        books.report(0, 1, 9_000, 2_000, true, new Counted(COUNTED, 2_000, RECORD_JOULES, 0, 0, 0));
+        books.command(2, 4_000, 10_000, 9_000);
+        books.enrol(Books.POOL.toBuilder().setLeap(1_000).build());
+        books.command(1_001, 60_000, 2_000, 0);
+        books.report(0, 1_001, 0, 2_000, true, new Counted(COUNTED, 5_000, 0, 0, 1_800, 0));
+
+        for (Document document : List.of(STATEMENT, OWNERS)) {
+            assertThat(books.sum(document, "delivered_up_kwh_high") * 3.6e6).isGreaterThan(6.0 * RECORD_JOULES);
+        }
+    }
+
     /** The last command in its parent never arrives, and its first record in the shard shows that. */
     @Test
     @ExpectedToFail("K47")

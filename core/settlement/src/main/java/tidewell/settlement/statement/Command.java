@@ -1,5 +1,6 @@
 package tidewell.settlement.statement;
 
+import java.io.IOException;
 import java.util.OptionalLong;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.Counted;
@@ -11,12 +12,14 @@ import tidewell.settlement.segment.RecordLimits;
 /**
  * A command that its unit applied or may have applied, apart from the segment that it was read from.
  *
+ * @param leap that of its log then, which each restore raises
  * @param commonDelayMillis how late nearly all of the pool's commands were then, as far as the record shows
  * @param report as in {@link Block}. An impossible record counts as none
  * @param payee takes the energy of its record, and then that of the fall after it
  */
 record Command(
         long proposedMillis,
+        long leap,
         int commonDelayMillis,
         int setpointWatts,
         int holdMillis,
@@ -49,11 +52,12 @@ record Command(
     /** Few leases are shorter. Unless all are late, a shorter record mostly shows that late commands have caught up. */
     private static final int SHORT_LEASE_MILLIS = 1_000;
 
-    static Command of(Slice slice, int unit, int row, Outcome outcome, int commonDelayMillis, Payee payee) {
+    static Command of(Slice slice, int unit, int row, Outcome outcome, int commonDelayMillis, Payee payee) throws IOException {
         Block block = slice.block();
         boolean metered = outcome == Outcome.APPLIED && slice.impossible(row).isEmpty();
         return new Command(
                 slice.revisions().proposedMicros()[block.revision()[row]] / 1_000,
+                slice.settings(row).getLeap(),
                 commonDelayMillis,
                 block.setpointWatts()[row],
                 block.holdMillis()[row],
