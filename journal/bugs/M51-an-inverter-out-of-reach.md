@@ -7,7 +7,7 @@ Found by: looking for the mistake of [M50](M50-power-that-no-command-explains.md
 **Cause.** The agent ended the record with the hold, though its release had failed.
 
 **Fix.** While it can read neither counter nor power, it adds the last setpoint that it could write to its doubt. A statement lays the doubt of a record that follows a gap into that gap.
-A tester of this fix found two holes, which are closed. An agent that had no link either made no report, and so never saw that it could not read (`alsoIfTheirAgentsHaveNoLink`). And the SunSpec agent doubted only 10 s of a setpoint that a broken timer had let stand (`SetpointEndsTest.whatItGaveMeanwhileIsInDoubt`).
+A tester of this fix found two holes, which are closed. An agent that had no link either made no report, and so never saw that it could not read (`alsoIfTheirAgentsHaveNoLink`). And the SunSpec agent doubted only 10 s of a setpoint that a broken timer had let stand (`SetpointEndsTest.whatItGaveMeanwhileIsInDoubt`). It did not even notice that timer, if its release got through before its next poll.
 
 **Cost.** The figure is as it was. In those runs its bounds are 7 to 44% apart.
 

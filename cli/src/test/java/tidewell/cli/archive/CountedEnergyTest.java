@@ -235,7 +235,10 @@ class CountedEnergyTest {
     void andWhatUnitsWithoutCountersGiveByThemselves() throws IOException {
         Scenario scenario = scenario(
                 "duration_s: 140, events: [{at_s: 20, for_s: 100, do: own_power, to_pct: -50, units: {share: 0.1}}]");
-        Truth truth = new VirtualPool(scenario, scenario.pools().getFirst(), archive).withoutCounters().watchingMeters().run();
+        Truth truth = new VirtualPool(scenario, scenario.pools().getFirst(), archive)
+                .withoutCounters()
+                .watchingMeters()
+                .run();
 
         ArchiveFigures.stated(chain()).expectBounds(truth, 1);
     }

@@ -31,7 +31,9 @@ final class Tally {
 
     /** The setpoint has not run out since the last reading, so its doubt goes on. */
     double outlastedJoules(long nowMillis) {
-        return unreadWatts * Math.max(0, nowMillis - claimedMillis - Delivery.FRESH_MILLIS - Agent.MAX_HOLD_MILLIS) / 1_000;
+        return unreadWatts
+                * Math.max(0, nowMillis - claimedMillis - Delivery.FRESH_MILLIS - Agent.MAX_HOLD_MILLIS)
+                / 1_000;
     }
 
     double joules(long nowMillis) {

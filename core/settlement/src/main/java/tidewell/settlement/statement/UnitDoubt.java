@@ -159,7 +159,8 @@ final class UnitDoubt {
         boolean unasked = command.setpointWatts() == 0
                 && (lastSetpointWatts == 0 || gapMillis > FALL_MILLIS)
                 && command.inForceMillis() >= UNCOUNTED_MILLIS
-                && Math.abs((long) command.deliveredWatts()) > NOISE_SHARE * RecordLimits.ratedWatts(command.spanWatts());
+                && Math.abs((long) command.deliveredWatts())
+                        > NOISE_SHARE * RecordLimits.ratedWatts(command.spanWatts());
         int watts = unasked ? command.deliveredWatts() : 0;
         boolean counts = command.counted().hasCounters();
         if (settledMillis > 0 && gapMillis > (counts ? Commanding.LONGEST_HOLD_MILLIS : Arrivals.HANDOVER_MILLIS)) {
