@@ -1,4 +1,4 @@
-# X24: An owner's energy could lie outside its bounds
+# X24: An owner's energy can lie outside its bounds (partly open)
 
 Found by: the node world, once it judged owners.
 
@@ -8,5 +8,8 @@ In five seeds of 374 since then, an owner's `_low` was above the truth, by up to
 **Cause.** In seed 700130 a unit was started for another pool, and its first record there had the end of its load in the pool before. The same can follow a test.
 
 **Fix.** What a unit's first records show beyond their setpoints is in doubt (`LeftOver`). The node world's allowance of 2.8 Wh is gone.
+
+**Open.** Seed 1000700010 has another cause: an owner gave 1.4 Wh downward, and its `_low` is 2.4. Its agent went by late readings from its second load on, though its counter was sound, and several records under an upward setpoint show downward energy with next to no doubt.
+Our guess is that one short first load made the counter pass for late, and that the corrections of the sum are in no doubt. Three tries to show that with a lone agent all passed, so it has no test. The seeds with a unit under test were not found again: 46 with a test had none.
 
 **Test.** `BoundsTest.whatIsLeftOfAnEarlierLoadIsInDoubt`, and every seed of the node world.
