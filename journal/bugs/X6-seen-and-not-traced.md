@@ -82,7 +82,7 @@ None of these has a fix or a test.
 
 ## Fresh seeds that fail
 
-Before this release's last fixes, 5 of 300 node seeds failed, from 600000 on. That is one in 60, and no search was made after them.
+Before this release's last fixes, 5 of 300 node seeds failed, from 600000 on. That is one in 60. After most of those fixes only 35 were run, from 700000 on, and one failed. The market's world was not searched again.
 
 | check | seed | what showed | what is known |
 | --- | --- | --- | --- |
@@ -90,6 +90,7 @@ Before this release's last fixes, 5 of 300 node seeds failed, from 600000 on. Th
 | `TRUE_NOTICES` | 600186 | A `short` had bounds far from zero, and power had touched its target. | Fixed: [N104](N104-bounds-of-a-fleeting-target.md). |
 | `TRUE_NOTICES` | 600240 | One alarm had two ids. | It passes since [X41](X41-two-ids-from-a-held-up-coordinator.md). That this was its cause is not shown. |
 | `SHEDS` | 1000600230 | A node that was being rested shed three stages of four, after 3 s under a backlog. | Not traced. |
+| `PAID` | 1000700010 | An owner drew 1.4 Wh, and its lower bound was 2.4. | Not traced. It came after the fix of [X24](X24-an-owners-bounds.md), whose allowance would have let it pass. |
 | `TRUE_NOTICES` | 710007, with a test forced | A node woke from a pause over a change of `offtake_positive`, and gave a notice by the former sign. | Open. A notice that is read back has the new sign, so its time does not tell a client which it has. |
 
 On a46c8286, 6 of 3,039 seeds of the node world failed, from 100001 on. So did 3 of 1,500 of the market's world, from 2000 on. Each replays on that commit, and only the first has a fix and a test.
