@@ -82,7 +82,7 @@ None of these has a fix or a test.
 
 ## Fresh seeds that fail
 
-Before this release's last fixes, 5 of 300 node seeds failed, from 600000 on. That is one in 60. After most of those fixes only 35 were run, from 700000 on, and one failed. The market's world was not searched again.
+Before this release's last fixes, 5 of 300 node seeds failed, from 600000 on. That is one in 60. After most of those fixes only 35 were run, from 700000 on, and one failed. A search of the market's world was ended before it had a result.
 
 | check | seed | what showed | what is known |
 | --- | --- | --- | --- |
