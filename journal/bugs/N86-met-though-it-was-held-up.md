@@ -21,3 +21,5 @@ So does the next target of one that sends nothing for a while as the coordinator
 **Not seen.** A hold-up of whole periods with no target just behind it, or of a pool's very first one. Only an honest `age_ms` shows that.
 
 **Tests.** `MetOnlyInTimeTest.notIfItWasHeldUpOnItsWayToTheFirstNode` and `evenForLessThanAPeriod`. Seed 520207 had taken another course before the second fix, and passes with or without it.
+
+**A second bug.** The fix for a bunch divided by the pool's period, which a replica that catches up has not applied yet as entries reach its log. The audit saw a replica fail by that once, and start afresh (run 15011). It now goes by the usual period until then, as it did for the deadline (`MetOnlyInTimeTest.aNewReplicaGetsSuchABunchBeforeItHasAppliedThePoolsSettings`).

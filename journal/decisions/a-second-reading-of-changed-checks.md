@@ -44,7 +44,7 @@ Since 0.6.0, earlier baselines also took in less `met`: 64 to 51% in `real-failo
 | check | now | what failed |
 | --- | --- | --- |
 | `UnallocatedTargetTest` | It asks for the size again where the target is not on track. | [X26](../bugs/X26-a-doubt-hides-a-gap.md) |
-| `FeedInLimitTest` | At most 9 s in doubt. | One case of four: [X27](../bugs/X27-a-late-site-meter-doubts-a-discharge.md) |
+| `FeedInLimitTest` | At most 9 s in doubt. A discharge failed that in one run of ten, by the agent's own random draws. It now holds the median of 41 agents to 9 s and all to 32 s, which a second reader finds looser. The marked test asks 9 s of all. | One case of four: [X27](../bugs/X27-a-late-site-meter-doubts-a-discharge.md) |
 | The node world's `hasRoom` | The product's own, with a count for each simulated process. | Nothing |
 | The audit's last word | `last-word` has the 9 s. `3l` keeps the manual's 31. | [X28](../bugs/X28-a-slow-last-word.md) |
 | The audit's `paid` | `exact` has the 0.5%, beside the bounds. | See D2 in [the list](../../audit/promises.md). |

@@ -23,6 +23,7 @@ import tidewell.protocol.TargetState;
 import tidewell.protocol.Timeline;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
 
 /**
@@ -186,7 +187,7 @@ final class OpenTargets {
         if (before == null || before.epoch() != next.epoch() - 1 || !before.due.isDated() || !next.due.isDated()) {
             return;
         }
-        int periodMillis = state.settings().getPeriodMs();
+        int periodMillis = settings().getPeriodMs();
         long gapMillis = next.due.earliestMillis() - before.due.earliestMillis();
         boolean bunched = gapMillis < periodMillis / 2;
         next.behindMillis =
@@ -264,9 +265,13 @@ final class OpenTargets {
         byEpoch.values().forEach(open -> open.left |= nowMillis > open.latestDeadlineMillis());
     }
 
-    /** The usual one, for a replica that has not learned its pool's settings yet. */
     int deadlineMillis() {
-        return (state.roster().defined() ? state.settings() : Pools.defaults("", 0)).getDeadlineMs();
+        return settings().getDeadlineMs();
+    }
+
+    /** The usual ones, for a replica that has not learned its pool's yet. */
+    private PoolSettings settings() {
+        return state.roster().defined() ? state.settings() : Pools.defaults("", 0);
     }
 
     private Watchdog.Subject subject(Allocation revision, OptionalLong seq, OptionalLong proposalToken) {

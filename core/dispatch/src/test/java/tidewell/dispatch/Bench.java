@@ -104,6 +104,14 @@ final class Bench {
         node.replica.restore(snapshot);
     }
 
+    /** The same, on an empty disk. Its log is held up. */
+    Node restartEmpty(int id) {
+        Node node = restart(id);
+        node.appended = 0;
+        node.logHeldUp = true;
+        return node;
+    }
+
     /** The same, for one whose disk lacks the entries that it has missed. */
     Node restartBehind(int id) {
         int stored = node(id).appended;

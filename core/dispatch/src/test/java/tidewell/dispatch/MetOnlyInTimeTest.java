@@ -108,6 +108,19 @@ class MetOnlyInTimeTest {
                 .noneMatch(notice -> notice.getKind() == Notice.Kind.MET);
     }
 
+    @Test
+    void aNewReplicaGetsSuchABunchBeforeItHasAppliedThePoolsSettings() {
+        Bench.Node empty = bench.restartEmpty(2);
+        bench.run(1_000);
+        bench.answer(0, 1, 30_000);
+        bench.node(0).offer(2, 0, 500);
+        bench.run(100);
+        empty.logHeldUp = false;
+        bench.run(1_000);
+
+        assertThat(empty.status().epoch()).isEqualTo(2);
+    }
+
     /** The second and third were due 2 and 4 s after the first. */
     @ParameterizedTest
     @CsvSource({"3700, 1100, 2", "3700, 2500, 3", "2000, 2300, 2"})
