@@ -9,3 +9,5 @@ Found by: seed -27 of the node world.
 **Fix.** `Arrivals` ties no command to a record of another leap.
 
 **Test.** `BoundsTest.aRecordAfterARestoreShowsNothingOfTheCommandsBefore`, and that seed.
+
+**The same mistake in pay.** Seed 178 showed it, once [X24](X24-an-owners-bounds.md)'s allowance was gone. A restore lost a unit's records of a test. Its first record afterwards brought the fall of the last of those, which was paid as the sure fall of its last record before the test: 0.4 Wh too much. A fall that comes across a restore is now modelled, and so in doubt (`BoundsTest.norIsItsFallPaidToTheLastOfThem`).

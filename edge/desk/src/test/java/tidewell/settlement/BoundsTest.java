@@ -180,6 +180,21 @@ class BoundsTest {
         }
     }
 
+    /** It may be the fall of a record that the restore has lost. */
+    @Test
+    void norIsItsFallPaidToTheLastOfThem() {
+        var books = new Books(root.resolve("nodes"), Books.POOL, "Ash");
+        books.command(1, 2_000, 2_000, 0);
+        books.report(0, 1, 0, 2_000, true, new Counted(COUNTED, 2_000, 0, 0, 0, 0));
+        books.enrol(Books.POOL.toBuilder().setLeap(1_000).build());
+        books.command(1_001, 60_000, 2_000, 0);
+        books.report(0, 1_001, 0, 2_000, true, new Counted(COUNTED, 60_000, 0, 0, 1_800, 0));
+
+        for (Document document : List.of(STATEMENT, OWNERS)) {
+            assertThat(books.sum(document, "delivered_up_kwh_low")).isZero();
+        }
+    }
+
     /** The last command in its parent never arrives, and its first record in the shard shows that. */
     @Test
     @ExpectedToFail("K47")
