@@ -322,7 +322,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P2b: Shards kept shares that cancelled each other](bugs/P2b-shares-that-cancel.md)
 - [P2c: Load was handed over while slow units still carried it](bugs/P2c-load-that-lingers.md)
 - [P2d: A log went on delivering load that had gone to another](bugs/P2d-a-share-that-has-moved.md)
-- [P2e: A split stopped its parent's opposed loads all at once (partly open as P2)](bugs/P2e-the-last-units-of-a-parent.md)
+- [P2e: A split stopped its parent's opposed loads all at once (partly open)](bugs/P2e-the-last-units-of-a-parent.md)
 - [P2f: A shard's revision did not add up within its pool's band](bugs/P2f-a-share-beyond-the-target.md)
 - [P2g: A successor gave a split's parent its load back](bugs/P2g-a-successor-in-a-split.md)
 - [P2h: An heir that was back took load that its parent still delivered (partly open as P2)](bugs/P2h-an-heir-that-comes-back.md)
@@ -582,6 +582,8 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [A hybrid is sure only of power that it has been seen to give](decisions/unseen-ceilings.md)
 - [The node world gets small bounds and days that pass](decisions/a-wider-node-world.md)
 - [A bound on overdrive, and errors toward zero](decisions/overdrive.md)
+- [A second reading of changed checks](decisions/a-second-reading-of-changed-checks.md)
+- [A handover ends without the catalog](decisions/unaided-handover.md)
 
 ### The log, the catalog and the node
 
@@ -617,6 +619,8 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [L64: A starved pool that refused targets also dropped its schedule](bugs/L64-starved-pool-drops-its-schedule.md)
 - [L65: The restore of one shard, run again, said that it had left the pool alone](bugs/L65-restore-of-one-shard-run-again.md)
 - [L66: Units that a split had released stayed unsteered while the catalog had no majority](bugs/L66-split-without-the-catalog.md)
+- [L70: A restore of many pools gave up while their logs started](bugs/L70-restore-gives-up-while-logs-start.md)
+- [L71: A disk from before a pool was lost passed for a replica of the restored one](bugs/L71-old-disk-after-a-lost-pool.md)
 
 ### Verdicts, alarms and live figures
 
@@ -631,7 +635,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N44: Empty and full batteries were offered in full](bugs/N44-empty-battery-offered.md)
 - [N45: Cover ignored the energy that the owners use](bugs/N45-cover-ignores-baseline.md)
 - [N46: Units that followed nothing were offered the other way](bugs/N46-failed-units-the-other-way.md)
-- [N47: A reversal that no unit had shown counted as instant (partly open)](bugs/N47-reversal-never-shown.md)
+- [N47: A reversal that no unit had shown counted as instant](bugs/N47-reversal-never-shown.md)
 - [N48: Live delivery was too high after a fall](bugs/N48-live-delivery-after-a-fall.md)
 - [N49: A target can be `met` before a unit's own power shows (partly open)](bugs/N49-unasked-power-not-yet-read.md)
 - [N50: A split or a restart of all nodes forgot an unread load](bugs/N50-unread-load-forgotten.md)
@@ -661,8 +665,14 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N83: A restarted coordinator put off a warning](bugs/N83-a-restarted-coordinator-put-off-a-warning.md)
 - [N84: A cloud whose agents report together passed for silent](bugs/N84-a-cloud-in-step-passed-for-silent.md)
 - [N85: The marked notice of a wind-down had no last word](bugs/N85-a-mark-with-no-last-word.md)
-- [N86: A target that was held up on its way was falsely `met` (partly open)](bugs/N86-met-though-it-was-held-up.md)
+- [N86: A target that was held up on its way was falsely `met`](bugs/N86-met-though-it-was-held-up.md)
 - [N99: A shard that was heard again brought its old figures back](bugs/N99-old-figures-of-a-shard.md)
+- [N100: Power that a unit showed after an unseen time did not count for that time](bugs/N100-a-reading-that-faded-backwards.md)
+- [N101: A `short` was three times too large after most units had tripped](bugs/N101-a-short-three-times-too-large.md)
+- [N102: A wrong estimate passed for sure, and a plain miss had no alarm](bugs/N102-a-doubt-newer-than-its-estimate.md)
+- [N103: Units that went on after a ramp were told of late](bugs/N103-full-power-after-the-ramp.md)
+- [N104: A verdict's bounds left out a touch between two readings](bugs/N104-bounds-of-a-fleeting-target.md)
+- [N105: `restored` comes late on real hardware (open)](bugs/N105-a-late-restored.md)
 
 ### Power that nobody asked for
 
@@ -700,7 +710,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P63: Power dipped after a failover with a narrow window](bugs/P63-a-dip-after-a-quick-failover.md)
 - [P64: A sound unit that starts late was listed as untested](bugs/P64-a-late-starter-is-listed.md)
 - [P90: Pools that were served waited behind those set aside](bugs/P90-served-pools-waited-in-line.md)
-- [P91: Setpoints of units at their rating can sink (open)](bugs/P91-setpoints-sink-at-the-rating.md)
+- [P91: Setpoints of units at their rating could sink](bugs/P91-setpoints-sink-at-the-rating.md)
 
 ### Records and pay
 
@@ -726,6 +736,12 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M38: Two kinds of energy were in no bound](bugs/M38-the-fall-into-a-test.md)
 - [M39: The energy of lost commands could go to a buyer, or be invented](bugs/M39-lost-commands-energy.md)
 - [M49: A late counter's arrears gave one record an impossible power](bugs/M49-arrears-in-one-record.md)
+- [M50: Power that a unit gave by itself was in no record (partly open)](bugs/M50-power-that-no-command-explains.md)
+- [M51: The load of an inverter out of reach was in no bound (partly open)](bugs/M51-an-inverter-out-of-reach.md)
+- [M52: Behind a coarse counter, owners lay outside their bounds](bugs/M52-owners-behind-coarse-counters.md)
+- [M53: A record of a lost command could count twice](bugs/M53-an-unmatched-record-twice.md)
+- [M54: Bounds of energy pass 1% with sound counters (open)](bugs/M54-bounds-over-one-percent.md)
+- [M55: A record after a restore ruled out a command before it](bugs/M55-a-fall-after-a-restore.md)
 
 ### The record, and the desk's tools
 
@@ -769,6 +785,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [R82: Two kinds of sound export of 0.6.0 failed `verify`](bugs/R82-older-exports-that-failed.md)
 - [R83: After a restart, retention spent a second on each stub](bugs/R83-retention-walked-its-stubs.md)
 - [R84: A day that 0.6.0 had issued could never be corrected](bugs/R84-an-older-issue-could-not-be-corrected.md)
+- [R85: A backup could leave a pool out, and pass for whole](bugs/R85-a-backup-that-left-a-pool-out.md)
 
 ### Agents and sites
 
@@ -792,7 +809,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [S29: An inverter whose rates are of DC power passed its site's limit](bugs/S29-dc-rates-passed-a-limit.md)
 - [S30: Both agents obeyed a revoked node](bugs/S30-agents-obeyed-a-revoked-node.md)
 - [S31: Mosquitto did not start with the manual's bridge to two nodes](bugs/S31-the-manuals-bridge-did-not-start.md)
-- [S32: A heater on surplus ratchets the battery up (open)](bugs/S32-a-heater-on-surplus.md)
+- [S32: A heater on surplus ratchets the battery up (partly open)](bugs/S32-a-heater-on-surplus.md)
 
 ### Clients and identities
 
@@ -821,7 +838,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [I71: `no_coordinator` turned critical late](bugs/I71-critical-too-late.md)
 - [I72: A lost proposal gave the next target a false alarm](bugs/I72-a-lost-epoch-left-open.md)
 - [I73: Each replica gave one alarm an id of its own](bugs/I73-an-alarm-on-each-replica.md)
-- [I74: A pool was at rest by the clock, whatever its power](bugs/I74-at-rest-by-the-clock.md)
+- [I74: A pool was at rest by the clock, whatever its power (partly open)](bugs/I74-at-rest-by-the-clock.md)
 - [I80: A setpoint that had lain in a paused node's socket was followed, and `met`](bugs/I80-setpoint-dated-by-the-last-bytes.md)
 - [I81: A refused setpoint could take effect after the deadline was raised](bugs/I81-setpoint-in-doubt-keeps-an-old-deadline.md)
 - [I82: A backup waited for ever behind queries that were given up](bugs/I82-backup-behind-abandoned-queries.md)
@@ -836,3 +853,13 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [X23: The nodes of all seeds shared one count of their clients' heap](bugs/X23-one-heap-for-all-runs.md)
 - [X24: An owner's energy can lie outside its bounds (partly open)](bugs/X24-an-owners-bounds.md)
 - [X25: A starved node was given three rounds to notice, and not five](bugs/X25-a-round-behind-an-earlier-backlog.md)
+- [X26: A warning can state less than the setpoints left out](bugs/X26-a-doubt-hides-a-gap.md)
+- [X27: A late site meter keeps a sound discharge in doubt (open)](bugs/X27-a-late-site-meter-doubts-a-discharge.md)
+- [X28: The last word on a marked notice takes three times as long as it did (open)](bugs/X28-a-slow-last-word.md)
+- [X29: The loss of a node passed for a calm until it was replaced](bugs/X29-a-lost-node-passed-for-a-calm.md)
+- [X30: The audit took a step that the manual no longer gives](bugs/X30-a-stale-step-of-the-audit.md)
+- [X40: Figures from before a pause were shown as `good`](bugs/X40-old-figures-shown-as-good.md)
+- [X41: A coordinator that was held up gave one alarm two ids](bugs/X41-two-ids-from-a-held-up-coordinator.md)
+- [X42: A device that changed pool and maker could not hand in its last records](bugs/X42-new-maker-in-a-new-pool.md)
+- [X43: A node flooded the devices behind a bridge with directions](bugs/X43-a-storm-of-directions.md)
+- [X44: The node world took a new node for a starved one](bugs/X44-a-new-node-is-not-blind.md)

@@ -9,3 +9,5 @@ Found by: the audit's mode `starts`, in run 15006.
 **Fix.** The audit gives that word, and asks as before that dispatch resumes and no accepted target is lost. At first the wait for it was noted as no fault, so the second try of that run broke `1j`. It is noted now, and that has not been run.
 
 **Left.** Meanwhile `status` on the whole node had only a warning, with the advice to wait. The two others had the critical finding.
+
+**Also seen, and open.** While two of three replicas were damaged, the sound node's own status had only a warning that they were still catching up. The damaged nodes gave the critical finding, and its advice.
