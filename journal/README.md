@@ -673,6 +673,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N103: Units that went on after a ramp were told of late](bugs/N103-full-power-after-the-ramp.md)
 - [N104: A verdict's bounds left out a touch between two readings](bugs/N104-bounds-of-a-fleeting-target.md)
 - [N105: `restored` comes late on real hardware (open)](bugs/N105-a-late-restored.md)
+- [N106: A narrow miss of a tiny pool was `met` (open)](bugs/N106-a-narrow-miss-is-met.md)
 
 ### Power that nobody asked for
 

@@ -3,6 +3,7 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** One unit that the estimate has wrong can be many bands of a pool of a dozen. */
@@ -22,6 +23,12 @@ class TinyPoolAlarmsTest {
         assertThat(tally.silentMisses()).isZero();
         assertThat(tally.unalarmedMisses()).as("of %d misses", tally.misses()).isLessThanOrEqualTo(3);
         assertThat(tally.falseAlarmPercent()).isLessThan(10);
+    }
+
+    @Test
+    @ExpectedToFail("N106")
+    void aTargetThatIsNarrowlyMissedAfterAReversalIsNotMet() {
+        assertThat(GateRun.of("tiny-pools", 708).breaches()).isZero();
     }
 
     @Test
