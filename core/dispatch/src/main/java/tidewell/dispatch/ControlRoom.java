@@ -2,7 +2,9 @@ package tidewell.dispatch;
 
 import java.time.Duration;
 import java.util.Optional;
+import tidewell.protocol.Ledger;
 import tidewell.protocol.Orders;
+import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.Timeline;
 import tidewell.protocol.Trials;
 import tidewell.protocol.log.Allocation;
@@ -18,8 +20,12 @@ final class ControlRoom {
     /** A seq that was a mistake counts against no other for longer. */
     private static final int REFUSED_SEQ_PERIODS = 2;
 
-    private final Parts parts;
+    private final Surroundings world;
+    private final ReplicatedLog log;
     private final PoolState state;
+    private final Ledger ledger;
+    private final TargetInForce inForce;
+    private final Notices notices;
     private final Proposer proposer;
     private long toldNumber;
     /** The operator's newest under an order, and since when it counts. An inherited one does from the first lower seq. */
@@ -28,18 +34,22 @@ final class ControlRoom {
     private long refusedMillis = Long.MAX_VALUE;
     private boolean refusedSeqIsUnlogged;
 
-    ControlRoom(Parts parts, Proposer proposer) {
-        this.parts = parts;
+    ControlRoom(
+            Surroundings world,
+            ReplicatedLog log,
+            PoolState state,
+            Ledger ledger,
+            TargetInForce inForce,
+            Notices notices,
+            Proposer proposer) {
+        this.world = world;
+        this.log = log;
+        this.state = state;
+        this.ledger = ledger;
+        this.inForce = inForce;
+        this.notices = notices;
         this.proposer = proposer;
-        state = parts.state();
         refusedSeq = state.refusedSeq();
-    }
-
-    /** The newest. A restored log has its backup's, until its first epoch repeats that. */
-    static Order order(Parts parts) {
-        return parts.state().last().getEpoch() == 0
-                ? parts.ledger().restoredOrder()
-                : parts.state().order();
     }
 
     /** What the operator is told. It has no power, which would be in the wrong sign for some. */
@@ -54,8 +64,8 @@ final class ControlRoom {
      * a refused attempt is accepted later.
      */
     boolean admits(Attempt target) {
-        Order order = order(parts);
-        long nowMillis = parts.world().nowMillis();
+        Order order = state.newestOrder(ledger);
+        long nowMillis = world.nowMillis();
         boolean overtaken = isOvertaken(target, nowMillis);
         if (Orders.overrides(order)) {
             if (!overtaken && !target.isSetpoint()) {
@@ -69,7 +79,7 @@ final class ControlRoom {
             return false;
         }
         if (state.last().hasOrder()
-                && (overtaken || nowMillis - target.dueMillis() > parts.target().leastAgeMillis(nowMillis))) {
+                && (overtaken || nowMillis - target.dueMillis() > inForce.leastAgeMillis(nowMillis))) {
             target.refuse(
                     Answer.Cause.OVERRIDDEN,
                     "the target was due before the control room gave the pool back: send the next");
@@ -96,14 +106,13 @@ final class ControlRoom {
 
     /** Answers any other. Only an order that names the last one was sent after it, however long it has been on its way. */
     boolean isNew(Attempt attempt, Order order) {
-        Order last = order(parts);
+        Order last = state.newestOrder(ledger);
         if (order.equals(
                 last.toBuilder().clearNumber().clearGivenUs().clearBefore().build())) {
-            parts.log()
-                    .whenCurrent(current -> attempt.answer(
-                            current
-                                    ? new Answer.Accepted(last.getNumber())
-                                    : new Answer.Unknown("this node cannot reach the pool's majority: try another")));
+            log.whenCurrent(current -> attempt.answer(
+                    current
+                            ? new Answer.Accepted(last.getNumber())
+                            : new Answer.Unknown("this node cannot reach the pool's majority: try another")));
             return false;
         }
         if (order.getAfter() != last.getNumber()) {
@@ -126,7 +135,7 @@ final class ControlRoom {
         if (Math.abs(order.getWatts()) > state.settings().getSoldW()) {
             return Optional.of("kw is more than the pool's sold_kw: check its unit, or raise sold_kw first");
         }
-        if (parts.trialStage() != Trials.Stage.OVER
+        if (state.trialStage(world.clock(), ledger) != Trials.Stage.OVER
                 && state.settings().getTrial().getGroup().isEmpty()) {
             return Optional.of(
                     "all of the pool's units are under test: end that first, with `tidewell prequalify --stop`");
@@ -140,15 +149,14 @@ final class ControlRoom {
     /** Why the record has no room for an order. One that ends a load is always taken, unless the log must stay blank for its backup. */
     Optional<String> refusal(Order order) {
         boolean endsLoad = order.getKind() == Order.Kind.STOP
-                || (order.getKind() == Order.Kind.RESUME && order(parts).getKind() == Order.Kind.MANUAL);
-        return endsLoad && state.last().getEpoch() > 0
-                ? Optional.empty()
-                : parts.ledger().refusal();
+                || (order.getKind() == Order.Kind.RESUME
+                        && state.newestOrder(ledger).getKind() == Order.Kind.MANUAL);
+        return endsLoad && state.last().getEpoch() > 0 ? Optional.empty() : ledger.refusal();
     }
 
     /** The order that needs an epoch now. A manual target is given anew in each period, so that it is judged like an operator's. */
     Optional<Order> due(long nowMillis) {
-        Order order = order(parts);
+        Order order = state.newestOrder(ledger);
         if (order.getKind() != Order.Kind.MANUAL) {
             return Orders.overrides(order) && state.last().getEpoch() == 0 ? Optional.of(order) : Optional.empty();
         }
@@ -168,10 +176,9 @@ final class ControlRoom {
                     .setReason("a restore does not take up a manual target")
                     .build());
         }
-        TargetInForce target = parts.target();
         return Optional.of(order)
-                .filter(_ -> !target.isFollowed(nowMillis)
-                        || target.leastAgeMillis(nowMillis) >= state.settings().getPeriodMs());
+                .filter(_ -> !inForce.isFollowed(nowMillis)
+                        || inForce.leastAgeMillis(nowMillis) >= state.settings().getPeriodMs());
     }
 
     /** Its first revision. Any but a manual one is a target that has run out already: at once for a stop, and otherwise by the ramp. */
@@ -188,12 +195,12 @@ final class ControlRoom {
             first.getOrderBuilder()
                     .setNumber(epoch)
                     .setGivenUs(first.getDueUs())
-                    .setBefore(Orders.words(order(parts)));
+                    .setBefore(Orders.words(state.newestOrder(ledger)));
         }
         if (order.getKind() != Order.Kind.MANUAL) {
             first.setTargetW(0).setKeptMs(1).getRunOutBuilder().setRampDownMs(0);
         }
-        if (order.getKind() == Order.Kind.RESUME && parts.target().isFollowed(nowMillis)) {
+        if (order.getKind() == Order.Kind.RESUME && inForce.isFollowed(nowMillis)) {
             Timeline.rampDown(first, pool, state.last());
         }
         return first;
@@ -207,7 +214,6 @@ final class ControlRoom {
         }
         if (revision.hasOrder() && order.getNumber() != toldNumber && state.isOrderUntold()) {
             toldNumber = order.getNumber();
-            Notices notices = parts.notices();
             String cause = Orders.overrides(order)
                     ? cause(order)
                     : "the pool is under its operator again, and has no target: send one";
@@ -221,6 +227,6 @@ final class ControlRoom {
     }
 
     private long wallMicros() {
-        return parts.world().clock().wallMicros();
+        return world.clock().wallMicros();
     }
 }

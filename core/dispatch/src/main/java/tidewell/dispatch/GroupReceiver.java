@@ -1,17 +1,40 @@
 package tidewell.dispatch;
 
+import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.dispatch.wire.GroupMessage;
 import tidewell.dispatch.wire.ShardNews;
+import tidewell.protocol.ReplicatedLog;
 
 /** Takes what the pool's other logs say: a shard's news for the pool, and the pool's grants for a shard. */
 final class GroupReceiver {
-    private final Parts parts;
+    private final Surroundings world;
+    private final ReplicatedLog log;
+    private final PoolPlanner planner;
+    private final Peers peers;
+    private final Acceptance acceptance;
+    private final Groups groups;
+    private final Estimating estimating;
     private final Leadership leadership;
     private final Inheritance inheritance;
 
-    GroupReceiver(Parts parts, Leadership leadership, Inheritance inheritance) {
+    GroupReceiver(
+            Surroundings world,
+            ReplicatedLog log,
+            PoolPlanner planner,
+            Peers peers,
+            Acceptance acceptance,
+            Groups groups,
+            Estimating estimating,
+            Leadership leadership,
+            Inheritance inheritance) {
+        this.world = world;
+        this.log = log;
+        this.planner = planner;
+        this.peers = peers;
+        this.acceptance = acceptance;
+        this.groups = groups;
+        this.estimating = estimating;
         this.inheritance = inheritance;
-        this.parts = parts;
         this.leadership = leadership;
     }
 
@@ -30,7 +53,7 @@ final class GroupReceiver {
                 });
             case LATE_RECORDS -> leadership.records().ifPresent(records -> records.take(message.getLateRecords()));
             case HERITAGE_QUERY -> {
-                if (leadership.isHeld() && parts.estimating().isReady()) {
+                if (leadership.isHeld() && estimating.isReady()) {
                     inheritance.answer(message.getHeritageQuery());
                 }
             }
@@ -41,17 +64,14 @@ final class GroupReceiver {
     }
 
     private void heard(int node, ShardNews news) {
-        leadership.heard(
-                node,
-                news,
-                parts.planner().shards().heard(node, news, parts.world().nowMillis()));
-        if (news.hasStatus() || news.getEcho().getProcessId() != parts.world().processId()) {
-            var answer = GroupMessage.newBuilder().setClock(parts.world().readClock());
-            if (parts.peers().inReach(parts.log().leader())) {
-                answer.setCoordinator(parts.log().leader());
+        leadership.heard(node, news, planner.shards().heard(node, news, world.nowMillis()));
+        if (news.hasStatus() || news.getEcho().getProcessId() != world.processId()) {
+            var answer = GroupMessage.newBuilder().setClock(world.readClock());
+            if (peers.inReach(log.leader())) {
+                answer.setCoordinator(log.leader());
             }
-            parts.groups().send(node, news.getShard(), answer);
+            groups.send(node, news.getShard(), answer);
         }
-        parts.acceptance().review(leadership.isHeld());
+        acceptance.review(leadership.isHeld());
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import tidewell.dispatch.wire.AcceptedTarget;
+import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.log.Notice;
 
 /**
@@ -29,8 +30,12 @@ final class Intake {
     /** A mistake cannot take a pool beyond this, so there is always room to count on. */
     private static final long MAX_SEQ_AT_A_JUMP = 1L << 62;
 
-    private final Parts parts;
+    private final Surroundings world;
+    private final ReplicatedLog log;
     private final PoolState state;
+    private final TargetInForce target;
+    private final Notices notices;
+    private final Acceptance acceptance;
     private final ControlRoom controlRoom;
     private final List<Attempt> waiting = new ArrayList<>();
 
@@ -39,10 +44,21 @@ final class Intake {
 
     private boolean hasJudged;
 
-    Intake(Parts parts, ControlRoom controlRoom) {
+    Intake(
+            Surroundings world,
+            ReplicatedLog log,
+            PoolState state,
+            TargetInForce target,
+            Notices notices,
+            Acceptance acceptance,
+            ControlRoom controlRoom) {
+        this.world = world;
+        this.log = log;
+        this.state = state;
+        this.target = target;
+        this.notices = notices;
+        this.acceptance = acceptance;
         this.controlRoom = controlRoom;
-        this.parts = parts;
-        this.state = parts.state();
     }
 
     void add(Attempt attempt) {
@@ -98,8 +114,7 @@ final class Intake {
     private boolean repeatsWhatHasEnded(Attempt attempt) {
         boolean ended = attempt.isSetpoint()
                 && attempt.setpointId() == lastSetpointId()
-                && (state.last().hasOrder()
-                        || !parts.target().isFollowed(parts.world().nowMillis()));
+                && (state.last().hasOrder() || !target.isFollowed(world.nowMillis()));
         if (ended) {
             attempt.refuse(Answer.Cause.CONFLICT, "the setpoint that it repeats is no longer followed");
         }
@@ -137,7 +152,7 @@ final class Intake {
 
     /** One that is already too old to be accepted does not count. */
     boolean hasNewerThan(Attempt attempt) {
-        long nowMillis = parts.world().nowMillis();
+        long nowMillis = world.nowMillis();
         return waiting.stream()
                 .anyMatch(newer -> newer.seq() > attempt.seq()
                         && Beat.excessiveAgeMillis(state.settings(), newer, 0, false, nowMillis)
@@ -156,7 +171,7 @@ final class Intake {
             return;
         }
         // Even a true "accepted" must not come from a node that has been cut off.
-        parts.log().whenCurrent(current -> {
+        log.whenCurrent(current -> {
             if (current) {
                 confirm(attempt, earlier.get().getEpoch());
             } else {
@@ -167,16 +182,15 @@ final class Intake {
 
     /** A client that reads no more than "accepted", and takes the target for a new one, is told by a notice. */
     private void confirm(Attempt attempt, long epoch) {
-        long nowMillis = parts.world().nowMillis();
+        long nowMillis = world.nowMillis();
         boolean newest = attempt.seq() == state.last().getSeq() && !state.last().hasOrder();
-        boolean followed = newest && parts.target().isFollowed(nowMillis);
-        parts.acceptance().accept(attempt, new Answer.Accepted(epoch, !followed));
+        boolean followed = newest && target.isFollowed(nowMillis);
+        acceptance.accept(attempt, new Answer.Accepted(epoch, !followed));
         boolean takenForNew = nowMillis - attempt.dueMillis() < state.settings().getPeriodMs();
         // Within its deadline a target has its own verdict to come, and the copy may be one that a node has made.
-        long dueMillis = parts.target().dueMillis(epoch).orElse(Long.MIN_VALUE);
+        long dueMillis = target.dueMillis(epoch).orElse(Long.MIN_VALUE);
         if (!followed && takenForNew && dueMillis + state.settings().getDeadlineMs() < nowMillis) {
             String cause = "seq %d was sent before, and is no longer followed. %s".formatted(attempt.seq(), wayOn());
-            Notices notices = parts.notices();
             notices.raiseLater(notices.draft(epoch, Notice.Kind.UNCONFIRMED, attempt.targetWatts(), cause));
         }
     }

@@ -2,6 +2,7 @@ package tidewell.dispatch;
 
 import java.util.Optional;
 import tidewell.dispatch.notices.Watchdog;
+import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.dispatch.wire.Assurance;
 import tidewell.planner.Outlook;
@@ -34,7 +35,11 @@ final class Judge {
         }
     }
 
-    private final Parts parts;
+    private final Surroundings world;
+    private final PoolState state;
+    private final Peers peers;
+    private final TargetInForce target;
+    private final Notices notices;
     private final Watchdog watchdog;
     private final OpenTargets open;
     private final Breaks breaks;
@@ -42,14 +47,30 @@ final class Judge {
     private final PowerVerdict power;
     private final Refusals refusals = new Refusals();
 
-    Judge(Parts parts, Watchdog watchdog, OpenTargets open, ScheduleWatch schedule, Breaks breaks) {
-        this.parts = parts;
+    Judge(
+            Surroundings world,
+            PoolState state,
+            PoolPlanner planner,
+            Peers peers,
+            TargetInForce target,
+            Notices notices,
+            Relief relief,
+            Watchdog watchdog,
+            OpenTargets open,
+            ScheduleWatch schedule,
+            Breaks breaks) {
+        this.world = world;
+        this.state = state;
+        this.peers = peers;
+        this.target = target;
+        this.notices = notices;
         this.watchdog = watchdog;
         this.open = open;
         this.breaks = breaks;
         open.takeOver();
-        power = new PowerVerdict(parts, open, schedule, watchdog.owedByASuccessorMillis());
-        verdicts = new TargetVerdicts(parts, open, power, watchdog.wordMillis());
+        power = new PowerVerdict(
+                world, state, planner, target, notices, relief, open, schedule, watchdog.owedByASuccessorMillis());
+        verdicts = new TargetVerdicts(world, state, planner, target, notices, open, power, watchdog.wordMillis());
     }
 
     OpenTargets openTargets() {
@@ -58,7 +79,7 @@ final class Judge {
 
     /** Each answer that the coordinator gives. */
     void answered(Answer answer) {
-        refusals.answered(answer, parts.world().nowMillis());
+        refusals.answered(answer, world.nowMillis());
     }
 
     /**
@@ -67,7 +88,6 @@ final class Judge {
      * @param allowanceMillis for ticks that have been running late
      */
     Optional<Assurance> tick(long nowMillis, long allowanceMillis) {
-        Peers peers = parts.peers();
         if (!peers.majorityInReach()
                 || peers.majorityInTouchMillis()
                         < nowMillis - IN_TOUCH_MILLIS - peers.sparseMillis() - peers.roundTripMillis()) {
@@ -79,23 +99,23 @@ final class Judge {
                 // The word must reach the farthest timer, whose deadlines are early by the way there.
                 LAST_CALL_LEAD_MILLIS + allowanceMillis + Math.max(0, peers.longestRoundTripMillis() - NEAR_MILLIS),
                 // Before a pool's first epoch there is nothing to miss.
-                nowMillis < breakMillis + RECOVERING_MILLIS && parts.target().anyDueBy(breakMillis));
+                nowMillis < breakMillis + RECOVERING_MILLIS && target.anyDueBy(breakMillis));
         verdicts.judge(sitting);
         power.judge(sitting);
         watchdog.takeRefusal().ifPresent(reason -> answered(new Answer.Refused(Answer.Cause.INVALID, reason)));
-        refusals.reason(parts.state().settings(), nowMillis)
-                .ifPresent(reason -> parts.notices().alarm(Alarm.Cause.REFUSING, 0, reason));
+        refusals.reason(state.settings(), nowMillis)
+                .ifPresent(reason -> notices.alarm(Alarm.Cause.REFUSING, 0, reason));
         if (power.isOnTrack()) {
             watchdog.episode().calm();
         }
         watchdog.episode().heardUntil(peers.majorityInTouchMillis());
         var word = Assurance.newBuilder()
-                .setLastEpoch(parts.state().last().getEpoch())
+                .setLastEpoch(state.last().getEpoch())
                 .addAllOpenEpochs(open.epochs())
                 .addAllOnTrackEpochs(verdicts.onTrackEpochs())
-                .addAllNotices(parts.notices().lately())
+                .addAllNotices(notices.lately())
                 .setAssuredMs(power.assuredUntilMillis() - nowMillis)
-                .setGivenUs(parts.world().clock().wallMicros());
+                .setGivenUs(world.clock().wallMicros());
         watchdog.episode().proposed().ifPresent(word::setAlarm);
         watchdog.assuredHere(word.build());
         return Optional.of(word.build());

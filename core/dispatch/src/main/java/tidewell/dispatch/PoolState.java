@@ -14,10 +14,13 @@ import java.util.stream.Stream;
 import tidewell.dispatch.wire.AcceptedTarget;
 import tidewell.dispatch.wire.FormerMaker;
 import tidewell.dispatch.wire.PoolSnapshot;
+import tidewell.protocol.Clock;
 import tidewell.protocol.EnergySchedule;
+import tidewell.protocol.Ledger;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.Timeline;
+import tidewell.protocol.Trials;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Enrolment;
@@ -273,6 +276,18 @@ final class PoolState {
     /** The control room's newest. Its number is 0 before the first. */
     Order order() {
         return order;
+    }
+
+    /** A restored log has its backup's order, until its first epoch repeats that. */
+    Order newestOrder(Ledger ledger) {
+        return last().getEpoch() == 0 ? ledger.restoredOrder() : order();
+    }
+
+    /** Until a trial is over the log goes on making revisions, whatever has become of its target. */
+    Trials.Stage trialStage(Clock clock, Ledger ledger) {
+        var stage = Trials.stageAt(settings().getTrial(), clock.wallSeconds());
+        // A log that awaits its backup must stay blank.
+        return stage == Trials.Stage.OVER || (ledger.refusal().isEmpty() && !isStopped()) ? stage : Trials.Stage.OVER;
     }
 
     /** It holds for a shard too, which knows only the order of its newest revision. */

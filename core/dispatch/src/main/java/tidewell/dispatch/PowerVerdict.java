@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import tidewell.dispatch.Judge.Sitting;
 import tidewell.dispatch.OpenTargets.Open;
 import tidewell.dispatch.notices.Restoration;
+import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.planner.Outlook;
 import tidewell.planner.Standing;
@@ -22,10 +23,12 @@ final class PowerVerdict {
     /** Deadlines are not in step with the ticks, so an alarm is repeated a tick before the other nodes' timers would. */
     private static final int HEAD_START_MILLIS = 100;
 
-    private final Parts parts;
+    private final Surroundings world;
     private final PoolState state;
+    private final PoolPlanner planner;
     private final TargetInForce target;
     private final Notices notices;
+    private final Relief relief;
     private final Restoration restoration;
     private final OpenTargets open;
     private final ScheduleWatch schedule;
@@ -47,13 +50,24 @@ final class PowerVerdict {
     private boolean dark;
     private boolean wasAtRest;
 
-    PowerVerdict(Parts parts, OpenTargets open, ScheduleWatch schedule, long assuredUntilMillis) {
-        this.parts = parts;
+    PowerVerdict(
+            Surroundings world,
+            PoolState state,
+            PoolPlanner planner,
+            TargetInForce target,
+            Notices notices,
+            Relief relief,
+            OpenTargets open,
+            ScheduleWatch schedule,
+            long assuredUntilMillis) {
+        this.world = world;
+        this.state = state;
+        this.planner = planner;
+        this.target = target;
+        this.notices = notices;
+        this.relief = relief;
         this.open = open;
         this.schedule = schedule;
-        state = parts.state();
-        target = parts.target();
-        notices = parts.notices();
         restoration = notices.outlet().restoration();
         givenUntilMillis = assuredUntilMillis;
     }
@@ -112,7 +126,7 @@ final class PowerVerdict {
     }
 
     private void judgeRest(long nowMillis, long leadMillis) {
-        Optional<Outlook> unrest = parts.planner().unrest(nowMillis);
+        Optional<Outlook> unrest = planner.unrest(nowMillis);
         dark = false;
         onTrack = unrest.isEmpty();
         unrest.ifPresentOrElse(outlook -> alarm(outlook, nowMillis, leadMillis), this::endWarnings);
@@ -146,8 +160,7 @@ final class PowerVerdict {
     }
 
     private Optional<Unfollowed> unfollowed(long nowMillis) {
-        return Unfollowed.at(
-                        state.settings(), state.last(), parts.world().clock().wallMicros())
+        return Unfollowed.at(state.settings(), state.last(), world.clock().wallMicros())
                 .filter(_ -> target.dueMillis().isPresent() && !target.hasRunOut(nowMillis));
     }
 
@@ -169,13 +182,13 @@ final class PowerVerdict {
         boolean woundDown = last.getEpoch() == 0
                 || (target.hasRunOut(nowMillis)
                         && (dueMillis.isEmpty()
-                                || Rest.hasBegun(parts, last, nowMillis - dueMillis.getAsLong(), nowMillis)));
+                                || Rest.hasBegun(state, planner, last, nowMillis - dueMillis.getAsLong(), nowMillis)));
         return woundDown && last.getScheduledW() == 0 && schedule.isTakenUp();
     }
 
     /** How the part that is followed stands. */
     Outlook own(Sitting sitting) {
-        return sitting.temper(ofTheCommitted(parts.planner().standing(sitting.nowMillis())));
+        return sitting.temper(ofTheCommitted(planner.standing(sitting.nowMillis())));
     }
 
     /** The planner may be aimed at a target that no notice can name yet. What that one lacks makes no other short. */
@@ -206,9 +219,9 @@ final class PowerVerdict {
                     ? new Outlook.Shortfall(aim.watts(), Unfollowed.AGE_UNKNOWN)
                     : new Outlook.Unconfirmed(aim.watts(), Unfollowed.AGE_UNKNOWN);
         }
-        Standing standing = parts.planner().standing(sitting.nowMillis());
+        Standing standing = planner.standing(sitting.nowMillis());
         astray = standing.astray();
-        dark = standing.dark() && !parts.relief().turn().takesNoTarget(sitting.nowMillis());
+        dark = standing.dark() && !relief.turn().takesNoTarget(sitting.nowMillis());
         if (standing.insideMillis() != Standing.NEVER && !target.wasCorridorTooWide(standing.insideMillis())) {
             provedMillis = standing.insideMillis();
         }
@@ -244,7 +257,7 @@ final class PowerVerdict {
         if (astray) {
             return;
         }
-        long ageMillis = parts.world().nowMillis() - sinceMillis;
+        long ageMillis = world.nowMillis() - sinceMillis;
         String what = epoch == state.last().getEpoch() && state.hasOutlivedTarget() ? "schedule" : "target";
         String cause = "the meters show that the pool was back on its %s within the last %d s"
                 .formatted(what, Math.ceilDiv(ageMillis, 1_000));

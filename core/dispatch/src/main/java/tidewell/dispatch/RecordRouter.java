@@ -7,11 +7,14 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.dispatch.wire.GroupMessage;
 import tidewell.dispatch.wire.LateRecords;
 import tidewell.dispatch.wire.Reenrolment;
+import tidewell.protocol.Ledger;
 import tidewell.protocol.MeterError;
 import tidewell.protocol.RecordRow;
+import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
@@ -41,8 +44,12 @@ final class RecordRouter {
 
     private record Route(int log, String maker, Origin origin) {}
 
-    private final Parts parts;
+    private final Surroundings world;
+    private final ReplicatedLog log;
     private final PoolState state;
+    private final PoolPlanner planner;
+    private final Ledger ledger;
+    private final Groups groups;
     private final RecordQueue queue;
     private final long term;
     /** By route, and then by the pool's slot. */
@@ -50,11 +57,22 @@ final class RecordRouter {
 
     private final Map<FormerMakers.Name, Debt> debtByFormerSlot = new HashMap<>();
 
-    RecordRouter(Parts parts, RecordQueue queue) {
-        this.parts = parts;
-        this.state = parts.state();
+    RecordRouter(
+            Surroundings world,
+            ReplicatedLog log,
+            PoolState state,
+            PoolPlanner planner,
+            Ledger ledger,
+            Groups groups,
+            RecordQueue queue) {
+        this.world = world;
+        this.log = log;
+        this.state = state;
+        this.planner = planner;
+        this.ledger = ledger;
+        this.groups = groups;
         this.queue = queue;
-        term = parts.log().term();
+        term = log.term();
     }
 
     /** @param maker a former one, whose mark by name these records move, or {@link FormerMakers#BY_STAMP} */
@@ -92,13 +110,13 @@ final class RecordRouter {
 
     private void takeHere(ReportRow report, String maker, Origin origin, RecordQueue.Source source) {
         int slot = report.getSlot();
-        long restoredEpoch = parts.ledger().epochBase();
+        long restoredEpoch = ledger.epochBase();
         // The log knows which maker had each of its own commands, and it was not one that has to be named.
         long lastEpoch = Math.min(
                 state.heirs().lastEpochOf(slot), maker.equals(FormerMakers.BY_STAMP) ? Long.MAX_VALUE : restoredEpoch);
         Reenrolment reenrolment = state.reenrolments().of(slot).orElse(null);
         if (reenrolment == null) {
-            queue.take(report, lastEpoch, maker, source, parts.world().nowMillis());
+            queue.take(report, lastEpoch, maker, source, world.nowMillis());
             return;
         }
         List<DeliveryRecord> unstored = IntStream.range(0, report.getRecordsCount())
@@ -113,7 +131,7 @@ final class RecordRouter {
                     .takeWhile(record -> stampOf(record) < ownStamp)
                     .toList();
             if (former.isEmpty()) {
-                queue.take(report, lastEpoch, maker, source, parts.world().nowMillis());
+                queue.take(report, lastEpoch, maker, source, world.nowMillis());
             } else {
                 passBack(
                         slot,
@@ -132,10 +150,10 @@ final class RecordRouter {
     /** The stamp from which records that begin at {@code oldestStamp} are the new slot's. Empty if not known yet. */
     private OptionalLong ownFrom(Reenrolment reenrolment, long oldestStamp) {
         long first = reenrolment.getFirstStamp() == Stamp.NONE ? Long.MAX_VALUE : reenrolment.getFirstStamp();
-        if (oldestStamp >= first || Stamp.epoch(oldestStamp) > parts.ledger().epochBase()) {
+        if (oldestStamp >= first || Stamp.epoch(oldestStamp) > ledger.epochBase()) {
             return OptionalLong.of(first);
         }
-        OptionalLong restored = parts.ledger().restoredCommand(reenrolment.getSlot(), oldestStamp);
+        OptionalLong restored = ledger.restoredCommand(reenrolment.getSlot(), oldestStamp);
         return restored.isEmpty() ? restored : OptionalLong.of(Math.min(first, restored.getAsLong()));
     }
 
@@ -154,7 +172,7 @@ final class RecordRouter {
 
     /** Returns the stamps of those that are stored. */
     private List<Long> takeHanded(int slot, List<DeliveryRecord> records, String maker, Origin origin) {
-        long restoredEpoch = parts.ledger().epochBase();
+        long restoredEpoch = ledger.epochBase();
         // An heir hands on all records from before its time, since only this log knows when the slot ended.
         // What comes from a unit's present slot is of no later one.
         List<DeliveryRecord> own = records.stream()
@@ -193,8 +211,8 @@ final class RecordRouter {
         if (!late.isEmpty()) {
             var sorted = new LinkedHashMap<>(late);
             late.clear();
-            parts.log().whenCurrent(current -> {
-                if (current && parts.log().term() == term) {
+            log.whenCurrent(current -> {
+                if (current && log.term() == term) {
                     sorted.forEach(this::send);
                 }
             });
@@ -204,14 +222,14 @@ final class RecordRouter {
     private void send(Route route, Map<Integer, Report> reports) {
         var message = GroupMessage.newBuilder()
                 .setLateRecords(LateRecords.newBuilder()
-                        .setShard(parts.groups().shard())
+                        .setShard(groups.shard())
                         .setParent(route.log())
                         .setFormerMaker(route.maker())
                         .setHasLaterSlot(route.origin().hasLaterSlot())
                         .setFromRetiredSlot(route.origin().retiredSlot())
-                        .setLeaderNode(parts.world().node())
+                        .setLeaderNode(world.node())
                         .addAllReports(reports.values()));
-        parts.groups().poolReplicas().forEach(replica -> parts.groups().send(replica.node(), Shards.NONE, message));
+        groups.poolReplicas().forEach(replica -> groups.send(replica.node(), Shards.NONE, message));
     }
 
     /** On the coordinator, and then on the leader of the log that is to store them if that is another. */
@@ -224,17 +242,13 @@ final class RecordRouter {
                             .clearReports()
                             .addAllReports(reports)
                             .build()));
-        } else if (records.getParent() == parts.groups().shard()) {
+        } else if (records.getParent() == groups.shard()) {
             store(records);
         } else {
-            parts.planner()
-                    .shards()
+            planner.shards()
                     .leaderOf(records.getParent())
-                    .ifPresent(node -> parts.groups()
-                            .send(
-                                    node,
-                                    records.getParent(),
-                                    GroupMessage.newBuilder().setLateRecords(records)));
+                    .ifPresent(node -> groups.send(
+                            node, records.getParent(), GroupMessage.newBuilder().setLateRecords(records)));
         }
     }
 
@@ -266,11 +280,10 @@ final class RecordRouter {
                         .addInheritedExtents(state.records().extentAt(slot, stamp)));
             }
         }
-        parts.groups()
-                .send(
-                        records.getLeaderNode(),
-                        records.getShard(),
-                        GroupMessage.newBuilder().setStored(answer));
+        groups.send(
+                records.getLeaderNode(),
+                records.getShard(),
+                GroupMessage.newBuilder().setStored(answer));
     }
 
     /** The other log's answer. */

@@ -1,5 +1,6 @@
 package tidewell.dispatch;
 
+import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Timeline;
 import tidewell.protocol.log.AllocationOrBuilder;
@@ -19,20 +20,20 @@ final class Rest {
     private Rest() {}
 
     /** @param epochAgeMillis since the revision's epoch was due, which is later than its target if it was carried on */
-    static boolean hasBegun(Parts parts, AllocationOrBuilder revision, long epochAgeMillis, long nowMillis) {
-        PoolSettings pool = Timeline.settingsFor(parts.state().settings(), revision);
+    static boolean hasBegun(
+            PoolState state, PoolPlanner planner, AllocationOrBuilder revision, long epochAgeMillis, long nowMillis) {
+        PoolSettings pool = Timeline.settingsFor(state.settings(), revision);
         long ageMillis = epochAgeMillis + revision.getKeptMs();
         boolean woundDown = ageMillis > Pools.releasedAfterMillis(pool) + RELEASING_MILLIS
-                || (ageMillis > Pools.woundDownAfterMillis(pool) + WATCHED_MILLIS
-                        && !parts.planner().isLoaded(nowMillis));
+                || (ageMillis > Pools.woundDownAfterMillis(pool) + WATCHED_MILLIS && !planner.isLoaded(nowMillis));
         if (!woundDown || revision.getScheduledW() != 0 || revision.getKeptMs() == 0) {
             return woundDown && revision.getScheduledW() == 0;
         }
         // An epoch that began after the ramp, as at the end of a schedule, is wound down like a new target of zero.
         boolean released = Timeline.carriedMillis(pool, revision) > 0
-                || epochAgeMillis > Pools.releasedAfterMillis(parts.state().settings()) + RELEASING_MILLIS
+                || epochAgeMillis > Pools.releasedAfterMillis(state.settings()) + RELEASING_MILLIS
                 || (revision.hasOrder() && epochAgeMillis > AFTER_AN_ORDER_MILLIS)
-                || !parts.planner().isLoaded(nowMillis);
+                || !planner.isLoaded(nowMillis);
         return released && epochAgeMillis > pool.getDeadlineMs() + RELEASING_MILLIS;
     }
 }

@@ -3,6 +3,7 @@ package tidewell.dispatch;
 import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Ledger;
+import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
@@ -28,17 +29,28 @@ final class RoutineEntries {
     private long unreadDueMillis;
     private long ledgerDueMillis;
 
-    RoutineEntries(Parts parts, Proposer proposer, long nowMillis) {
-        this.state = parts.state();
-        this.ledger = parts.ledger();
+    RoutineEntries(
+            Surroundings world,
+            ReplicatedLog log,
+            PoolState state,
+            PoolPlanner planner,
+            Ledger ledger,
+            Peers peers,
+            Groups groups,
+            BootChanges boots,
+            Estimating estimating,
+            Proposer proposer,
+            long nowMillis) {
+        this.state = state;
+        this.planner = planner;
+        this.ledger = ledger;
+        this.peers = peers;
+        this.estimating = estimating;
         this.proposer = proposer;
-        planner = parts.planner();
-        estimating = parts.estimating();
-        peers = parts.peers();
-        node = parts.world().node();
-        clock = parts.world().clock();
-        this.records = new RecordQueue(state, ledger, parts.boots());
-        router = new RecordRouter(parts, records);
+        node = world.node();
+        clock = world.clock();
+        this.records = new RecordQueue(state, ledger, boots);
+        router = new RecordRouter(world, log, state, planner, ledger, groups, records);
         recordsDueMillis = nowMillis;
         unreadDueMillis = nowMillis;
         ledgerDueMillis = nowMillis;

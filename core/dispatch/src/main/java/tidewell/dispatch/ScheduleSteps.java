@@ -2,12 +2,13 @@ package tidewell.dispatch;
 
 import java.util.Optional;
 import tidewell.dispatch.notices.Repeats;
+import tidewell.protocol.Ledger;
 import tidewell.protocol.Orders;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Order;
 
 /** Tells a coordinator what the energy schedule asks of its next epoch, and when it must make one for that. */
-record ScheduleSteps(Parts parts) {
+record ScheduleSteps(Surroundings world, PoolState state, Ledger ledger, Notices notices) {
     /** A ramp of the energy schedule is followed in steps of this length, unless targets come and take it up. */
     private static final int SCHEDULE_STEP_MILLIS = 2_000;
 
@@ -17,24 +18,22 @@ record ScheduleSteps(Parts parts) {
     /** The schedule has moved, and no target has come to take that up. */
     boolean isDue(long epochAgeMillis) {
 
-        return hasWaited(epochAgeMillis) && watts() != parts.state().last().getScheduledW();
+        return hasWaited(epochAgeMillis) && watts() != state.last().getScheduledW();
     }
 
     long watts() {
-        return wattsUnder(parts.state().order());
+        return wattsUnder(state.order());
     }
 
     /** Nothing while the record takes no more, as no target is accepted then. */
     long wattsUnder(Order order) {
-        long watts = Orders.scheduledWatts(
-                order, parts.state().settings(), parts.world().clock().wallMicros() / 1_000);
-        Optional<String> refusal =
-                watts == 0 ? Optional.empty() : parts.ledger().refusal();
-        if (refusal.isPresent() && parts.state().last().getEpoch() > 0) {
+        long watts =
+                Orders.scheduledWatts(order, state.settings(), world.clock().wallMicros() / 1_000);
+        Optional<String> refusal = watts == 0 ? Optional.empty() : ledger.refusal();
+        if (refusal.isPresent() && state.last().getEpoch() > 0) {
             String cause = "the schedule is not followed: " + refusal.get();
             // Once for each epoch, under a number that no short verdict has.
-            Notices notices = parts.notices();
-            notices.raise(notices.draft(parts.state().last().getEpoch(), Notice.Kind.SHORT, watts, cause)
+            notices.raise(notices.draft(state.last().getEpoch(), Notice.Kind.SHORT, watts, cause)
                     .setRepeat(Repeats.FINAL));
         }
         return refusal.isPresent() ? 0 : watts;
@@ -42,7 +41,6 @@ record ScheduleSteps(Parts parts) {
 
     /** Whether a target that kept its beat would have ended an epoch of this age. */
     boolean hasWaited(long epochAgeMillis) {
-        return epochAgeMillis
-                >= SCHEDULE_STEP_MILLIS + (parts.state().last().getKeptMs() == 0 ? NEXT_TARGET_MILLIS : 0);
+        return epochAgeMillis >= SCHEDULE_STEP_MILLIS + (state.last().getKeptMs() == 0 ? NEXT_TARGET_MILLIS : 0);
     }
 }

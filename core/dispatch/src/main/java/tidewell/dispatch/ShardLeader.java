@@ -8,6 +8,8 @@ import tidewell.dispatch.shares.ShardTable;
 import tidewell.dispatch.wire.Grant;
 import tidewell.planner.Plan;
 import tidewell.protocol.Aim;
+import tidewell.protocol.Ledger;
+import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.Timeline;
 import tidewell.protocol.Trials;
@@ -48,8 +50,15 @@ final class ShardLeader implements Leader {
         }
     }
 
-    private final Parts parts;
     private final Surroundings world;
+    private final ReplicatedLog log;
+    private final PoolState state;
+    private final PoolPlanner planner;
+    private final Ledger ledger;
+    private final Peers peers;
+    private final TargetInForce target;
+    private final Relief relief;
+    private final LastZeros lastZeros;
     private final Reviser reviser;
     private final ShardReporter reporter;
     private final FenceWait fence;
@@ -60,10 +69,29 @@ final class ShardLeader implements Leader {
     /** How old a grant's echo has lately been when the next grant came. */
     private long spentMillis;
 
-    ShardLeader(Parts parts, Reviser reviser, ShardReporter reporter, FenceWait fence) {
+    ShardLeader(
+            Surroundings world,
+            ReplicatedLog log,
+            PoolState state,
+            PoolPlanner planner,
+            Ledger ledger,
+            Peers peers,
+            TargetInForce target,
+            Relief relief,
+            LastZeros lastZeros,
+            Reviser reviser,
+            ShardReporter reporter,
+            FenceWait fence) {
+        this.world = world;
+        this.log = log;
+        this.state = state;
+        this.planner = planner;
+        this.ledger = ledger;
+        this.peers = peers;
+        this.target = target;
+        this.relief = relief;
+        this.lastZeros = lastZeros;
         this.fence = fence;
-        this.parts = parts;
-        this.world = parts.world();
         this.reviser = reviser;
         this.reporter = reporter;
     }
@@ -74,12 +102,12 @@ final class ShardLeader implements Leader {
 
     /** An echo of another process is on another clock. One pool's stamps rise across its coordinators. */
     void granted(Grant grant) {
-        long ageMillis = (long) grant.getRevision().getAgeMs()
-                + Timeline.carriedMillis(parts.state().settings(), grant.getRevision());
+        long ageMillis =
+                (long) grant.getRevision().getAgeMs() + Timeline.carriedMillis(state.settings(), grant.getRevision());
         long dueMillis = world.nowMillis() - ageMillis;
         var next = new Held(grant, grant.getEcho().getClockMs() + grant.getGrantMs(), dueMillis, ageMillis);
         if (grant.getEcho().getProcessId() != world.processId()
-                || (grant.getTerm() != 0 && grant.getTerm() != parts.log().term())
+                || (grant.getTerm() != 0 && grant.getTerm() != log.term())
                 || grant.getToken() < lowestToken
                 || (held != null && next.stamp() <= held.stamp())) {
             return;
@@ -101,7 +129,7 @@ final class ShardLeader implements Leader {
         return reporter.isUnused()
                 && first.grant().getShareW() == 0
                 && first.grant().getRevision().getRevision() > 0
-                && first.ageMillis() < parts.state().settings().getPeriodMs();
+                && first.ageMillis() < state.settings().getPeriodMs();
     }
 
     /** Slow links use up a grant before it comes, and again before the next does. */
@@ -122,8 +150,8 @@ final class ShardLeader implements Leader {
 
     /** With no grant to measure, the next is expected to take a round trip for the pool's commit, and one for the way. */
     private void expectSlowGrant(long nowMillis) {
-        if (parts.peers().areFar() && (held == null || held.endMillis() < nowMillis)) {
-            wantGrantsFor(Math.max(spentMillis, spentMillis(2L * parts.peers().roundTripMillis())));
+        if (peers.areFar() && (held == null || held.endMillis() < nowMillis)) {
+            wantGrantsFor(Math.max(spentMillis, spentMillis(2L * peers.roundTripMillis())));
         }
     }
 
@@ -139,7 +167,7 @@ final class ShardLeader implements Leader {
     /** A revision that is in flight may not have reached the fence yet. */
     private void answerClose() {
         if (lowestToken > reporter.closedBelow() && reviser.isIdle()) {
-            reporter.closed(lowestToken, fence.endMillis(parts.state().largestFenceMillis()));
+            reporter.closed(lowestToken, fence.endMillis(state.largestFenceMillis()));
         }
     }
 
@@ -147,10 +175,10 @@ final class ShardLeader implements Leader {
     public void tick() {
         long startMillis = world.nowMillis();
         expectSlowGrant(startMillis);
-        if (!parts.relief().wantsRest(startMillis)) {
+        if (!relief.wantsRest(startMillis)) {
             steer(true);
             reporter.tick();
-            parts.relief().worked(startMillis, world.nowMillis());
+            relief.worked(startMillis, world.nowMillis());
         }
         if (startMillis >= handOverAgainMillis && reporter.shouldHandOver()) {
             handOverAgainMillis = startMillis + HAND_OVER_EVERY_MILLIS;
@@ -160,10 +188,10 @@ final class ShardLeader implements Leader {
 
     /** To the next replica in turn, so that all are tried. */
     private void handOver() {
-        parts.log().members().stream()
-                .filter(node -> node != world.node() && parts.peers().inReach(node))
+        log.members().stream()
+                .filter(node -> node != world.node() && peers.inReach(node))
                 .min(Comparator.comparing((Integer node) -> node < world.node()).thenComparing(node -> node))
-                .ifPresent(parts.log()::handOver);
+                .ifPresent(log::handOver);
     }
 
     @Override
@@ -185,32 +213,29 @@ final class ShardLeader implements Leader {
         if (share == null || !reviser.mayPropose() || !mayFollow(share, nowMillis)) {
             return;
         }
-        Allocation last = parts.state().last();
+        Allocation last = state.last();
         boolean newEpoch = share.epoch() > last.getEpoch();
-        if (!correcting
-                && !newEpoch
-                && !reviser.fullPlanDue()
-                && parts.relief().sheds(Strain.Work.REPORTS, nowMillis)) {
+        if (!correcting && !newEpoch && !reviser.fullPlanDue() && relief.sheds(Strain.Work.REPORTS, nowMillis)) {
             // Shares are amended at every grant while units seem to come and go, and each costs a whole plan.
             return;
         }
-        PoolSettings shard = parts.state().settings();
+        PoolSettings shard = state.settings();
         Aim aim = Timeline.aim(share.grant().getRevision())
                 .share(share.grant().getShareW(), shard.getShard().getModulus());
-        boolean newAim = parts.target().aim(share.epoch(), aim, share.dueMillis());
-        parts.planner().aimedAtShare(aim, Aim.of(share.grant().getRevision()).watts());
+        boolean newAim = target.aim(share.epoch(), aim, share.dueMillis());
+        planner.aimedAtShare(aim, Aim.of(share.grant().getRevision()).watts());
         // A share of zero stays as it is when the pool winds down, but the planner must still learn of that.
         int keepMillis =
                 Timeline.settingsFor(shard, share.grant().getRevision()).getKeepTargetMs();
         if (!newAim && share.ageMillis() > keepMillis && last.getAgeMs() <= keepMillis) {
-            parts.planner().aim(share.epoch(), aim, share.dueMillis());
+            planner.aim(share.epoch(), aim, share.dueMillis());
             newAim = true;
         }
         Optional<Plan> plan = Optional.empty();
         if (newEpoch || newAim || reviser.fullPlanDue()) {
-            plan = Optional.of(parts.planner().plan(nowMillis));
+            plan = Optional.of(planner.plan(nowMillis));
         } else if (correcting && !awaitsTarget(share, nowMillis)) {
-            plan = lastZeros(share, nowMillis).or(() -> parts.planner().revise(nowMillis));
+            plan = lastZeros(share, nowMillis).or(() -> planner.revise(nowMillis));
         }
         Allocation.Builder revision = revisionOf(share.grant(), aim).setRevision(newEpoch ? 0 : last.getRevision() + 1);
         plan.ifPresent(split -> {
@@ -228,9 +253,9 @@ final class ShardLeader implements Leader {
     private Optional<Plan> lastZeros(Held share, long nowMillis) {
         Allocation pools = share.grant().getRevision();
         long epochAgeMillis = pools.getAgeMs() + nowMillis - share.dueMillis() - share.ageMillis();
-        return parts.trialStage() != Trials.Stage.STEERED
-                        && Rest.hasBegun(parts, pools, epochAgeMillis + BEFORE_REST_MILLIS, nowMillis)
-                ? parts.lastZeros().take(parts.state().roster())
+        return state.trialStage(world.clock(), ledger) != Trials.Stage.STEERED
+                        && Rest.hasBegun(state, planner, pools, epochAgeMillis + BEFORE_REST_MILLIS, nowMillis)
+                ? lastZeros.take(state.roster())
                 : Optional.empty();
     }
 
@@ -239,19 +264,19 @@ final class ShardLeader implements Leader {
      * and every window that is opened now would hold up its successor.
      */
     private boolean awaitsTarget(Held share, long nowMillis) {
-        int periodMillis = parts.state().settings().getPeriodMs();
+        int periodMillis = state.settings().getPeriodMs();
         long overdueMillis = nowMillis - share.dueMillis() - periodMillis;
         return share.ageMillis() < periodMillis
                 && overdueMillis >= -Reviser.HUSH_MILLIS
-                && overdueMillis < AWAITING_TARGET_MILLIS + parts.peers().roundTripMillis();
+                && overdueMillis < AWAITING_TARGET_MILLIS + peers.roundTripMillis();
     }
 
     private boolean mayFollow(Held share, long nowMillis) {
         return share.endMillis() - nowMillis >= SHORTEST_WINDOW_MILLIS
-                && Stamp.of(share.epoch(), Stamp.MAX_REVISION) > parts.state().lastStamp()
-                && share.epoch() > parts.state().afterEpoch()
-                && share.epoch() > parts.state().settings().getLeap()
-                && parts.ledger().refusal().isEmpty();
+                && Stamp.of(share.epoch(), Stamp.MAX_REVISION) > state.lastStamp()
+                && share.epoch() > state.afterEpoch()
+                && share.epoch() > state.settings().getLeap()
+                && ledger.refusal().isEmpty();
     }
 
     private static Allocation.Builder revisionOf(Grant grant, Aim share) {

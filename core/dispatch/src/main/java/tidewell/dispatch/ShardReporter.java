@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import tidewell.dispatch.shares.Aggregates;
+import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.dispatch.wire.GroupMessage;
 import tidewell.dispatch.wire.ShardNews;
 import tidewell.dispatch.wire.ShardStatus;
@@ -20,6 +21,7 @@ import tidewell.planner.Planner;
 import tidewell.planner.Proof;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Layout;
+import tidewell.protocol.Ledger;
 import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Allocation;
@@ -57,8 +59,14 @@ final class ShardReporter {
 
     private record Echo(ClockEcho reading, long heardMillis) {}
 
-    private final Parts parts;
     private final Surroundings world;
+    private final ReplicatedLog log;
+    private final PoolState state;
+    private final PoolPlanner poolPlanner;
+    private final Ledger ledger;
+    private final Peers peers;
+    private final Groups groups;
+    private final Estimating estimating;
     private final Planner planner;
     private final Supplier<ShardStatus> status;
     private final BooleanSupplier awaitsRevision;
@@ -82,20 +90,33 @@ final class ShardReporter {
     private long closedEndMillis;
 
     ShardReporter(
-            Parts parts,
+            Surroundings world,
+            ReplicatedLog log,
+            PoolState state,
+            PoolPlanner poolPlanner,
+            Ledger ledger,
+            Peers peers,
+            Groups groups,
+            Estimating estimating,
             Planner planner,
             Supplier<ShardStatus> status,
             BooleanSupplier awaitsRevision,
             Breaks breaks,
             Isolation isolation) {
+        this.world = world;
+        this.log = log;
+        this.state = state;
+        this.poolPlanner = poolPlanner;
+        this.ledger = ledger;
+        this.peers = peers;
+        this.groups = groups;
+        this.estimating = estimating;
         this.isolation = isolation;
         this.breaks = breaks;
         this.awaitsRevision = awaitsRevision;
-        this.parts = parts;
-        this.world = parts.world();
         this.planner = planner;
         this.status = status;
-        shares = new SharesInForce(Aim.of(parts.state().last()).watts(), world.nowMillis());
+        shares = new SharesInForce(Aim.of(state.last()).watts(), world.nowMillis());
         startedMillis = sumsDueMillis = statusDueMillis = provingUntilMillis = world.nowMillis();
     }
 
@@ -131,7 +152,7 @@ final class ShardReporter {
         if (epoch > grantedEpoch && proofsDueMillis.size() < 2 * MAX_OPEN_TARGETS) {
             if (grantedEpoch == 0) {
                 // The target before this leader's first is still open.
-                proveBy(deadlineMillis - parts.state().settings().getPeriodMs());
+                proveBy(deadlineMillis - state.settings().getPeriodMs());
             }
             grantedEpoch = epoch;
             proveBy(deadlineMillis);
@@ -140,7 +161,7 @@ final class ShardReporter {
 
     /** The deadline as it is known here is late by the grant's way, and the news has as far to go. */
     private void proveBy(long deadlineMillis) {
-        long lastMillis = deadlineMillis - parts.peers().roundTripMillis();
+        long lastMillis = deadlineMillis - peers.roundTripMillis();
         PROOFS_BEFORE_DEADLINE_MILLIS.forEach(leadMillis -> proofsDueMillis.add(lastMillis - leadMillis));
     }
 
@@ -183,16 +204,16 @@ final class ShardReporter {
         long nowMillis = world.nowMillis();
         boolean deadlineNear = proofsDueMillis.removeIf(dueMillis -> dueMillis <= nowMillis);
         if ((nowMillis < sumsDueMillis && !deadlineNear)
-                || !parts.state().roster().defined()
-                || !parts.peers().majorityInReach()
-                || parts.ledger().refusal().isPresent()) {
+                || !state.roster().defined()
+                || !peers.majorityInReach()
+                || ledger.refusal().isPresent()) {
             return;
         }
         sumsDueMillis = nowMillis + SUMS_AFTER_MILLIS;
         isolation.asked();
-        if (!parts.estimating().isReady()) {
+        if (!estimating.isReady()) {
             // It could not steer yet anyway, so it is not lost unless its planner takes longer.
-            if (nowMillis < startedMillis + parts.state().settings().getFenceMs()) {
+            if (nowMillis < startedMillis + state.settings().getFenceMs()) {
                 send(ShardNews.newBuilder());
             }
             return;
@@ -213,7 +234,7 @@ final class ShardReporter {
         var news = ShardNews.newBuilder()
                 .setSums(sums.setWantedFenceMs(Math.max(sums.getWantedFenceMs(), wantedGrantMillis))
                         .setLingeringW(Aggregates.lingeringWatts(planner))
-                        .addAllRunDownW(parts.planner().runDownWatts(nowMillis)));
+                        .addAllRunDownW(poolPlanner.runDownWatts(nowMillis)));
         if (nowMillis >= statusDueMillis) {
             statusDueMillis = nowMillis + STATUS_AFTER_MILLIS;
             news.setStatus(status.get());
@@ -223,34 +244,33 @@ final class ShardReporter {
 
     /** Its parent's commands have run out before it takes over, and it has been allowed none of its own. */
     boolean isUnused() {
-        return parts.state().settings().getShard().getInheritedSlots() > 0
-                && parts.state().last().getEpoch() == 0
+        return state.settings().getShard().getInheritedSlots() > 0
+                && state.last().getEpoch() == 0
                 && grantedEpoch == 0;
     }
 
     private void send(ShardNews.Builder news) {
         ClockEcho clock = world.readClock();
-        news.setShard(parts.groups().shard())
-                .setTerm(parts.log().term())
+        news.setShard(groups.shard())
+                .setTerm(log.term())
                 .setClock(clock)
-                .setAfterEpoch(parts.state().afterEpoch())
+                .setAfterEpoch(state.afterEpoch())
                 .setAwaitsRevision(awaitsRevision.getAsBoolean())
-                .setRetiredInEpoch(parts.state().retirements().newestEpoch())
+                .setRetiredInEpoch(state.retirements().newestEpoch())
                 .setUnbrokenMs(clock.getClockMs() - breaks.lastMillis(clock.getClockMs()))
                 .setSteering(shares.at(clock.getClockMs()))
                 .setClosedBelow(closedBelow)
                 .setOpenMs(
                         closedBelow == 0 ? 0 : Math.clamp(closedEndMillis - clock.getClockMs(), 0, Integer.MAX_VALUE))
                 .addAllStarts(starts);
-        for (Layout.Holder replica : parts.groups().poolReplicas()) {
+        for (Layout.Holder replica : groups.poolReplicas()) {
             Echo echo = echoByNode.get(replica.node());
             news.clearEcho().clearEchoHeldMs();
             if (echo != null) {
                 news.setEcho(echo.reading())
                         .setEchoHeldMs(Math.clamp(clock.getClockMs() - echo.heardMillis(), 0, Integer.MAX_VALUE));
             }
-            parts.groups()
-                    .send(replica.node(), Shards.NONE, GroupMessage.newBuilder().setNews(news));
+            groups.send(replica.node(), Shards.NONE, GroupMessage.newBuilder().setNews(news));
         }
     }
 }

@@ -2,10 +2,12 @@ package tidewell.dispatch;
 
 import java.util.Optional;
 import tidewell.dispatch.notices.Episode;
+import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.dispatch.shares.Statuses;
 import tidewell.dispatch.wire.ShardStatus;
 import tidewell.planner.BesideSchedule;
 import tidewell.planner.Figures;
+import tidewell.protocol.Ledger;
 import tidewell.protocol.Orders;
 import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.log.Allocation;
@@ -13,31 +15,59 @@ import tidewell.protocol.log.Order;
 
 /** Says how a running replica stands, and changes nothing. */
 final class StatusReader {
-    private final Parts parts;
+    private final Surroundings world;
+    private final ReplicatedLog log;
+    private final PoolState state;
+    private final PoolPlanner planner;
+    private final Ledger ledger;
+    private final Peers peers;
+    private final TargetInForce target;
+    private final Notices notices;
+    private final Relief relief;
+    private final Estimating estimating;
     private final ReportFeed feed;
     private final PoolFigures figures;
     private final TrialPlanner units;
     private final Episode episode;
     private final Lingering lingering = new Lingering();
 
-    StatusReader(Parts parts, ReportFeed feed, PoolFigures figures, TrialPlanner units, Episode episode) {
+    StatusReader(
+            Surroundings world,
+            ReplicatedLog log,
+            PoolState state,
+            PoolPlanner planner,
+            Ledger ledger,
+            Peers peers,
+            TargetInForce target,
+            Notices notices,
+            Relief relief,
+            Estimating estimating,
+            ReportFeed feed,
+            PoolFigures figures,
+            TrialPlanner units,
+            Episode episode) {
+        this.world = world;
+        this.log = log;
+        this.state = state;
+        this.planner = planner;
+        this.ledger = ledger;
+        this.peers = peers;
+        this.target = target;
+        this.notices = notices;
+        this.relief = relief;
+        this.estimating = estimating;
         this.units = units;
         this.episode = episode;
-        this.parts = parts;
         this.feed = feed;
         this.figures = figures;
     }
 
     Optional<PoolStatus> ofPool() {
-        if (!parts.state().roster().defined()) {
+        if (!state.roster().defined()) {
             return Optional.empty();
         }
-        PoolState state = parts.state();
-        Surroundings world = parts.world();
-        TargetInForce target = parts.target();
-        ReplicatedLog log = parts.log();
         long nowMillis = world.nowMillis();
-        if (parts.estimating().isReady()) {
+        if (estimating.isReady()) {
             figures.workOutIfDue(nowMillis);
         }
         Allocation last = state.last();
@@ -45,15 +75,15 @@ final class StatusReader {
         long version = Math.min(state.roster().version(), known ? figures.enrolmentVersion() : Long.MAX_VALUE);
         long wallAgeMillis = last.getEpoch() == 0 ? 0 : (world.clock().wallMicros() - last.getDueUs()) / 1_000;
         long epochAgeMillis = nowMillis - target.dueMillis().orElse(nowMillis - wallAgeMillis);
-        Order order = ControlRoom.order(parts);
+        Order order = state.newestOrder(ledger);
         boolean overridden = Orders.overrides(order);
         boolean hadTarget = state.hasHadTarget() || order.getNumber() > 0;
         var bare = new PoolStatus(
                 state.settings(),
-                parts.planner().shards().enrolmentVersion(version),
+                planner.shards().enrolmentVersion(version),
                 log.members(),
                 log.leader(),
-                parts.ledger().tokenBase() + log.term(),
+                ledger.tokenBase() + log.term(),
                 isReady() && known,
                 last.getEpoch(),
                 last.getRevision(),
@@ -63,7 +93,7 @@ final class StatusReader {
                 target.isFollowed(nowMillis) && !overridden ? state.meanTargetWatts() : 0,
                 last.getScheduledW(),
                 epochAgeMillis + last.getKeptMs(),
-                feed.unitsWithUnstoredRecords() + parts.planner().shards().unstoredUnits(),
+                feed.unitsWithUnstoredRecords() + planner.shards().unstoredUnits(),
                 new BesideSchedule(
                                 state.settings(),
                                 last.getScheduledW(),
@@ -71,13 +101,10 @@ final class StatusReader {
                         .figures(figures.current(nowMillis)),
                 figures.quality(nowMillis),
                 episode.open(),
-                parts.notices().outlet().restoration().markedSince(nowMillis - OpenTargets.METERS_AWAITED_MILLIS),
-                hadTarget
-                        && !overridden
-                        && target.hasRunOut(nowMillis)
-                        && !parts.relief().turnsTargetsAway(last, nowMillis),
+                notices.outlet().restoration().markedSince(nowMillis - OpenTargets.METERS_AWAITED_MILLIS),
+                hadTarget && !overridden && target.hasRunOut(nowMillis) && !relief.turnsTargetsAway(last, nowMillis),
                 hadTarget && target.isFollowed(nowMillis),
-                last.getEpoch() == 0 || Rest.hasBegun(parts, last, epochAgeMillis, nowMillis),
+                last.getEpoch() == 0 || Rest.hasBegun(state, planner, last, epochAgeMillis, nowMillis),
                 world.clock().wallSeconds(),
                 order,
                 Lingering.Troubles.NONE);
@@ -85,33 +112,29 @@ final class StatusReader {
     }
 
     boolean isReady() {
-        ReplicatedLog log = parts.log();
-        return log.caughtUp()
-                && log.keepsUp()
-                && parts.peers().inReach(log.leader())
-                && parts.peers().majorityInReach();
+        return log.caughtUp() && log.keepsUp() && peers.inReach(log.leader()) && peers.majorityInReach();
     }
 
     Optional<LastTarget> lastTarget() {
-        long nowMillis = parts.world().nowMillis();
+        long nowMillis = world.nowMillis();
         return ofPool().map(status -> new LastTarget(
-                parts.state().newestSeq().orElse(LastTarget.NO_SEQ),
+                state.newestSeq().orElse(LastTarget.NO_SEQ),
                 status.targetWatts(),
                 status.targetAgeMillis(),
                 status.targetStands(),
-                parts.state().last().getSetpointId(),
-                parts.target().loggedForMillis(nowMillis)));
+                state.last().getSetpointId(),
+                target.loggedForMillis(nowMillis)));
     }
 
     ShardStatus ofShard() {
-        long nowMillis = parts.world().nowMillis();
+        long nowMillis = world.nowMillis();
         var status = figures.status(nowMillis).setUnstoredUnits(feed.unitsWithUnstoredRecords());
         units.trialFigures(nowMillis).map(Statuses::of).ifPresent(status::setTrial);
         return status.build();
     }
 
     Figures ofTrial() {
-        long nowMillis = parts.world().nowMillis();
-        return parts.planner().trialFigures(units.trialFigures(nowMillis), nowMillis);
+        long nowMillis = world.nowMillis();
+        return planner.trialFigures(units.trialFigures(nowMillis), nowMillis);
     }
 }

@@ -2,8 +2,11 @@ package tidewell.dispatch;
 
 import java.util.Map;
 import tidewell.dispatch.FenceWait.Granted;
+import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.dispatch.wire.GroupMessage;
 import tidewell.dispatch.wire.ShardNews;
+import tidewell.protocol.Ledger;
+import tidewell.protocol.ReplicatedLog;
 
 /**
  * One new leader's wait for the fence. A coordinator need not wait out a shard's grants if that shard's leader closes
@@ -13,7 +16,11 @@ import tidewell.dispatch.wire.ShardNews;
  * leader of that term or a later one has received every revision of earlier terms that can ever be committed.
  */
 final class Succession {
-    private final Parts parts;
+    private final Surroundings world;
+    private final PoolState state;
+    private final PoolPlanner planner;
+    private final Ledger ledger;
+    private final Groups groups;
     private final FenceWait fence;
     private final long term;
     private long token = -1;
@@ -21,21 +28,32 @@ final class Succession {
     private Map<Integer, Granted> openByShard = Map.of();
     private long closedEndMillis = Long.MIN_VALUE;
 
-    Succession(Parts parts, FenceWait fence) {
-        this.parts = parts;
+    Succession(
+            Surroundings world,
+            ReplicatedLog log,
+            PoolState state,
+            PoolPlanner planner,
+            Ledger ledger,
+            Groups groups,
+            FenceWait fence) {
+        this.world = world;
+        this.state = state;
+        this.planner = planner;
+        this.ledger = ledger;
+        this.groups = groups;
         this.fence = fence;
-        term = parts.log().term();
+        term = log.term();
         followToken();
     }
 
     /** A leap raises the token within a term, which fences out this leader's own earlier commands. So it waits again. */
     private void followToken() {
-        long current = parts.ledger().tokenBase() + term;
+        long current = ledger.tokenBase() + term;
         if (current == token) {
             return;
         }
         token = current;
-        ownEndMillis = fence.endMillis(parts.state().largestFenceMillis());
+        ownEndMillis = fence.endMillis(state.largestFenceMillis());
         openByShard = fence.grants();
     }
 
@@ -48,12 +66,8 @@ final class Succession {
 
     /** Asks the shards whose grants are still open. */
     void tick() {
-        openByShard
-                .values()
-                .removeIf(granted -> granted.endMillis() <= parts.world().nowMillis());
-        openByShard
-                .keySet()
-                .forEach(shard -> parts.planner().shards().leaderOf(shard).ifPresent(node -> ask(node, shard)));
+        openByShard.values().removeIf(granted -> granted.endMillis() <= world.nowMillis());
+        openByShard.keySet().forEach(shard -> planner.shards().leaderOf(shard).ifPresent(node -> ask(node, shard)));
     }
 
     /** Says whether the wait may have become shorter. */
@@ -66,13 +80,13 @@ final class Succession {
             ask(node, news.getShard());
             return false;
         }
-        long endMillis = parts.world().nowMillis() + FenceWait.stretched(news.getOpenMs());
+        long endMillis = world.nowMillis() + FenceWait.stretched(news.getOpenMs());
         closedEndMillis = Math.max(closedEndMillis, Math.min(granted.endMillis(), endMillis));
         openByShard.remove(news.getShard());
         return true;
     }
 
     private void ask(int node, int shard) {
-        parts.groups().send(node, shard, GroupMessage.newBuilder().setCloseBelow(token));
+        groups.send(node, shard, GroupMessage.newBuilder().setCloseBelow(token));
     }
 }

@@ -12,23 +12,35 @@ final class TargetRouter {
     /** A former coordinator that still runs sends three summaries in this time. */
     private static final int GONE_MILLIS = 300;
 
-    private final Parts parts;
+    private final Surroundings world;
+    private final ReplicatedLog log;
+    private final PoolState state;
+    private final Peers peers;
     private final Forwarder forwarder;
     private final Leadership leadership;
     private final long startedMillis;
     private boolean checkPlanned;
 
-    TargetRouter(Parts parts, Forwarder forwarder, Leadership leadership) {
-        this.parts = parts;
+    TargetRouter(
+            Surroundings world,
+            ReplicatedLog log,
+            PoolState state,
+            Peers peers,
+            Forwarder forwarder,
+            Leadership leadership) {
+        this.world = world;
+        this.log = log;
+        this.state = state;
+        this.peers = peers;
         this.forwarder = forwarder;
         this.leadership = leadership;
-        startedMillis = parts.world().nowMillis();
+        startedMillis = world.nowMillis();
     }
 
     void route(Attempt attempt) {
-        int leader = parts.log().leader();
-        if (leader != parts.world().node() && parts.peers().inReach(leader) && isHeardBy(leader)) {
-            forwarder.forward(attempt, leader, parts.peers().echoOf(leader));
+        int leader = log.leader();
+        if (leader != world.node() && peers.inReach(leader) && isHeardBy(leader)) {
+            forwarder.forward(attempt, leader, peers.echoOf(leader));
             planCheck();
         } else {
             leadership.offer(attempt);
@@ -37,17 +49,15 @@ final class TargetRouter {
 
     /** A target that is sent into a link which is down one way could only be answered with a doubt. */
     private boolean isHeardBy(int node) {
-        long heardMillis = Math.max(startedMillis, parts.peers().inTouchMillis(node));
-        return parts.world().nowMillis() - heardMillis
-                < UNHEARD_MILLIS
-                        + parts.peers().echoAllowanceMillis()
-                        + parts.peers().roundTripMillis(node);
+        long heardMillis = Math.max(startedMillis, peers.inTouchMillis(node));
+        return world.nowMillis() - heardMillis
+                < UNHEARD_MILLIS + peers.echoAllowanceMillis() + peers.roundTripMillis(node);
     }
 
     private void planCheck() {
         if (!checkPlanned && !forwarder.isIdle()) {
             checkPlanned = true;
-            parts.world().loop().schedule(this::check, CHECKED_EVERY_MILLIS);
+            world.loop().schedule(this::check, CHECKED_EVERY_MILLIS);
         }
     }
 
@@ -55,18 +65,17 @@ final class TargetRouter {
         checkPlanned = false;
         // The answer of a pool with shards also waits for the way to them, their commit, and the way back.
         forwarder.expire(
-                parts.state().settings().getShardsCount() == 0
+                state.settings().getShardsCount() == 0
                         ? 0
-                        : Math.min(
-                                2 * parts.peers().roundTripMillis(), Attempt.LONGEST_MILLIS - Attempt.PATIENCE_MILLIS));
-        forwarder.abandonRecalled(node -> !parts.peers().heardWithin(node, GONE_MILLIS));
+                        : Math.min(2 * peers.roundTripMillis(), Attempt.LONGEST_MILLIS - Attempt.PATIENCE_MILLIS));
+        forwarder.abandonRecalled(node -> !peers.heardWithin(node, GONE_MILLIS));
         if (forwarder.isIdle()) {
             return;
         }
-        int leader = parts.log().leader();
-        if (leader == parts.world().node() ? parts.log().leads() : leader != ReplicatedLog.NOBODY) {
+        int leader = log.leader();
+        if (leader == world.node() ? log.leads() : leader != ReplicatedLog.NOBODY) {
             forwarder.recall(leader).forEach(this::route);
-        } else if (!parts.peers().majorityInReach()) {
+        } else if (!peers.majorityInReach()) {
             forwarder.abandon();
         }
         planCheck();

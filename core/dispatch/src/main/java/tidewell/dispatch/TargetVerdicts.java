@@ -9,6 +9,7 @@ import tidewell.dispatch.Judge.Sitting;
 import tidewell.dispatch.OpenTargets.Open;
 import tidewell.dispatch.notices.Outlet;
 import tidewell.dispatch.notices.Repeats;
+import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.planner.Outlook;
 import tidewell.protocol.Aim;
 import tidewell.protocol.TargetState;
@@ -27,7 +28,10 @@ final class TargetVerdicts {
         boolean gapWaits;
     }
 
-    private final Parts parts;
+    private final Surroundings world;
+    private final PoolState state;
+    private final PoolPlanner planner;
+    private final TargetInForce inForce;
     private final Notices notices;
     private final Outlet outlet;
     private final OpenTargets open;
@@ -40,14 +44,25 @@ final class TargetVerdicts {
 
     private long lookMillis = Long.MIN_VALUE;
 
-    TargetVerdicts(Parts parts, OpenTargets open, PowerVerdict power, long inheritedMillis) {
-        this.parts = parts;
+    TargetVerdicts(
+            Surroundings world,
+            PoolState state,
+            PoolPlanner planner,
+            TargetInForce inForce,
+            Notices notices,
+            OpenTargets open,
+            PowerVerdict power,
+            long inheritedMillis) {
+        this.world = world;
+        this.state = state;
+        this.planner = planner;
+        this.inForce = inForce;
+        this.notices = notices;
         this.open = open;
         this.power = power;
         this.inheritedMillis = inheritedMillis;
-        notices = parts.notices();
         outlet = notices.outlet();
-        inheritedEpoch = parts.state().last().getEpoch();
+        inheritedEpoch = state.last().getEpoch();
     }
 
     void judge(Sitting sitting) {
@@ -78,15 +93,12 @@ final class TargetVerdicts {
         Allocation first = target.first;
         long nowMillis = sitting.nowMillis();
         if (TargetState.of(first) instanceof TargetState.Overtaken) {
-            long watts = first.getTargetW() - parts.target().aimedWatts();
+            long watts = first.getTargetW() - inForce.aimedWatts();
             warn(target, new Outlook.Unconfirmed(watts, "a newer target came before this one's turn"));
             return true;
         }
         if (target.wasCut() && !outlet.hasFinished(target.epoch())) {
-            Unfollowed.at(
-                            parts.state().settings(),
-                            target.cut,
-                            parts.world().clock().wallMicros())
+            Unfollowed.at(state.settings(), target.cut, world.clock().wallMicros())
                     .ifPresent(cut -> warn(target, cut.with(power.own(sitting))));
         }
         if (target.left || (!target.wasCut() && outlet.hasClosed(target.epoch()))) {
@@ -94,8 +106,7 @@ final class TargetVerdicts {
             return true;
         }
         boolean lastCall = nowMillis + sitting.leadMillis() >= target.earliestDeadlineMillis(nowMillis)
-                || (target.epoch() == parts.state().last().getEpoch()
-                        && parts.target().hasRunOut(nowMillis + sitting.leadMillis()));
+                || (target.epoch() == state.last().getEpoch() && inForce.hasRunOut(nowMillis + sitting.leadMillis()));
         boolean closes = nowMillis >= target.closesMillis();
         boolean looksAgain = closes || (looks && nowMillis > target.latestDeadlineMillis());
         if (progress.called ? !looksAgain : target.wasCut() && !lastCall) {
@@ -125,12 +136,12 @@ final class TargetVerdicts {
 
     /** The planner counts from the latest that the target can have been due, so its deadline may be after the true one. */
     private Outlook outlook(Open target, Sitting sitting, boolean lastCall) {
-        Outlook outlook = parts.planner().outlook(target.epoch(), sitting.nowMillis(), lastCall);
+        Outlook outlook = planner.outlook(target.epoch(), sitting.nowMillis(), lastCall);
         long deadlineMillis = target.due.earliestMillis() + target.first.getDeadlineMs();
         if (!(outlook instanceof Outlook.Met)) {
             return sitting.temper(outlook);
         }
-        LongPredicate wasMetBy = millis -> parts.planner().wasMetBy(target.epoch(), millis, sitting.nowMillis());
+        LongPredicate wasMetBy = millis -> planner.wasMetBy(target.epoch(), millis, sitting.nowMillis());
         if (wasMetBy.test(deadlineMillis - target.doubtMillis)) {
             return outlook;
         }
@@ -199,7 +210,7 @@ final class TargetVerdicts {
 
     /** A predecessor that had its last call knew more of that time, so only readings can change what it said. */
     private boolean mayDoubt(Open target) {
-        return target.earliestDeadlineMillis(parts.world().nowMillis()) > inheritedMillis;
+        return target.earliestDeadlineMillis(world.nowMillis()) > inheritedMillis;
     }
 
     /** The planner's bounds are of the part that is followed. Power may have been beyond that, and nearer to the whole. */

@@ -48,7 +48,7 @@ class EverySafeguardIsNeededTest {
                 inPool(
                         "the process id",
                         "dispatch.Commander",
-                        "reading.getProcessId() == parts.world().processId()",
+                        "reading.getProcessId() == world.processId()",
                         "true",
                         Check.FENCED),
                 inPool(
