@@ -9,7 +9,7 @@ import tidewell.protocol.unit.Report;
 
 /** A {@link Report} as a flat {@link Row}, with the names that unit.proto gives its fields. */
 public final class ReportRow extends Row {
-    static final int OPEN_RECORD = Report.COUNTER_LEAD_MS_FIELD_NUMBER + 1;
+    static final int OPEN_RECORD = Report.COMMAND_DELAY_MS_FIELD_NUMBER + 1;
     /** Where its encoding begins, and its size. */
     static final int SPAN = OPEN_RECORD + RecordRow.CELLS;
 
@@ -260,6 +260,14 @@ public final class ReportRow extends Row {
 
     public int getCounterLeadMs() {
         return signed(Report.COUNTER_LEAD_MS_FIELD_NUMBER);
+    }
+
+    public int getRevertMs() {
+        return (int) cell(Report.REVERT_MS_FIELD_NUMBER);
+    }
+
+    public int getCommandDelayMs() {
+        return (int) cell(Report.COMMAND_DELAY_MS_FIELD_NUMBER);
     }
 
     public boolean hasDoubtW() {

@@ -25,7 +25,8 @@ public enum PoolSetting {
     RAMP_DOWN_MS(PoolSettings.RAMP_DOWN_MS_FIELD_NUMBER, 0, 3_600_000),
     /** Ramps of neighbouring quarter-hours do not overlap. */
     SCHEDULE_RAMP_MS(PoolSettings.SCHEDULE_RAMP_MS_FIELD_NUMBER, 0, EnergySchedule.LONGEST_RAMP_MILLIS),
-    FENCE_MS(PoolSettings.FENCE_MS_FIELD_NUMBER, 500, PoolSetting.MAX_FENCE_MILLIS);
+    FENCE_MS(PoolSettings.FENCE_MS_FIELD_NUMBER, 500, PoolSetting.MAX_FENCE_MILLIS),
+    UNFENCED_KW(PoolSettings.UNFENCED_W_FIELD_NUMBER, 0, tidewell.input.PoolRow.MAX_SOLD_KW);
 
     /** A failover waits out the fence, and setpoints would run out during a longer one. */
     static final int MAX_FENCE_MILLIS = 3_000;
@@ -76,6 +77,7 @@ public enum PoolSetting {
     public Object in(PoolSettings settings) {
         return switch (this) {
             case SOLD_KW -> settings.getSoldW() / WATTS_PER_KW;
+            case UNFENCED_KW -> settings.getUnfencedW() / WATTS_PER_KW;
             case SCHEDULE_RAMP_MS -> EnergySchedule.rampMillis(settings);
             default -> settings.getField(field());
         };

@@ -2,6 +2,7 @@ package tidewell.catalog;
 
 import java.util.Optional;
 import tidewell.input.Numbers;
+import tidewell.input.RevertTimes;
 import tidewell.protocol.log.Unit;
 
 /**
@@ -19,6 +20,7 @@ final class Ratings {
     private static final int SHORTEST_LAG_MILLIS = 10;
 
     private static final int SHORTEST_GAP_MILLIS = 61;
+    private static final int SHORTEST_REVERT_MILLIS = 1_000;
 
     private Ratings() {}
 
@@ -27,7 +29,9 @@ final class Ratings {
         return duration("discharge_kw", unit.getDischargeW(), unit.getCapacityWh())
                 .or(() -> duration("charge_kw", unit.getChargeW(), unit.getCapacityWh()))
                 .or(() -> seconds("meter_lag_ms", unit.getMeterLagMs(), SHORTEST_LAG_MILLIS))
-                .or(() -> seconds("command_gap_ms", unit.getCommandGapMs(), SHORTEST_GAP_MILLIS));
+                .or(() -> seconds("command_gap_ms", unit.getCommandGapMs(), SHORTEST_GAP_MILLIS))
+                .or(() -> seconds(RevertTimes.REVERT, unit.getRevertMs(), SHORTEST_REVERT_MILLIS))
+                .or(() -> seconds(RevertTimes.COMMAND_DELAY, unit.getCommandDelayMs(), SHORTEST_GAP_MILLIS));
     }
 
     /** With all its ratings in the wrong unit, a home battery looks like a large plant. Those exist too. */
@@ -48,7 +52,9 @@ final class Ratings {
                 || old.getChargeW() != unit.getChargeW()
                 || old.getCapacityWh() != unit.getCapacityWh()
                 || old.getMeterLagMs() != unit.getMeterLagMs()
-                || old.getCommandGapMs() != unit.getCommandGapMs();
+                || old.getCommandGapMs() != unit.getCommandGapMs()
+                || old.getRevertMs() != unit.getRevertMs()
+                || old.getCommandDelayMs() != unit.getCommandDelayMs();
     }
 
     private static Optional<String> duration(String column, int watts, int wattHours) {
@@ -65,7 +71,7 @@ final class Ratings {
     }
 
     private static Optional<String> seconds(String column, int millis, int shortestMillis) {
-        return millis == 0 || millis >= shortestMillis
+        return millis == 0 || Integer.toUnsignedLong(millis) >= shortestMillis
                 ? Optional.empty()
                 : Optional.of("has a %s of only %d. Probably it is in seconds.".formatted(column, millis));
     }

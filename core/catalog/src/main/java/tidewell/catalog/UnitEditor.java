@@ -20,6 +20,7 @@ import tidewell.catalog.wire.UnitRow;
 import tidewell.input.FleetRow;
 import tidewell.input.InputException;
 import tidewell.input.Labels;
+import tidewell.input.RevertTimes;
 import tidewell.input.TextFiles;
 import tidewell.input.Words;
 import tidewell.protocol.Commanding;
@@ -223,7 +224,9 @@ final class UnitEditor {
                 || edit.hasCapacityWh()
                 || edit.hasMeterLagMs()
                 || edit.hasMeterErrorPermille()
-                || edit.hasCommandGapMs();
+                || edit.hasCommandGapMs()
+                || edit.hasRevertMs()
+                || edit.hasCommandDelayMs();
     }
 
     private void checkPool(UnitEdit edit) {
@@ -400,6 +403,8 @@ final class UnitEditor {
                 .setMeterErrorPermille(
                         edit.hasMeterErrorPermille() ? edit.getMeterErrorPermille() : old.getMeterErrorPermille())
                 .setCommandGapMs(edit.hasCommandGapMs() ? edit.getCommandGapMs() : old.getCommandGapMs())
+                .setRevertMs(edit.hasRevertMs() ? edit.getRevertMs() : old.getRevertMs())
+                .setCommandDelayMs(edit.hasCommandDelayMs() ? edit.getCommandDelayMs() : old.getCommandDelayMs())
                 .setArea(edit.getLabelsOrDefault(Labels.AREA, old.getArea()))
                 .setStanding(edit.hasStanding() ? edit.getStanding() : old.getStanding())
                 .build();
@@ -517,6 +522,8 @@ final class UnitEditor {
                 .note("meter_lag_ms", old.getMeterLagMs(), unit.getMeterLagMs())
                 .note("command_gap_ms", old.getCommandGapMs(), unit.getCommandGapMs())
                 .note(FleetRow.METER_ERROR, old.getMeterErrorPermille() / 10.0, unit.getMeterErrorPermille() / 10.0)
+                .note(RevertTimes.REVERT, RevertTimes.shown(old.getRevertMs()), RevertTimes.shown(unit.getRevertMs()))
+                .note(RevertTimes.COMMAND_DELAY, old.getCommandDelayMs(), unit.getCommandDelayMs())
                 .note(Labels.AREA, old.getArea(), unit.getArea())
                 .note("owner", old.getOwner(), unit.getOwner())
                 .note(

@@ -26,6 +26,8 @@ final class RowObjects {
                 .setTakesKeepAlives(row.getTakesKeepAlives())
                 .setRecordsFromReadings(row.getRecordsFromReadings())
                 .setEndsHolds(row.getEndsHolds())
+                .setRevertMs(row.getRevertMs())
+                .setCommandDelayMs(row.getCommandDelayMs())
                 .addAllRecords(row.toRecords());
         if (row.hasDeliveredW()) {
             report.setDeliveredW(row.getDeliveredW());

@@ -25,6 +25,7 @@ public record FleetRow(
         int meterLagMillis,
         int commandGapMillis,
         int meterErrorPermille,
+        RevertTimes revert,
         String area) {
     public static final String METER_ERROR = "meter_error_pct";
 
@@ -34,7 +35,13 @@ public record FleetRow(
 
     /** Those, and the ones that have a default. */
     public static final List<String> ALL_COLUMNS = Stream.concat(
-                    COLUMNS.stream(), Stream.of("meter_lag_ms", "command_gap_ms", METER_ERROR))
+                    COLUMNS.stream(),
+                    Stream.of(
+                            "meter_lag_ms",
+                            "command_gap_ms",
+                            METER_ERROR,
+                            RevertTimes.REVERT,
+                            RevertTimes.COMMAND_DELAY))
             .toList();
 
     public static final int MAX_METER_LAG_MILLIS = 60_000;
@@ -61,7 +68,7 @@ public record FleetRow(
             int dischargeWatts,
             int chargeWatts,
             int capacityWattHours) {
-        this(unit, pool, maker, link, dischargeWatts, chargeWatts, capacityWattHours, 0, 0, 0, "");
+        this(unit, pool, maker, link, dischargeWatts, chargeWatts, capacityWattHours, 0, 0, 0, RevertTimes.NONE, "");
     }
 
     public FleetRow in(String otherArea) {
@@ -76,6 +83,7 @@ public record FleetRow(
                 meterLagMillis,
                 commandGapMillis,
                 meterErrorPermille,
+                revert,
                 otherArea);
     }
 
@@ -85,10 +93,10 @@ public record FleetRow(
 
     /** Writes the cells of {@link #ALL_COLUMNS}, and leaves the row open. */
     public TableWriter writeTo(TableWriter table) {
-        return writeRequiredTo(table)
+        return revert.writeTo(writeRequiredTo(table)
                 .whole(meterLagMillis)
                 .whole(commandGapMillis)
-                .number(meterErrorPermille / 10.0);
+                .number(meterErrorPermille / 10.0));
     }
 
     /** The same for {@link #COLUMNS}. */
@@ -178,6 +186,7 @@ public record FleetRow(
                     millis(row, "meter_lag_ms", MAX_METER_LAG_MILLIS),
                     millis(row, "command_gap_ms", MAX_COMMAND_GAP_MILLIS),
                     meterErrorPermille(row),
+                    RevertTimes.in(row),
                     row.has(Labels.AREA) && !row.text(Labels.AREA).equals(Labels.NONE)
                             ? spelt(row, Labels.AREA, areas)
                             : "");

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import tidewell.input.FleetRow;
+import tidewell.input.RevertTimes;
 import tidewell.input.TextFiles;
 import tidewell.input.Yaml;
 
@@ -45,6 +46,11 @@ final class FleetColumns {
                         told.getOrDefault(METER_LAG, row.meterLagMillis()),
                         told.getOrDefault("command_gap_ms", row.commandGapMillis()),
                         told.getOrDefault(FleetRow.METER_ERROR, row.meterErrorPermille()),
+                        new RevertTimes(
+                                told.getOrDefault(
+                                        RevertTimes.REVERT, row.revert().revertMillis()),
+                                told.getOrDefault(
+                                        RevertTimes.COMMAND_DELAY, row.revert().commandDelayMillis())),
                         row.area()),
                 physical);
     }

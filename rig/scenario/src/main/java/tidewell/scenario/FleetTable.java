@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import tidewell.input.FleetRow;
 import tidewell.input.Labels;
+import tidewell.input.RevertTimes;
 import tidewell.input.TableWriter;
 
 /** Writes a fleet. Columns about hardware are left out where all units have the default, so older versions read it. */
@@ -15,8 +16,10 @@ public final class FleetTable {
     public static void write(Path file, List<SimUnit> fleet) {
         boolean hasDataSheets = fleet.stream()
                 .map(SimUnit::nameplate)
-                .anyMatch(
-                        row -> row.meterLagMillis() > 0 || row.commandGapMillis() > 0 || row.meterErrorPermille() > 0);
+                .anyMatch(row -> row.meterLagMillis() > 0
+                        || row.commandGapMillis() > 0
+                        || row.meterErrorPermille() > 0
+                        || !row.revert().equals(RevertTimes.NONE));
         List<SimColumn> physical = Arrays.stream(SimColumn.values())
                 .filter(column ->
                         !column.isHardware() || fleet.stream().anyMatch(unit -> column.of(unit) != column.fallback))

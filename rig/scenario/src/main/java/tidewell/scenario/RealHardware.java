@@ -120,6 +120,7 @@ final class RealHardware {
                 meter.lagMillis,
                 limits.commandGapMillis,
                 row.meterErrorPermille(),
+                row.revert(),
                 row.area());
         boolean idle = limits.wakeMillis > 0 && random.nextDouble() < IDLE_SHARE;
         return fitted(unit, told, motion, idle ? 0 : unit.houseKw(), hardware);

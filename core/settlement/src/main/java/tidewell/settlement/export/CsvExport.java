@@ -5,8 +5,10 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import tidewell.input.RevertTimes;
 import tidewell.input.TableWriter;
 import tidewell.input.Words;
+import tidewell.protocol.Reverts;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
@@ -188,10 +190,12 @@ public final class CsvExport {
 
     public static void units(String pool, List<Unit> bySlot, Predicate<Unit> superseded, OutputStream out) {
         boolean areas = bySlot.stream().anyMatch(unit -> !unit.getArea().isEmpty());
+        boolean reverts = bySlot.stream().anyMatch(unit -> Reverts.outlastMillis(unit) > 0);
         var table = TableWriter.to(
                 out,
                 "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,owner,standing,superseded,meter_lag_ms,command_gap_ms,former_owner,owner_from,meter_error_pct"
-                        + (areas ? ",area" : ""));
+                        + (areas ? ",area" : "")
+                        + (reverts ? ",revert_ms,command_delay_ms" : ""));
         for (Unit unit : bySlot) {
             table.text(unit.getName());
             table.text(pool).text(unit.getMaker()).text(unit.getDirect() ? "direct" : "cloud");
@@ -209,6 +213,9 @@ public final class CsvExport {
             table.number(unit.getMeterErrorPermille() / 10.0);
             if (areas) {
                 table.text(unit.getArea());
+            }
+            if (reverts) {
+                new RevertTimes(unit.getRevertMs(), unit.getCommandDelayMs()).writeTo(table);
             }
             table.endRow();
         }

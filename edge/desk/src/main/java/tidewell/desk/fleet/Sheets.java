@@ -24,6 +24,7 @@ import tidewell.input.Labels;
 import tidewell.input.Moments;
 import tidewell.input.PoolRow;
 import tidewell.input.Replicas;
+import tidewell.input.RevertTimes;
 import tidewell.input.Table;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Unit.Standing;
@@ -151,6 +152,8 @@ final class Sheets {
                 column -> millis(row, column, FleetRow.MAX_COMMAND_GAP_MILLIS),
                 edit::setCommandGapMs);
         given(row, FleetRow.METER_ERROR, _ -> FleetRow.meterErrorPermille(row), edit::setMeterErrorPermille);
+        given(row, RevertTimes.REVERT, _ -> RevertTimes.revertMillis(row), edit::setRevertMs);
+        given(row, RevertTimes.COMMAND_DELAY, _ -> RevertTimes.commandDelayMillis(row), edit::setCommandDelayMs);
         given(row, "owner", column -> nameOrNone(row, column), edit::setOwner);
         given(row, "former_owner", column -> nameOrNone(row, column), edit::setFormerOwner);
         labels.forEach(

@@ -12,6 +12,7 @@ import tidewell.catalog.UnitRows;
 import tidewell.catalog.wire.FoundUnit;
 import tidewell.input.FleetRow;
 import tidewell.input.Labels;
+import tidewell.input.RevertTimes;
 import tidewell.input.Words;
 import tidewell.protocol.Owners;
 import tidewell.protocol.log.FormerOwner;
@@ -20,6 +21,7 @@ import tidewell.protocol.log.FormerOwner;
  * One slot of a pool, over HTTP.
  *
  * @param owner left out for a grid operator, who has no business with it
+ * @param revertMs a number, or the word {@code never}
  * @param formerOwner who is paid until {@code ownerFrom}. Both are left out unless a change of owner is still to come
  * @param pending the pool is not known to have taken its last change of owner, and until then pays by what it had
  * @param ownerSince from when the record names the owner, if a sale of this slot has come into force
@@ -43,6 +45,8 @@ record UnitJson(
         int meterLagMs,
         int commandGapMs,
         double meterErrorPct,
+        Object revertMs,
+        int commandDelayMs,
         @Nullable String formerOwner,
         @Nullable String ownerFrom,
         boolean pending,
@@ -65,7 +69,9 @@ record UnitJson(
             "command_gap_ms",
             "former_owner",
             "owner_from",
-            FleetRow.METER_ERROR);
+            FleetRow.METER_ERROR,
+            RevertTimes.REVERT,
+            RevertTimes.COMMAND_DELAY);
     static final List<String> EDITABLE = Stream.concat(COLUMNS.stream(), Labels.COLUMNS.stream())
             .filter(column ->
                     !List.of("unit", "slot", "moving_to", "superseded").contains(column))
@@ -112,7 +118,9 @@ record UnitJson(
                         commandGapMs,
                         cellOf(formerOwner),
                         ownerFrom,
-                        meterErrorPct)
+                        meterErrorPct,
+                        revertMs,
+                        commandDelayMs)
                 .map(Columns::text)
                 .toList();
     }
@@ -153,6 +161,8 @@ record UnitJson(
                 unit.getMeterLagMs(),
                 unit.getCommandGapMs(),
                 unit.getMeterErrorPermille() / 10.0,
+                RevertTimes.shown(unit.getRevertMs()),
+                unit.getCommandDelayMs(),
                 seller.map(FormerOwner::getOwner).orElse(null),
                 seller.map(former -> Instant.ofEpochMilli(former.getUntilUs() / 1_000)
                                 .toString())

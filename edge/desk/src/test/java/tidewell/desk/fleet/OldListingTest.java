@@ -127,7 +127,8 @@ class OldListingTest extends DeskFixture {
     }
 
     private String listing(String rows) throws IOException {
-        return file(String.join(",", UnitJson.COLUMNS).replace(",meter_error_pct", "") + "\n" + rows);
+        return file(String.join(",", UnitJson.COLUMNS).replace(",meter_error_pct,revert_ms,command_delay_ms", "") + "\n"
+                + rows);
     }
 
     private void awaitArrival() throws InterruptedException {

@@ -17,6 +17,7 @@ import java.util.function.Function;
 import tidewell.input.FleetRow;
 import tidewell.input.Labels;
 import tidewell.input.Numbers;
+import tidewell.input.RevertTimes;
 import tidewell.input.Table;
 import tidewell.input.TableWriter;
 import tidewell.protocol.Pools;
@@ -35,6 +36,7 @@ final class FleetTables {
     static final String SETTINGS = "pool.csv";
     static final String UNITS = "units.csv";
 
+    private static final String UNFENCED = "unfenced_kw";
     private static final double KILO = 1_000;
 
     /** Those that have a column of their own name. */
@@ -97,6 +99,9 @@ final class FleetTables {
         if (row.has("sold_kw")) {
             settings.setSoldW(Math.round(row.number("sold_kw") * KILO));
         }
+        if (row.has(UNFENCED)) {
+            settings.setUnfencedW(Math.round(row.number(UNFENCED) * KILO));
+        }
         for (FieldDescriptor field : PLAIN_SETTINGS) {
             if (row.has(field.getName())) {
                 Object value = switch (field.getJavaType()) {
@@ -127,6 +132,8 @@ final class FleetTables {
                 .setStanding(row.choice("standing", Unit.Standing.class))
                 .setMeterLagMs(whole(row, "meter_lag_ms"))
                 .setCommandGapMs(whole(row, "command_gap_ms"))
+                .setRevertMs(RevertTimes.revertMillis(row))
+                .setCommandDelayMs(RevertTimes.commandDelayMillis(row))
                 .setMeterErrorPermille(FleetRow.meterErrorPermille(row));
         if (row.has("owner_from")) {
             unit.addFormerOwnersBuilder()
@@ -155,6 +162,7 @@ final class FleetTables {
                 .forEach(field -> row.put(field.getName(), settings.getField(field)));
         row.put("replicas", pool.getReplicas() == 0 ? "" : pool.getReplicas());
         row.put("common_address", pool.getCommonAddress() == 0 ? "" : pool.getCommonAddress());
+        row.put(UNFENCED, Numbers.plain(settings.getUnfencedW() / KILO));
         var settingsTable = new ByteArrayOutputStream();
         var table = TableWriter.to(settingsTable, String.join(",", row.keySet()));
         row.values().forEach(cell -> table.text(cell.toString()));

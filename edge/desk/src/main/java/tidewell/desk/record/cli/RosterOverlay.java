@@ -80,6 +80,8 @@ final class RosterOverlay {
                 .setStanding(listed.getStanding())
                 .setMeterLagMs(listed.getMeterLagMs())
                 .setCommandGapMs(listed.getCommandGapMs())
+                .setRevertMs(listed.getRevertMs())
+                .setCommandDelayMs(listed.getCommandDelayMs())
                 .setMeterErrorPermille(listed.getMeterErrorPermille());
         if (wasSold(saved, listed)) {
             slot.clearSale();
