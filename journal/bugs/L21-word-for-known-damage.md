@@ -12,7 +12,7 @@ The same word now ends the wait of a sole voter, and of a damaged majority. A pl
 
 A tester of this fix found that a damaged majority still went on if its own log was the longest, since it reached its floor. That now counts for nothing until a word is given, or a leader is heard.
 
-A founder that starts empty still takes the plain word. It cannot tell a replaced disk from one that never got an entry, and the advice excludes replaced disks.
+A founder that starts empty is [treated alike](L152-a-plain-word-for-an-empty-disk.md).
 The word for damage draws a new lineage if most voters have answered. A node that comes back with more than those had is then kept out, and keeps its log. With fewer answers it draws none: this node may only be cut off, and would keep out a sound majority.
 A tester of that gave the word to two nodes at once. Each drew its own mark, and the pool stayed down as founded twice. So this mark is worked out from the one before.
 

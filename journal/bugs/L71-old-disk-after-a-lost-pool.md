@@ -6,7 +6,7 @@ Found by: a tester of backup and restore.
 
 **Cause.** Only a replica that founded a group alone drew a [mark](../../core/replication/README.md#lineage). Several founders began an unmarked log again, with the same terms and indexes as the lost one.
 
-**Fix.** If the catalog has a log's id, its founders know that it has been founded before. They take a mark from the pool's leap, which each restore raises, and such a line takes no unmarked log. The two histories ignore each other, and every status names the node with the older one.
+**Fix.** If the catalog has a log's id, or [knows of its record](L151-old-disk-of-an-upgraded-pool.md), its founders know that it has been founded before. They take a mark from the pool's leap, which each restore raises, and such a line takes no unmarked log. The two histories ignore each other, and every status names the node with the older one.
 Neither is made to stop. Disks that were only mislaid must be able to go on, and before a restore they have the only record.
 
 | not built | why |

@@ -16,6 +16,8 @@ Found by: a reader of the documents, the journal and the tests, and the testers 
 | K27 | Sound nodes streamed a void warning. | [N72](N72-void-warning-is-recorded.md) |
 | K53 | One slow disk delayed a target. | [L58](L58-hand-over-of-a-slow-disk.md) |
 | K70 | A backup without the catalog lost a move. After a restore, some deliveries were in no statement. | [L60](L60-move-lost-without-the-catalog.md), [L61](L61-deliveries-in-no-statement.md) |
+| | Two nodes lost a confirmed change with one disk. | [L150](L150-a-catalog-on-one-disk-of-two.md) |
+| | An empty founder took a plain `vouch`. | [L152](L152-a-plain-word-for-an-empty-disk.md) |
 | K73 | A flipped byte barred a file of notices for good. | [N71](N71-flipped-bit-becomes-a-verdict.md) |
 
 ## Faults of the checks
@@ -48,10 +50,8 @@ Found by: a reader of the documents, the journal and the tests, and the testers 
 | K14: "Too many open files" with a thousand pools | Not reproduced. Three nodes with 1,300 idle replicas each had about 112 files open. The drill itself needs ten cores, and was not run. |
 | K16: a takeover of many large logs can need 3 s | Fixed for nodes with processor to spare: [L62](L62-slow-takeover.md). |
 | K52: targets and setpoints refused away from faults | Not reproduced. Audit run 13012 had all 327 periods and 141 setpoints accepted, on four cores that it shared with another cluster. So had run 13010 its 16 and 7. |
-| [L21](L21-word-for-known-damage.md): a founder that starts empty takes a plain `vouch` | Not changed. That word is false by the command's own condition, and `status` does not advise it. |
 | [L20](L20-wrong-clock-at-a-start.md): an alarm of a node that has just started, and a restore's leap over HTTP with none given, go by the machine's clock | Not changed. An alarm cannot wait for the time, and `tidewell restore` always gives the leap. |
 | A snapshot's install does not write again the entries behind it | Not reached, in the log's seeds or at 150 moments of a disk that was taken away and put back. |
-| Two founders, of which the catalog's member loses its disk just after a change | Seed 86 of `GrowthSeedsTest` loses that change. That is half of the disks, and so beyond the promise. |
 
 The other leads are [L33](L33-ready-without-the-catalog.md), [L51](L51-one-exception-stopped-the-rest.md), [L54](L54-a-catalog-that-hangs.md), [L55](L55-a-directory-too-large-to-send.md), [N71](N71-flipped-bit-becomes-a-verdict.md) and [X11](X11-checks-kinder-than-the-promises.md). A wrong clock at a start was not run with TLS, a sale or a test, which take their time from the same `DeskTime`.
 

@@ -93,6 +93,11 @@ final class DataFolder implements AutoCloseable {
         }
     }
 
+    /** Some release has run on it. */
+    static boolean isLabelled(NodeConfig config) {
+        return Files.exists(config.data().resolve(LABEL));
+    }
+
     /** This release has run on it. The question changes nothing. */
     static boolean isClaimed(NodeConfig config) {
         return intactLabel(config.data()).equals(Optional.of(label(config)));

@@ -1,6 +1,7 @@
 package tidewell.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.input.CheckedLines;
+import tidewell.input.InputException;
 
 @Timeout(60)
 class FirstStartTest {
@@ -116,6 +118,34 @@ class FirstStartTest {
                 assertThat(firstStart(cluster).get()).isTrue();
                 assertThat(warnings).isEmpty();
             }
+        }
+    }
+
+    @Test
+    void twoNodesFoundNoCluster() throws Exception {
+        try (var cluster = new TestCluster(folder, 2, null)) {
+            assertThatThrownBy(() -> firstStart(cluster).get())
+                    .cause()
+                    .isInstanceOf(InputException.class)
+                    .hasMessageContaining("founded with one node, or with three or more");
+            assertThat(folder.resolve("data0")).doesNotExist();
+        }
+    }
+
+    @Test
+    void aClusterThatTwoNodesOnceFoundedOpensOnItsDisks() throws Exception {
+        Files.writeString(Files.createDirectory(folder.resolve("data0")).resolve("label.yaml"), EARLIER_LABEL);
+        try (var cluster = new TestCluster(folder, 2, null)) {
+            assertThat(firstStart(cluster).get()).isTrue();
+        }
+    }
+
+    @Test
+    void oneOfThoseTwoStartsOnANewDiskWhileTheOtherRuns() throws Exception {
+        try (var cluster = new TestCluster(folder, 2, null)) {
+            cluster.start(1);
+
+            assertThat(firstStart(cluster).get()).isTrue();
         }
     }
 }

@@ -21,6 +21,7 @@ import tidewell.catalog.wire.PageRows;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.UnitRow;
 import tidewell.protocol.Owners;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.Unit;
 
 /** The catalog's next version while it is being worked out. Dropping a draft leaves nothing half done. */
@@ -141,6 +142,10 @@ final class Draft {
     /** A request sets something that this pool already has. It may be a repeat, and change nothing. See {@link Uptake}. */
     void concerns(String pool) {
         concerned.add(pool);
+    }
+
+    List<String> changedPools() {
+        return pools.keySet().stream().map(Shards::poolOf).toList();
     }
 
     Set<String> concerned() {

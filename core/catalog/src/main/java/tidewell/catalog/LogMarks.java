@@ -20,7 +20,7 @@ final class LogMarks {
                             .anyMatch(report -> report.getEpoch() > 0)) {
                 mark(draft, Shards.poolOf(name), number);
             }
-            if (lacksId(log, number)) {
+            if (!LogIds.wasFounded(log.getSettings(), number)) {
                 census.latest(log)
                         .mapToLong(ReplicaReport::getLogId)
                         .filter(id -> id != 0)
@@ -28,13 +28,6 @@ final class LogMarks {
                         .ifPresent(id -> storeId(draft, name, id));
             }
         }
-    }
-
-    /** An earlier release's log that has a record is known by that. */
-    private static boolean lacksId(PoolRow log, int number) {
-        return LogIds.isAwaited(log.getSettings())
-                || (LogIds.stored(log.getSettings(), number) == 0
-                        && !log.getSettings().getRecordedLogsList().contains(number));
     }
 
     static void awaitId(Draft draft, String log) {

@@ -49,7 +49,7 @@ public record Placement(
 
     /** See {@link tidewell.replication.RaftLog.Group#era}. */
     public long era() {
-        return LogIds.stored(settings, Shards.numberOf(pool())) == 0 ? 0 : settings.getLeap() + 1;
+        return LogIds.wasFounded(settings, Shards.numberOf(pool())) ? settings.getLeap() + 1 : 0;
     }
 
     public String pool() {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tidewell.catalog.wire.Founding;
@@ -33,11 +34,16 @@ record Uptake(
 
     static Uptake of(Draft draft, Census census) {
         Directory next = draft.directory();
+        List<Integer> copies = copiesBesideAnOnlyMember(draft, census);
         var versions = new TreeMap<String, Long>();
         long slots = 0;
-        for (String name : draft.concerned()) {
+        var names = new TreeSet<>(draft.concerned());
+        if (!copies.isEmpty()) {
+            names.addAll(draft.changedPools());
+        }
+        for (String name : names) {
             PoolRow pool = next.poolRow(name).orElseThrow();
-            if (maySteer(pool)) {
+            if (maySteer(pool) || !copies.isEmpty()) {
                 versions.put(name, pool.getDefinitionVersion());
                 slots = Math.max(slots, pool.getSlots());
             }
@@ -45,10 +51,23 @@ record Uptake(
         long version = draft.versionForAllNodes();
         return new Uptake(
                 versions,
-                version > 0 ? readers(next, census) : List.of(),
-                version,
+                version > 0 ? readers(next, census) : copies,
+                copies.isEmpty() ? version : next.version(),
                 draft.versionForWitnesses(),
                 PATIENCE_MILLIS + slots / SLOTS_PER_MILLI);
+    }
+
+    /** A catalog with one member is on one disk. Should that be lost, it is rebuilt from the other nodes' copies and logs. A change of nodes has its witnesses. */
+    private static List<Integer> copiesBesideAnOnlyMember(Draft draft, Census census) {
+        Directory before = draft.base().directory();
+        if (before.seats().size() > 1
+                || draft.versionForWitnesses() > 0
+                || draft.changedPools().isEmpty()) {
+            return List.of();
+        }
+        return readers(before, census).stream()
+                .filter(node -> !before.seats().contains(node))
+                .toList();
     }
 
     /** That no founding has been heard of shows nothing. Only logs that await their ids are sure to take this change first. */

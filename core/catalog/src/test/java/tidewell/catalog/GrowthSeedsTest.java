@@ -15,14 +15,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.catalog.wire.Outcome.Status;
 
 /**
- * A cluster grows from one node or two. As soon as its pool has two voters, or later, node 0 starts on an empty disk or on
+ * A cluster grows from one node, or from two as earlier releases allowed. As soon as its pool has two voters, or later, node 0 starts on an empty disk or on
  * one from any moment before. {@code -Dgrowth.seeds} runs more seeds.
  */
 class GrowthSeedsTest {
-    /** In the first three, the catalog lists the second voter as a learner. */
+    /** In the first three, the catalog lists the second voter as a learner. In 86 its only member dies just after a change. */
     static IntStream seeds() {
         return IntStream.concat(
-                IntStream.of(168, 183, 283), IntStream.range(0, Integer.getInteger("growth.seeds", 12)));
+                IntStream.of(168, 183, 283, 86), IntStream.range(0, Integer.getInteger("growth.seeds", 12)));
     }
 
     @ParameterizedTest(name = "{0}")

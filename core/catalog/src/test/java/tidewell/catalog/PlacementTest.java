@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.PoolRow;
+import tidewell.protocol.Shards;
 
 class PlacementTest {
     private static Contents after(Contents base, CatalogRequest.Builder request) {
@@ -88,5 +89,18 @@ class PlacementTest {
                 .since(before.directory().version());
         assertThat(delta.getPoolsCount()).isOne();
         assertThat(delta.getSerializedSize()).isLessThan(120);
+    }
+
+    /** 0.6.0 stored no ids, and later releases store none for a log that has a record. */
+    @Test
+    void aLogWithARecordAndNoIdIsFoundedAgainUnderAMarkOfItsLeap() {
+        var draft = new Draft(after(cluster(3), Edits.pools(1000)));
+        LogMarks.mark(draft, "p0", Shards.NONE);
+        assertThat(draft.directory().pools().getFirst().era())
+                .as("a restore's new log, which awaits its id")
+                .isZero();
+
+        draft.pool("p0").getSettingsBuilder().clearLogIds().setLeap(41);
+        assertThat(draft.directory().pools().getFirst().era()).isEqualTo(42);
     }
 }

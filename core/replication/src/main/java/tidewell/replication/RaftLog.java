@@ -261,13 +261,13 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         return vouch(new Word(gone, false));
     }
 
-    /** The same. A replica that knows of its own damage takes only a word that accepts it. */
+    /** The same. A replica that is damaged, or began empty, takes only a word that accepts the loss. */
     public boolean vouch(Word word) {
         List<Integer> gone = word.gone();
-        boolean waited = need() == Need.WORD_FOR_DISK || (need() == Need.WORD_FOR_DAMAGE && word.acceptsDamage());
+        boolean waited = need() == Need.WORD_FOR_DISK || (need().isForALoss() && word.acceptsDamage());
         if (waited) {
             LOG.warn("{}: the disk is vouched for, so the replica does not wait for {}", group.name, waitingFor());
-            rollCall.vouch();
+            rollCall.vouch(need().isForALoss());
         }
         boolean gaveUp = need() == Need.WORD_FOR_LOST_VOTERS
                 && deadlock.giveUp(gone, Objects.requireNonNull(rollCall.engine()), wanted);
@@ -361,7 +361,12 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         if (group.joined && store.holdsUnfinishedCopy()) {
             return Need.NOTHING;
         }
-        return rollCall.lacksEntries() ? Need.WORD_FOR_DAMAGE : Need.WORD_FOR_DISK;
+        if (rollCall.lacksEntries()) {
+            return Need.WORD_FOR_DAMAGE;
+        }
+        return rollCall.logEnd().getIndex() == 0 || store.holdsUnfinishedCopy()
+                ? Need.WORD_FOR_EMPTY_DISK
+                : Need.WORD_FOR_DISK;
     }
 
     public List<Integer> voters() {

@@ -42,7 +42,14 @@ public record ReplicaStatus(
         WORD_FOR_DISK,
         /** It has lost entries, and those who could repair it are away, damaged too, or none. The word must accept that. */
         WORD_FOR_DAMAGE,
+        /** It began empty, and cannot tell a replaced disk from one that never had an entry. The word must accept a loss. */
+        WORD_FOR_EMPTY_DISK,
         /** Half of the voters are lost, and the word must name them. */
-        WORD_FOR_LOST_VOTERS
+        WORD_FOR_LOST_VOTERS;
+
+        /** The replica may lack entries that it once acknowledged. */
+        public boolean isForALoss() {
+            return this == WORD_FOR_DAMAGE || this == WORD_FOR_EMPTY_DISK;
+        }
     }
 }

@@ -271,7 +271,7 @@ public final class SelfCheck {
                     name));
         }
         pool.sighting().ifPresent(seen -> {
-            if (seen.log().need() == ReplicaStatus.Need.WORD_FOR_DISK
+            if (seen.log().need() == ReplicaStatus.Need.WORD_FOR_EMPTY_DISK
                     && seen.log().lastIndex() == 0
                     && subject.catalog().directory().isYetToServe(name)) {
                 found.add(Finding.warning(
@@ -313,6 +313,13 @@ public final class SelfCheck {
                         self + " has restarted, and takes no part in " + of + " until it hears from " + nodes,
                         "Bring them back, with disks that take writes. If that cannot be, and this node's disk was neither replaced nor restored, run `"
                                 + vouch + "`.",
+                        pools));
+            case WORD_FOR_EMPTY_DISK ->
+                found.add(Finding.warning(
+                        self + " began with an empty disk, and takes no part in " + of + " until it hears from "
+                                + nodes,
+                        "Bring them back, empty if need be. To go on without what only they and this node held, see `"
+                                + vouch + " --damaged`.",
                         pools));
             case WORD_FOR_DAMAGE ->
                 found.add(Finding.critical(

@@ -39,7 +39,9 @@ public final class VouchCommand implements Subcommand, Runnable {
 
     // Ends the wait of a log that has lost entries; there is no gain to measure. Off by default, since what no other
     // running node holds is lost. Use it only when `status` offers it. See journal/bugs/L21-word-for-known-damage.md.
-    @Option(names = "--damaged", description = "Also lets the node's damaged logs go on without what they have lost.")
+    @Option(
+            names = "--damaged",
+            description = "Also lets the node's damaged or emptied logs go on without what they have lost.")
     private boolean damaged;
 
     // Carries --gone or --damaged out; there is no gain to measure. Off by default, since that cannot be undone. Turn
@@ -82,7 +84,7 @@ public final class VouchCommand implements Subcommand, Runnable {
                 groups.addFirst("the catalog");
             }
             if (vouched.damaged()) {
-                throw new InputException("Node " + number + " has damaged logs, which do not take this word"
+                throw new InputException("Node " + number + " has damaged or emptied logs, which do not take this word"
                         + (groups.isEmpty() ? "" : ". It was taken by " + Text.list(groups))
                         + (damaged
                                 ? ". They need the catalog first: do what `tidewell status` says of that, or wait 20 s if it was damaged too. Then run this again."

@@ -44,7 +44,7 @@ final class VouchRoute {
 
     private static final Logger LOG = LoggerFactory.getLogger(VouchRoute.class);
 
-    /** The groups on a node that were waiting for this word, and whether any did not take it since it is damaged. */
+    /** The groups on a node that were waiting for this word, and whether any did not take it since it is damaged or began empty. */
     record Vouched(int node, List<String> pools, boolean catalog, boolean damaged) {}
 
     record Signed(String person, Word word) {}
@@ -106,15 +106,13 @@ final class VouchRoute {
 
     private CompletableFuture<Vouched> vouchHere(Signed signed) {
         Word word = signed.word();
-        boolean seatDamaged = catalog.seatStatus().filter(VouchRoute::isDamaged).isPresent();
+        boolean seatDamaged =
+                catalog.seatStatus().filter(log -> log.need().isForALoss()).isPresent();
         var seat = inTime(catalog.vouch(word));
         var started =
                 catalog.vouchForOnlyVoters().completeOnTimeout(List.of(), REPLICA_PATIENCE_SECONDS, TimeUnit.SECONDS);
         List<HostedPool> hosted = pools.all();
-        List<HostedPool> damaged = hosted.stream()
-                .filter(pool ->
-                        pool.sighting().filter(seen -> isDamaged(seen.log())).isPresent())
-                .toList();
+        List<HostedPool> damaged = hosted.stream().filter(this::mayLackEntries).toList();
         CompletableFuture<Boolean> leapt = word.acceptsDamage() && !damaged.isEmpty()
                 ? machine.within(LEAP_PATIENCE, seat.thenCompose(_ -> leap(damaged)), false)
                 : CompletableFuture.completedFuture(false);
@@ -145,8 +143,15 @@ final class VouchRoute {
                 });
     }
 
-    private static boolean isDamaged(ReplicaStatus log) {
-        return log.need() == ReplicaStatus.Need.WORD_FOR_DAMAGE;
+    /** A new log that waits for a founder has had no entry to lose. */
+    private boolean mayLackEntries(HostedPool pool) {
+        return pool.sighting()
+                .map(seen -> seen.log().need())
+                .filter(need -> need == ReplicaStatus.Need.WORD_FOR_DAMAGE
+                        || (need == ReplicaStatus.Need.WORD_FOR_EMPTY_DISK
+                                && !catalog.directory()
+                                        .isYetToServe(pool.placement().pool())))
+                .isPresent();
     }
 
     /** Units remember the tokens and epochs that these logs have lost, and would refuse them a second time. */

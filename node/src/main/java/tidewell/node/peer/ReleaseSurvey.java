@@ -50,6 +50,12 @@ public final class ReleaseSurvey {
                         .toList();
     }
 
+    /** Whether any of them runs, on whatever release. */
+    public boolean anyAnswers(Map<Integer, InetSocketAddress> nodes) {
+        return nodes.entrySet().stream()
+                .anyMatch(node -> versionOf(node.getKey(), node.getValue()).join() > NO_ANSWER);
+    }
+
     /** Releases up to 0.5.0 hang up on any greeting but their own. A node that did not listen may be starting, and would take that one for true. */
     private CompletableFuture<Integer> versionOf(int node, InetSocketAddress address) {
         return greet(node, address, Versions.OWN)

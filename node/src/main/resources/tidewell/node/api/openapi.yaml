@@ -1683,7 +1683,7 @@ components:
         node: {type: integer}
         pools: {type: array, items: {type: string}}
         catalog: {type: boolean}
-        damaged: {type: boolean, description: "A damaged log did not take the word, and goes on waiting."}
+        damaged: {type: boolean, description: "A damaged or emptied log did not take the word, and goes on waiting."}
     Changes:
       type: object
       required: [dry_run, version, counts, changes, warnings]
