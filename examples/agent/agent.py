@@ -21,7 +21,7 @@ import sys
 import threading
 import time
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
 import paho.mqtt.client as mqtt
@@ -659,6 +659,24 @@ class Agent:
         return report
 
 
+class DatedSocket(ssl.SSLSocket):
+    """A list counts whatever its dates. OpenSSL can only ignore all dates, so certificates' are checked here."""
+
+    NO_CHECK_TIME = 0x200000  # X509_V_FLAG_NO_CHECK_TIME
+
+    def do_handshake(self, block: bool = False) -> None:
+        def current(certificate: Mapping[str, object]) -> bool:
+            start, end = (ssl.cert_time_to_seconds(str(certificate[key])) for key in ("notBefore", "notAfter"))
+            return start <= time.time() <= end
+
+        super().do_handshake(block)
+        node = self.getpeercert() or {}
+        issuers = [it for it in self.context.get_ca_certs() if it["subject"] == node["issuer"]]
+        if not (current(node) and any(map(current, issuers))):
+            self.close()
+            raise ssl.SSLCertVerificationError("by this clock, the node's certificate or its authority is out of date")
+
+
 class Link(mqtt.Client):
     """Paho dials again after most errors. Others, such as a TLS alert, end its thread."""
 
@@ -697,7 +715,8 @@ class Unit:
             context.load_cert_chain(tls / "cert.pem", tls / "key.pem")
             if (tls / "crl.pem").exists():
                 context.load_verify_locations(tls / "crl.pem")
-                context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+                context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF | DatedSocket.NO_CHECK_TIME
+                context.sslsocket_class = DatedSocket
 
     def follow_trust(self) -> None:
         """Only a handshake checks a node's certificate, so a new authority or list ends every link."""

@@ -2,6 +2,7 @@ package tidewell.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
@@ -9,6 +10,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import tidewell.input.InputException;
+import tidewell.input.LocalPaths;
 import tidewell.input.StandardOutput;
 import tidewell.input.Subcommand;
 import tidewell.node.oncall.Release;
@@ -40,7 +42,17 @@ public final class Main {
     static CommandLine commandFor(String[] args) {
         var commandLine = new CommandLine(new Main());
         subcommandsFor(args).forEach(provider -> commandLine.addSubcommand(provider.get()));
-        return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::explain);
+        return commandLine
+                .registerConverter(Path.class, Main::localPath)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionExceptionHandler(Main::explain);
+    }
+
+    private static Path localPath(String text) {
+        LocalPaths.problem(text).ifPresent(problem -> {
+            throw new CommandLine.TypeConversionException(problem);
+        });
+        return Path.of(text);
     }
 
     /** Only the one that is named, if any is: building them all would slow the restart of a node. */

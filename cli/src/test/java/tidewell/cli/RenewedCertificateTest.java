@@ -17,6 +17,8 @@ import javax.net.ssl.SSLServerSocket;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.web.identity.Authority;
 import tidewell.web.identity.Credentials;
 import tidewell.web.identity.Identity;
@@ -61,14 +63,9 @@ class RenewedCertificateTest extends RealAgents {
     void sunSpecCanShowAnEd25519Key() throws Exception {
         var authority = Authority.create(folder.resolve("pki"));
         Path files = authority.issue(UNIT, List.of());
-        String request =
-                "openssl req -x509 -newkey ed25519 -nodes -keyout key.pem -out cert.pem -subj /O=unit/CN=garage"
-                        + " -CA ../authority/ca.pem -CAkey ../authority/key.pem";
-        assertThat(new ProcessBuilder("sh", "-c", request)
-                        .directory(files.toFile())
-                        .start()
-                        .waitFor())
-                .isZero();
+        String request = "req -x509 -newkey ed25519 -nodes -keyout key.pem -out cert.pem -subj /O=unit/CN=garage"
+                + " -CA ../authority/ca.pem -CAkey ../authority/key.pem";
+        openSsl(files, request);
 
         try (var server = dialledBy(sunSpecAgent(), authority, files);
                 var link = (SSLSocket) server.accept()) {
@@ -123,6 +120,52 @@ class RenewedCertificateTest extends RealAgents {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"true,20900101000000Z", "true,20010101000000Z", "false,20900101000000Z"})
+    void aListCountsWhateverItsDates(boolean isExample, String date) throws Exception {
+        var authority = Authority.create(folder.resolve("pki"));
+        Path files = authority.issue(UNIT, List.of());
+        Files.writeString(files.resolve("ca.cnf"), "[ca]\ndefault_ca=own\n[own]\ndatabase=index\ndefault_md=sha256\n");
+        Files.createFile(files.resolve("index"));
+        openSsl(
+                files,
+                "ca -gencrl -config ca.cnf -cert ca.pem -keyfile ../authority/key.pem -out crl.pem"
+                        + " -crl_lastupdate %1$s -crl_nextupdate %1$s".formatted(date));
+
+        try (var server = dialledBy(isExample ? example() : sunSpecAgent(), authority, files);
+                var link = server.accept()) {
+            admit(link);
+        }
+    }
+
+    @Test
+    void theExampleStillRefusesANodeThatHasExpired() throws Exception {
+        var authority = Authority.create(folder.resolve("pki"));
+        Path expired = authority.issue(Identity.node(0), List.of("127.0.0.1"), Duration.ofHours(-1));
+
+        try (var server = dialledBy(example(), expired, authority.issue(UNIT, List.of()));
+                var link = server.accept()) {
+            link.setSoTimeout(60_000);
+            assertThat(firstByteOf(link)).isNegative();
+        }
+    }
+
+    private static int firstByteOf(Socket link) {
+        try {
+            return link.getInputStream().read();
+        } catch (IOException hungUp) {
+            return -1;
+        }
+    }
+
+    private static void openSsl(Path folder, String words) throws Exception {
+        assertThat(new ProcessBuilder("sh", "-c", "openssl " + words)
+                        .directory(folder.toFile())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
     private interface Change {
         void make(Authority authority, Path files) throws IOException;
     }
@@ -164,7 +207,11 @@ class RenewedCertificateTest extends RealAgents {
     }
 
     private SSLServerSocket dialledBy(String[] agent, Authority authority, Path files) throws IOException {
-        var node = Credentials.load(authority.issue(Identity.node(0), List.of("127.0.0.1")));
+        return dialledBy(agent, authority.issue(Identity.node(0), List.of("127.0.0.1")), files);
+    }
+
+    private SSLServerSocket dialledBy(String[] agent, Path nodesFiles, Path files) throws IOException {
+        var node = Credentials.load(nodesFiles);
         var server = (SSLServerSocket)
                 node.sslContext().getServerSocketFactory().createServerSocket(0, 1, InetAddress.getLoopbackAddress());
         server.setNeedClientAuth(true);

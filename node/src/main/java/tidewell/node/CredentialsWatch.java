@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.node.runtime.Sockets;
@@ -26,15 +27,18 @@ final class CredentialsWatch implements AutoCloseable {
     private final Credentials credentials;
     private final RevokedSerials revoked;
     private final Runnable sweep;
+    private volatile RevokedLines lines;
     private volatile Optional<WebServer> web = Optional.empty();
 
     CredentialsWatch(Credentials credentials, RevokedSerials revoked, List<Sockets> ports) {
         this.revoked = revoked;
         revoked.store(credentials.distrust());
         this.credentials = credentials;
+        lines = new RevokedLines(credentials.distrust());
         sweep = () -> {
             ports.forEach(Sockets::closeUntrusted);
             web.ifPresent(WebServer::closeUntrusted);
+            lines = lines.replacedBy(credentials.distrust());
             revoked.store(credentials.distrust());
         };
         every(EXPIRY_EVERY_SECONDS, sweep);
@@ -55,14 +59,20 @@ final class CredentialsWatch implements AutoCloseable {
         return credentials.distrust();
     }
 
+    /** As peers are sent it. */
+    RevokedLines lines() {
+        return lines;
+    }
+
     boolean rulesOut(Distrust other) {
         return credentials.rulesOut(other);
     }
 
-    /** It holds from now on. Says whether the revocations are stored too. */
-    CompletableFuture<Boolean> ruleOut(Distrust more) {
+    /** It is made on the watch's own thread, and holds from then on. Says whether the revocations are stored too. */
+    CompletableFuture<Boolean> ruleOut(Supplier<Distrust> made) {
         return CompletableFuture.supplyAsync(
                 () -> {
+                    Distrust more = made.get();
                     credentials.refresh(more);
                     sweep.run();
                     return revoked.stored().revoked().containsAll(more.revoked());

@@ -36,7 +36,7 @@ final class DataFolder implements AutoCloseable {
 
     static DataFolder hold(NodeConfig config) {
         try {
-            Path path = Durable.createFolder(config.data()).toRealPath();
+            Path path = Durable.createPrivateFolder(config.data()).toRealPath();
             FolderLock lock = FolderLock.take(path)
                     .orElseThrow(() -> refusal(
                             config,

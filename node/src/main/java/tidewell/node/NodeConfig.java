@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import tidewell.catalog.NodeAddress;
 import tidewell.iec104.PointTable;
 import tidewell.input.Default;
+import tidewell.input.LocalPaths;
 import tidewell.input.Range;
 import tidewell.input.Replicas;
 import tidewell.input.Yaml;
@@ -106,7 +107,7 @@ public record NodeConfig(
         var routes = new HashMap<Integer, InetSocketAddress>();
         keys.routes().forEach((node, route) -> routes.put(node, route(route, keys)));
         Path place = file.toAbsolutePath();
-        Path data = place.resolveSibling(keys.data()).normalize();
+        Path data = folder(yaml, "data", keys.data(), place);
         return new NodeConfig(
                 file,
                 keys.cluster(),
@@ -116,8 +117,7 @@ public record NodeConfig(
                 Map.copyOf(routes),
                 data,
                 witness(yaml, keys, place, data),
-                Optional.ofNullable(keys.tls())
-                        .map(tls -> place.resolveSibling(tls).normalize()),
+                Optional.ofNullable(keys.tls()).map(tls -> folder(yaml, "tls", tls, place)),
                 replicas(yaml, keys, founders.size()),
                 keys.retentionDays(),
                 keys.maxLinks(),
@@ -220,11 +220,18 @@ public record NodeConfig(
         }
     }
 
+    private static Path folder(Yaml yaml, String key, String text, Path place) {
+        LocalPaths.problem(text).ifPresent(problem -> {
+            throw yaml.get(key).error(problem);
+        });
+        return place.resolveSibling(text).normalize();
+    }
+
     private static Path witness(Yaml yaml, Keys keys, Path place, Path data) {
         if (keys.witness() == null) {
             return Path.of(data + ".witness");
         }
-        Path witness = place.resolveSibling(keys.witness()).normalize();
+        Path witness = folder(yaml, "witness", keys.witness(), place);
         if (witness.startsWith(data)) {
             throw yaml.get("witness")
                     .error("this is inside the data folder, and would go back with it. Name a folder outside.");

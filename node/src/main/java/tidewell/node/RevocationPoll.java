@@ -1,60 +1,69 @@
 package tidewell.node;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.toCollection;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.ConcurrentModificationException;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import tidewell.node.RevokedLines.Piece;
+import tidewell.node.RevokedLines.Wanted;
 import tidewell.node.peer.Calls;
 import tidewell.protocol.Loop;
 import tidewell.web.identity.Distrust;
-import tidewell.web.identity.Revocation;
-import tidewell.web.identity.Serials;
 
 /**
  * Learns from a few other nodes what is revoked, so that a node that was away, is new or lost its disk revives nobody. A
  * starting node is <i>informed</i> once it has the list of a peer that is, or those of all of one of its {@linkplain
- * RevocationSources#circles circles}.
+ * RevocationSources#circles circles}. This runs on the threads of peers, so no step of it grows with the list.
  */
 final class RevocationPoll {
-    /** @param revoked empty if the asker has the same */
-    record Answer(Serials revoked, Set<String> confined, boolean informed) {}
+    /** @param version of the node's {@link RevokedLines} */
+    record Summary(long version, Set<String> confined, boolean informed) {}
 
-    /** The question is a digest of what the asker has. */
-    private static final Calls.Kind<String, Answer> REVOKED = new Calls.Kind<>("revoked", String.class, Answer.class);
+    /** It costs the same however much is revoked, so it may be asked again before it is answered. */
+    private static final Calls.Kind<Boolean, Summary> SUMMARY =
+            new Calls.Kind<>("revoked-summary", Boolean.class, Summary.class);
+
+    private static final Calls.Kind<Wanted, Piece> PIECE = new Calls.Kind<>("revoked-piece", Wanted.class, Piece.class);
 
     private static final int NEIGHBOURS = 4;
     private static final Duration PATIENCE = Duration.ofSeconds(2);
     private static final long GAP_MILLIS = 1_000;
     private static final long UNINFORMED_GAP_MILLIS = 100;
 
-    private record Digest(Set<Revocation> of, String text) {}
-
     private final CredentialsWatch watch;
     private final Calls calls;
     private final RevocationSources sources;
     private final Set<Integer> heard = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Boolean> informed = new CompletableFuture<>();
-    private volatile Digest digest = new Digest(Set.of(), "");
+
+    /** The peers that are being asked for pieces, each for one at a time. */
+    private final Set<Integer> fetching = ConcurrentHashMap.newKeySet();
+
+    /** The last version of each peer that was taken in whole. */
+    private final Map<Integer, Long> taken = new ConcurrentHashMap<>();
 
     RevocationPoll(CredentialsWatch watch, Calls calls, RevocationSources sources) {
         this.watch = watch;
         this.calls = calls;
         this.sources = sources;
         heard.add(calls.self());
-        calls.answer(REVOKED, theirs -> {
+        calls.answer(SUMMARY, _ -> {
             // Read before the list, so that it speaks for no less than that.
             boolean whole = informed.isDone();
-            Set<Revocation> own =
-                    theirs.equals(digest()) ? Set.of() : watch.distrust().revoked();
             return CompletableFuture.completedFuture(
-                    new Answer(Serials.of(own), watch.distrust().confined(), whole));
+                    new Summary(watch.lines().version(), watch.distrust().confined(), whole));
         });
+        calls.answer(
+                PIECE, wanted -> CompletableFuture.completedFuture(watch.lines().piece(wanted)));
     }
 
     CompletableFuture<Boolean> informed() {
@@ -93,28 +102,54 @@ final class RevocationPoll {
     }
 
     private void ask(int node) {
-        var _ = calls.ask(node, REVOKED, digest(), PATIENCE).thenCompose(answer -> {
-            var theirs = new Distrust(answer.revoked().revocations(), answer.confined());
-            var taken = watch.rulesOut(theirs) ? CompletableFuture.completedFuture(true) : watch.ruleOut(theirs);
-            return taken.thenRun(() -> {
-                if (watch.rulesOut(theirs)) {
-                    heard.add(node);
-                    if (answer.informed()) {
-                        informed.complete(true);
-                    }
-                }
-            });
+        var _ = calls.ask(node, SUMMARY, true, PATIENCE).thenAccept(theirs -> {
+            if (has(node, theirs)) {
+                noteHeard(node, theirs);
+            } else if (fetching.add(node)) {
+                var _ = takeIn(node, theirs).whenComplete((_, _) -> fetching.remove(node));
+            }
         });
     }
 
-    private String digest() {
-        Set<Revocation> revoked = watch.distrust().revoked();
-        Digest known = digest;
-        if (!known.of().equals(revoked)) {
-            byte[] listed = Serials.of(revoked).toString().getBytes(US_ASCII);
-            known = new Digest(revoked, UUID.nameUUIDFromBytes(listed).toString());
-            digest = known;
+    private boolean has(int node, Summary theirs) {
+        return hasLinesOf(node, theirs) && watch.rulesOut(Distrust.confining(theirs.confined()));
+    }
+
+    private boolean hasLinesOf(int node, Summary theirs) {
+        return theirs.version() == watch.lines().version() || Objects.equals(taken.get(node), theirs.version());
+    }
+
+    /** All at once, since a part of a list's holds would lift the others. */
+    private CompletableFuture<?> takeIn(int node, Summary theirs) {
+        List<String> lines = Distrust.confining(theirs.confined()).lines().collect(toCollection(ArrayList::new));
+        CompletableFuture<?> fetched = hasLinesOf(node, theirs)
+                ? CompletableFuture.completedFuture(true)
+                : fetch(node, theirs.version(), watch.lines().lacking(), lines);
+        return fetched.thenCompose(_ -> watch.ruleOut(() -> Distrust.parse(lines)))
+                .thenRun(() -> {
+                    taken.put(node, theirs.version());
+                    if (has(node, theirs)) {
+                        noteHeard(node, theirs);
+                    }
+                });
+    }
+
+    private CompletableFuture<Boolean> fetch(int node, long version, Wanted wanted, List<String> lines) {
+        return calls.ask(node, PIECE, wanted, PATIENCE).thenCompose(piece -> {
+            if (piece.version() != version) {
+                return CompletableFuture.failedFuture(new ConcurrentModificationException("its list has changed"));
+            }
+            lines.addAll(piece.lines());
+            return piece.last()
+                    ? CompletableFuture.completedFuture(true)
+                    : fetch(node, version, wanted.after(piece), lines);
+        });
+    }
+
+    private void noteHeard(int node, Summary theirs) {
+        heard.add(node);
+        if (theirs.informed()) {
+            informed.complete(true);
         }
-        return known.text();
     }
 }

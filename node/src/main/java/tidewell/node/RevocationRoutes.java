@@ -57,7 +57,7 @@ final class RevocationRoutes {
     }
 
     private CompletableFuture<Boolean> revokeHere(Serials asked) {
-        return watch.map(own -> own.ruleOut(Distrust.of(asked.revocations())))
+        return watch.map(own -> own.ruleOut(() -> Distrust.of(asked.revocations())))
                 .orElse(CompletableFuture.completedFuture(true));
     }
 }

@@ -5,23 +5,20 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.input.CheckedLines;
 import tidewell.web.identity.Distrust;
-import tidewell.web.identity.Revocation;
 
 /**
- * Every revocation that this node has seen, and the authorities that its table has named, kept in its data folder, so that
+ * Every revocation that this node has seen, the newest holds, and the authorities that its table has named, kept in its data folder, so that
  * older files and a restart allow nothing again. It only adds to those files, so a disk that fails here stops nothing.
  */
 final class RevokedSerials {
     private static final String FILE = "revoked.txt";
-    private static final String HEADER = "tidewell-revoked 2";
+    private static final String HEADER = "tidewell-revoked 3";
     private static final String UNCHECKED_HEADER = "tidewell-revoked 1\n";
-    private static final String CONFINED = "confined ";
     private static final Logger LOG = LoggerFactory.getLogger(RevokedSerials.class);
 
     private final Path file;
@@ -32,14 +29,7 @@ final class RevokedSerials {
         file = data.resolve(FILE);
         try {
             List<String> lines = Files.exists(file) ? read(Files.readAllBytes(file)) : List.of();
-            stored = new Distrust(
-                    lines.stream()
-                            .flatMap(line -> Revocation.parse(line).stream())
-                            .collect(Collectors.toSet()),
-                    lines.stream()
-                            .filter(line -> line.startsWith(CONFINED))
-                            .map(line -> line.substring(CONFINED.length()))
-                            .collect(Collectors.toSet()));
+            stored = Distrust.parse(lines);
         } catch (IOException problem) {
             LOG.warn("{} cannot be read, so only crl.pem says what is revoked", file, problem);
         }
@@ -66,10 +56,7 @@ final class RevokedSerials {
         if (distrust.equals(stored) && !outdated) {
             return;
         }
-        Stream<String> lines = Stream.concat(
-                        distrust.revoked().stream().map(Revocation::toString),
-                        distrust.confined().stream().map(key -> CONFINED + key))
-                .sorted();
+        Stream<String> lines = distrust.lines().sorted();
         try {
             CheckedLines.write(file, Stream.concat(Stream.of(HEADER), lines).toList());
             stored = distrust;

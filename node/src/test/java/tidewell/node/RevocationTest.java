@@ -118,8 +118,10 @@ class RevocationTest {
             cluster.start(0);
 
             assertThatThrownBy(() -> client.get("/v1/health", JsonNode.class)).hasMessageContaining("is revoked");
+            String issue = Credentials.load(own).distrust().lines().findFirst().orElseThrow();
             assertThat(stored)
-                    .hasContent(CheckedLines.text(List.of("tidewell-revoked 2", "any:-75bcd15", "any:" + serial)));
+                    .hasContent(
+                            CheckedLines.text(List.of("tidewell-revoked 3", "any:-75bcd15", "any:" + serial, issue)));
         }
     }
 }

@@ -71,6 +71,13 @@ public final class Durable {
         return folder;
     }
 
+    /** As {@link #createFolder}, for keys or owners' names. See {@link Folders#makePrivate}. */
+    public static Path createPrivateFolder(Path folder) throws IOException {
+        boolean isNew = !Files.isDirectory(folder);
+        Folders.makePrivate(createFolder(folder), isNew);
+        return folder;
+    }
+
     private static void syncFolderOf(Path path) throws IOException {
         sync(path.toAbsolutePath().resolveSibling("."));
     }

@@ -8,7 +8,9 @@ import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttProperties;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -45,7 +47,15 @@ final class Handshake extends SimpleChannelInboundHandler<MqttMessage> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, MqttMessage message) {
         packets.decoded();
-        if (message.decoderResult().isFailure()) {
+        SslHandler tls = context.pipeline().get(SslHandler.class);
+        if (tls != null && tls.handshakeFuture().cause() != null) {
+            // What had arrived by then is still decoded, and nobody is known to have sent it.
+            server.host.rejected(
+                    context.channel(),
+                    "its TLS handshake was given up, as on a busy node, before its certificate was judged: "
+                            + cause(tls.handshakeFuture().cause()));
+            close(context.channel());
+        } else if (message.decoderResult().isFailure()) {
             exceptionCaught(context, message.decoderResult().cause());
         } else if (message instanceof MqttConnectMessage connect) {
             answer(context.channel(), connect);
@@ -115,6 +125,6 @@ final class Handshake extends SimpleChannelInboundHandler<MqttMessage> {
     /** The innermost one: the JDK wraps a client's giving up on its handshake as an "Unexpected exception". */
     private static String cause(Throwable problem) {
         Throwable inner = problem.getCause();
-        return inner == null ? String.valueOf(problem.getMessage()) : cause(inner);
+        return inner == null ? Objects.requireNonNullElse(problem.getMessage(), problem.toString()) : cause(inner);
     }
 }

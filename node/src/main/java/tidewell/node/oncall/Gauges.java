@@ -27,7 +27,13 @@ final class Gauges {
                     Labels.of("work", word),
                     one(status.shedding().contains(word)));
         }
-        add("disk_used_bytes", "Size of the data folder", Labels.EMPTY, (double) status.diskBytes());
+        if (status.diskBytes() != null) {
+            add(
+                    "disk_used_bytes",
+                    "Size of the data folder",
+                    Labels.EMPTY,
+                    status.diskBytes().doubleValue());
+        }
         add("disk_free_bytes", "Free space beside the data folder", Labels.EMPTY, (double) status.diskFreeBytes());
         add("cpu_seconds", "CPU time since the process started", Labels.EMPTY, status.cpuS());
         add("peak_resident_bytes", "Most memory held since then", Labels.EMPTY, status.peakRssMb() * 1_048_576.0);

@@ -2,6 +2,7 @@ package tidewell.node.oncall;
 
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tidewell.web.identity.Identity;
 
 /**
@@ -10,6 +11,7 @@ import tidewell.web.identity.Identity;
  * @param processId differs after every start
  * @param version its release
  * @param ready every pool that it hosts is ready and whole
+ * @param diskBytes null while the data folder has not been measured
  * @param links the MQTT clients that are connected
  * @param shedding the work that gives way, since the node is short of processor
  * @param shards the replicas of large pools' shards, each described like a pool
@@ -23,7 +25,7 @@ public record NodeStatus(
         long uptimeS,
         double cpuS,
         long peakRssMb,
-        long diskBytes,
+        @Nullable Long diskBytes,
         long diskFreeBytes,
         int links,
         List<String> shedding,

@@ -2,7 +2,6 @@ package tidewell.node.oncall;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -15,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import tidewell.catalog.Catalog;
 import tidewell.dispatch.Strain;
+import tidewell.input.Folders;
 import tidewell.input.Words;
 import tidewell.node.clock.AgreedClock;
 import tidewell.node.pool.HostedPool;
@@ -30,8 +30,6 @@ import tidewell.web.identity.Credentials;
 
 /** Looks this node over. */
 public final class SelfCheck {
-    private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
-
     /**
      * What there is to look at.
      *
@@ -73,7 +71,7 @@ public final class SelfCheck {
                 .map(pool -> PoolView.of(pool, subject.catalog().directory(), nowMillis))
                 .toList();
         List<Finding> findings = findings(nowMillis);
-        long folderBytes = usage.folderBytes();
+        Long folderBytes = usage.folderBytes();
         return new NodeStatus(
                 premises.node(),
                 processId,
@@ -135,6 +133,9 @@ public final class SelfCheck {
     private List<Finding> findings(long nowMillis) {
         var found = new ArrayList<Finding>();
         checkDisk(found);
+        Folders.openToAll(subject.data())
+                .ifPresent(problem ->
+                        found.add(Finding.warning("on " + self + ", " + problem, "Give the folder mode 700.")));
         checkClock(found);
         checkStrangers(found);
         checkReleases(found);
@@ -147,7 +148,8 @@ public final class SelfCheck {
                         "a background task of " + self + " failed (" + task + "): " + cause,
                         "Keep the node's log for a bug report, and restart it.")));
         checkRecord(found);
-        subject.credentials().ifPresent(credentials -> checkCredentials(credentials, found));
+        subject.credentials()
+                .ifPresent(credentials -> found.addAll(CredentialFindings.of(self, credentials, subject.catalog())));
         return Finding.merge(found.stream());
     }
 
@@ -341,43 +343,5 @@ public final class SelfCheck {
                                 + "`.",
                         pools));
         }
-    }
-
-    private void checkCredentials(Credentials credentials, List<Finding> found) {
-        String renew = "Run `tidewell pki issue`, and copy the new cert.pem and key.pem into its tls folder.";
-        credentials
-                .problem()
-                .ifPresent(problem -> found.add(Finding.warning(
-                        self + " keeps some of its earlier TLS files, because " + problem,
-                        "Put a complete set in its tls folder.")));
-        if (credentials.hasLostItsTable()) {
-            found.add(Finding.warning(
-                    self + " has lost its identities.csv, and refuses all whom that named",
-                    "Copy it into its tls folder, or take their authorities out of its ca.pem."));
-        }
-        if (credentials.hasUnnamedSibling()) {
-            found.add(
-                    Finding.warning(
-                            self
-                                    + " trusts a second authority from `tidewell pki`, but refuses its nodes, admins, operators and viewers",
-                            "If it is this cluster's, put both authorities in cluster-ca.pem in the tls folder of every node."));
-        }
-        if (credentials.own().isEmpty()) {
-            found.add(Finding.critical("the certificate of " + self + " is revoked or expired", renew));
-        } else if (isSoon(credentials.expiry())) {
-            found.add(Finding.warning("the certificate of " + self + " expires at " + credentials.expiry(), renew));
-        }
-        credentials.clientExpiries().forEach((client, expiry) -> {
-            if (isSoon(expiry)) {
-                found.add(
-                        Finding.warning(
-                                "the certificate of " + client + " expires at " + expiry,
-                                "Run `tidewell pki issue`, and hand them the new folder. Revoke the old one once they use it."));
-            }
-        });
-    }
-
-    private static boolean isSoon(Instant expiry) {
-        return expiry.isBefore(Instant.now().plus(EXPIRY_WARNING));
     }
 }

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.input.Folders;
@@ -20,7 +21,7 @@ final class Usage {
     private final Path data;
     private final Clock clock;
     private final AtomicBoolean measuring = new AtomicBoolean();
-    private volatile long folderBytes;
+    private volatile @Nullable Long folderBytes;
     private volatile long measureAgainMillis = Long.MIN_VALUE;
 
     Usage(Path data, Clock clock) {
@@ -55,8 +56,9 @@ final class Usage {
         return data.toFile().getUsableSpace();
     }
 
-    /** As last measured. A year's archive has millions of files, so nobody waits for them to be counted. */
-    long folderBytes() {
+    /** As last measured, or null until then and if that failed. A year's archive has millions of files, so nobody waits for them to be counted. */
+    @Nullable
+    Long folderBytes() {
         if (clock.nowMillis() >= measureAgainMillis && measuring.compareAndSet(false, true)) {
             Thread.ofPlatform().name("folder-size").daemon().start(this::measure);
         }
@@ -66,9 +68,10 @@ final class Usage {
     private void measure() {
         long startMillis = clock.nowMillis();
         try {
-            folderBytes = Folders.bytes(data);
+            folderBytes = Folders.bytes(data.toRealPath());
         } catch (IOException unreadable) {
-            LOG.debug("the size of {} cannot be measured", data, unreadable);
+            folderBytes = null;
+            LOG.warn("the size of {} cannot be measured: {}", data, unreadable.toString());
         } finally {
             long restMillis = REST_PER_WORK * (clock.nowMillis() - startMillis);
             measureAgainMillis = clock.nowMillis() + Math.max(FOLDER_SIZE_KEPT_MILLIS, restMillis);

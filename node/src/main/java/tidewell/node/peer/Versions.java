@@ -8,7 +8,7 @@ record Versions(int oldest, int newest) {
     /** Of 0.5.0 and before. */
     static final Versions FIRST = new Versions(1, 1);
 
-    static final Versions OWN = new Versions(3, 3);
+    static final Versions OWN = new Versions(4, 4);
 
     /** The low half is the oldest, and the high half how many follow. So {@link #FIRST} is the 1 that 0.5.0 sends. */
     static Versions of(int word) {

@@ -1640,7 +1640,7 @@ components:
         next_offset: {type: integer, description: "Left out at the end."}
     NodeStatus:
       type: object
-      required: [node, process_id, ready, wall_us, uptime_s, cpu_s, peak_rss_mb, disk_bytes, disk_free_bytes, links,
+      required: [node, process_id, ready, wall_us, uptime_s, cpu_s, peak_rss_mb, disk_free_bytes, links,
         pools, findings]
       properties:
         node: {type: integer}
@@ -1651,7 +1651,7 @@ components:
         uptime_s: {type: integer, format: int64}
         cpu_s: {type: number}
         peak_rss_mb: {type: integer, format: int64}
-        disk_bytes: {type: integer, format: int64}
+        disk_bytes: {type: integer, format: int64, description: "Left out while the data folder could not be measured."}
         disk_free_bytes: {type: integer, format: int64}
         links: {type: integer, description: "Connected MQTT clients."}
         shedding: {type: array, description: "The work that gives way, since the node is short of processor.", items: {type: string, enum: [reading, sealing, reports, revisions]}}

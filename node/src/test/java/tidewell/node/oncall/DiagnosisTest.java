@@ -220,7 +220,7 @@ class DiagnosisTest {
                             0,
                             0,
                             0,
-                            0,
+                            0L,
                             0,
                             0,
                             List.of(),

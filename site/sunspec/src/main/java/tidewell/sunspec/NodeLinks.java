@@ -24,6 +24,7 @@ import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Reports;
 import tidewell.web.identity.Credentials;
+import tidewell.web.identity.Distrust;
 
 /** A unit's MQTT connections. It belongs to the site's thread, and no call blocks. */
 final class NodeLinks {
@@ -47,9 +48,8 @@ final class NodeLinks {
         }
     }
 
-    /** A count does for the revocations, since none is ever taken back. */
-    private record Trust(List<X509Certificate> authorities, int revocations) {
-        static final Trust NONE = new Trust(List.of(), 0);
+    private record Trust(List<X509Certificate> authorities, Distrust distrust) {
+        static final Trust NONE = new Trust(List.of(), Distrust.NONE);
     }
 
     private static final class Link {
@@ -96,9 +96,7 @@ final class NodeLinks {
 
     private Trust trust() {
         Credentials tls = caller.tls();
-        return tls == null
-                ? Trust.NONE
-                : new Trust(tls.authorities(), tls.distrust().revoked().size());
+        return tls == null ? Trust.NONE : new Trust(tls.authorities(), tls.distrust());
     }
 
     private boolean isDown(String address) {

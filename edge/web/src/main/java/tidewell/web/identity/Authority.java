@@ -36,11 +36,13 @@ public final class Authority {
     private final Path root;
     private final Path own;
     private final Signer signer;
+    private final Issuers issuers;
 
     private Authority(Path root, Signer signer) {
         this.root = root;
         this.own = root.resolve(OWN_FOLDER);
         this.signer = signer;
+        this.issuers = new Issuers(List.of(signer.certificate()));
     }
 
     public static Authority create(Path root) {
@@ -49,7 +51,7 @@ public final class Authority {
         }
         return writing(root, () -> {
             var authority = new Authority(root, Signer.create());
-            Durable.createFolder(authority.own);
+            Durable.createPrivateFolder(authority.own);
             Pem.write(
                     authority.own.resolve(KeySet.KEY),
                     Pem.text("PRIVATE KEY", authority.signer.key().getEncoded()));
@@ -101,7 +103,6 @@ public final class Authority {
         return writing(root, () -> {
             KeyPair keys = Signer.newKeys();
             X509Certificate certificate = signer.certify(identity, keys.getPublic(), List.of(), DEFAULT_LIFE);
-            var issuers = new Issuers(List.of(signer.certificate()));
             var set = KeySet.of(new Trust(certificate, issuers), keys.getPrivate());
             return new Credentials(set, null, List.of());
         });
@@ -129,8 +130,9 @@ public final class Authority {
             try (var _ = FolderLock.take(own)
                     .orElseThrow(() -> new InputException("another `tidewell pki revoke` is at work in " + root
                             + ", so nothing was revoked: run it again"))) {
-                var revoked = new HashSet<>(Pem.serials(
-                        Pem.revocations(own.resolve(KeySet.REVOCATIONS)).getFirst()));
+                var revoked = new HashSet<BigInteger>();
+                Lists.entries(Pem.revocations(own.resolve(KeySet.REVOCATIONS)).getFirst())
+                        .forEach(entry -> revoked.add(entry.getSerialNumber()));
                 int before = revoked.size();
                 revoked.addAll(serials.subList(0, serials.size() - (keepNewest ? 1 : 0)));
                 publish(revoked);

@@ -117,7 +117,7 @@ public final class Credentials {
     /** An authority that is not trusted here needs no confining. */
     public boolean rulesOut(Distrust other) {
         Trust trust = keys.trust();
-        return trust.distrust().revoked().containsAll(other.revoked())
+        return trust.distrust().coversCertificatesOf(other)
                 && trust.issuers().all().stream()
                         .map(Issuers.Issuer::key)
                         .filter(other.confined()::contains)
@@ -223,6 +223,10 @@ public final class Credentials {
     public String refusalOf(SSLSession session) {
         try {
             var certificate = (X509Certificate) session.getPeerCertificates()[0];
+            Optional<Chains.End> above = keys.trust().endedAuthorityOf(certificate);
+            if (above.isPresent()) {
+                return "this certificate does not hold, since " + above.get() + ": ask for a new one";
+            }
             return !keys.trust().holds(certificate)
                     ? "this certificate is revoked or expired: ask for a new one"
                     : "this certificate's subject, %s, names no known role: from the cluster's authority it needs one CN, and one O that is a role such as operator, and from any other a row in the node's identities.csv. A second authority of the cluster belongs in the node's cluster-ca.pem"
@@ -235,5 +239,23 @@ public final class Credentials {
     /** When the first of the certificates ends that each operator and maker uses. */
     public SortedMap<String, Instant> clientExpiries() {
         return expiries.under(keys.trust());
+    }
+
+    public Optional<Expiries.Units> unitExpiries() {
+        return expiries.units(System.nanoTime());
+    }
+
+    /** A sentence for each authority of {@code ca.pem} whose certificates do not hold, or soon will not. */
+    public List<String> failingAuthorities() {
+        Trust trust = keys.trust();
+        return Stream.concat(
+                        trust.issuers().flaws().stream(),
+                        trust.endingAuthorities().stream().map(Chains.End::toString))
+                .toList();
+    }
+
+    /** All to whom {@code identities.csv} gives a role. */
+    public List<Identity> named() {
+        return keys.trust().table().identities();
     }
 }

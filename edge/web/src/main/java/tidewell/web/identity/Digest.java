@@ -20,7 +20,11 @@ record Digest(long first, long second, long third, long fourth) {
 
     /** What an authority is known by, since anyone can choose any name. */
     static String ofKey(X509Certificate authority) {
-        return HexFormat.of().formatHex(sha().digest(authority.getPublicKey().getEncoded()));
+        return hex(authority.getPublicKey().getEncoded());
+    }
+
+    static String hex(byte[] bytes) {
+        return HexFormat.of().formatHex(sha().digest(bytes));
     }
 
     private static MessageDigest sha() {

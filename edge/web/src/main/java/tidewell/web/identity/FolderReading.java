@@ -8,13 +8,14 @@ import java.security.Signature;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import tidewell.input.InputException;
+import tidewell.web.identity.Issuers.Issuer;
 
 /** One reading of an identity's folder. Each file counts by itself, so that a mistake in one holds up no other's guard. */
 final class FolderReading {
@@ -75,7 +76,7 @@ final class FolderReading {
         return earlier.replacedBy(earlier.all().stream()
                 .filter(it -> named.all().stream().anyMatch(other -> other.key().equals(it.key()))
                         || earlier.of(before.own()).equals(Optional.of(it)))
-                .map(Issuers.Issuer::certificate)
+                .map(Issuer::certificate)
                 .toList());
     }
 
@@ -153,19 +154,26 @@ final class FolderReading {
                     + ", without which revoked certificates would hold again: copy it from the authority"));
             return Distrust.NONE;
         }
-        var revoked = new HashSet<Revocation>();
+        var said = new LinkedHashSet<String>();
+        var lists = new Lists(said::add);
         for (X509CRL list : attempt(() -> Pem.revocations(file))
                 .or(() -> attempt(() -> Pem.soundRevocations(file)))
                 .orElse(List.of())) {
-            named.of(list)
-                    .or(() -> earlier.of(list))
-                    .ifPresent(it ->
-                            Pem.serials(list).forEach(serial -> revoked.add(new Revocation(it.key(), serial))));
-            if (named.of(list).isEmpty()) {
-                problems.add(unusable(KeySet.REVOCATIONS + " is from another authority"));
+            Optional<Issuer> signer = named.of(list);
+            signer.or(() -> earlier.of(list)).ifPresent(it -> lists.add(list, it.key()));
+            if (signer.isEmpty()) {
+                problems.add(named.all().stream()
+                        .filter(it -> it.isNamed(list.getIssuerX500Principal()))
+                        .flatMap(it -> it.flaw().stream())
+                        .findFirst()
+                        .map(flaw -> new InputException(file + " has a list that is of no use, since " + flaw
+                                + ": take that authority and its list out, and ask for one with an RSA or NIST key"))
+                        .orElseGet(() -> unusable(KeySet.REVOCATIONS + " is from another authority")));
             }
         }
-        return Distrust.of(revoked);
+        Distrust listed = lists.distrust();
+        said.forEach(problem -> problems.add(new InputException(file + " " + problem)));
+        return listed;
     }
 
     private KeySet keySet(Trust trust, PrivateKey key) {

@@ -3,13 +3,17 @@ package tidewell.web.identity;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
 import javax.security.auth.x500.X500Principal;
 import tidewell.input.Headings;
 import tidewell.input.Names;
@@ -29,6 +33,18 @@ record IdentityTable(Map<String, Map<String, Identity>> byIssuer) {
             Map.entry("DESCRIPTION", "2.5.4.13"),
             Map.entry("BUSINESSCATEGORY", "2.5.4.15"),
             Map.entry("POSTALCODE", "2.5.4.17"),
+            Map.entry("POSTALADDRESS", "2.5.4.16"),
+            Map.entry("POSTOFFICEBOX", "2.5.4.18"),
+            Map.entry("PHYSICALDELIVERYOFFICENAME", "2.5.4.19"),
+            Map.entry("TELEPHONENUMBER", "2.5.4.20"),
+            Map.entry("GENERATIONQUALIFIER", "2.5.4.44"),
+            Map.entry("X500UNIQUEIDENTIFIER", "2.5.4.45"),
+            Map.entry("HOUSEIDENTIFIER", "2.5.4.51"),
+            Map.entry("DMDNAME", "2.5.4.54"),
+            Map.entry("ROLE", "2.5.4.72"),
+            Map.entry("MAIL", "0.9.2342.19200300.100.1.3"),
+            Map.entry("UNSTRUCTUREDNAME", "1.2.840.113549.1.9.2"),
+            Map.entry("UNSTRUCTUREDADDRESS", "1.2.840.113549.1.9.8"),
             Map.entry("NAME", "2.5.4.41"),
             Map.entry("GN", "2.5.4.42"),
             Map.entry("PSEUDONYM", "2.5.4.65"),
@@ -39,6 +55,8 @@ record IdentityTable(Map<String, Map<String, Identity>> byIssuer) {
 
     private static final Map<String, String> KEYWORDS_BY_OID =
             KEYWORDS.entrySet().stream().collect(Collectors.toUnmodifiableMap(Map.Entry::getValue, Map.Entry::getKey));
+
+    private static final Pattern OID = Pattern.compile("[0-9.]+(?==#)");
 
     /** A node is trusted fully, so only the cluster's own authority makes one. */
     private enum Given {
@@ -106,13 +124,36 @@ record IdentityTable(Map<String, Map<String, Identity>> byIssuer) {
         } catch (IllegalArgumentException _) {
             throw row.error(
                     column,
-                    TextFiles.quote(name) + " is no name of a certificate. Write it like CN=scada,O=Grid,C=DE.");
+                    TextFiles.quote(name) + " is no name of a certificate. Write it like CN=scada,O=Grid,C=DE,"
+                            + " or as `openssl x509 -nameopt RFC2253,oid` prints it.");
         }
     }
 
-    /** A table cannot say how a certificate encodes its strings, and principals with rarer parts are equal only if that is. */
+    /**
+     * A table cannot say how a certificate encodes its strings, so names are compared by their decoded values, as RFC 5280
+     * has it: whatever their case and spacing. The JDK decodes only those parts for which it is given a keyword.
+     */
     private static String asText(X500Principal name) {
-        return name.getName(X500Principal.RFC2253, KEYWORDS_BY_OID).toLowerCase(Locale.ROOT);
+        var keywords = new HashMap<>(KEYWORDS_BY_OID);
+        OID.matcher(name.getName())
+                .results()
+                .forEach(oid ->
+                        keywords.putIfAbsent(oid.group(), "OID" + oid.group().replace('.', 'x')));
+        try {
+            // The parts of one step are in the order of their encodings, and an Rdn sorts them by keyword.
+            var sorted = new LdapName(new LdapName(name.getName(X500Principal.RFC2253, keywords)).getRdns());
+            return Normalizer.normalize(sorted.toString(), Normalizer.Form.NFKC)
+                    .replaceAll(" +", " ")
+                    .toLowerCase(Locale.ROOT);
+        } catch (InvalidNameException unreadable) {
+            return name.getName(X500Principal.CANONICAL);
+        }
+    }
+
+    List<Identity> identities() {
+        return byIssuer.values().stream()
+                .flatMap(rows -> rows.values().stream())
+                .toList();
     }
 
     boolean names(X509Certificate authority) {

@@ -2,9 +2,11 @@ package tidewell.web.identity;
 
 import java.security.GeneralSecurityException;
 import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.CertificateEncodingException;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,8 +17,35 @@ import javax.security.auth.x500.X500Principal;
 final class Issuers {
     private static final int MAX_REMEMBERED = 200_000;
 
+    /** Well formed: the numbers 1 and 1 in DER. */
+    private static final byte[] ANY_SIGNATURE = {0x30, 6, 2, 1, 1, 2, 1, 1};
+
     /** @param key as in a {@link Revocation} */
-    record Issuer(X509Certificate certificate, String key) {}
+    record Issuer(X509Certificate certificate, String key) {
+        boolean isSameAuthorityAs(Issuer other) {
+            return key.equals(other.key) && isNamed(other.certificate.getSubjectX500Principal());
+        }
+
+        boolean isNamed(X500Principal name) {
+            return certificate.getSubjectX500Principal().equals(name);
+        }
+
+        /** Why nothing that it signs can be checked. The JDK reads keys on curves that it cannot compute with. */
+        Optional<String> flaw() {
+            if (!(certificate.getPublicKey() instanceof ECPublicKey)) {
+                return Optional.empty();
+            }
+            try {
+                var signature = Signature.getInstance("SHA256withECDSA");
+                signature.initVerify(certificate.getPublicKey());
+                var _ = signature.verify(ANY_SIGNATURE);
+                return Optional.empty();
+            } catch (GeneralSecurityException problem) {
+                return Optional.of("Java cannot check signatures of the authority "
+                        + certificate.getSubjectX500Principal().getName() + " (" + problem.getMessage() + ")");
+            }
+        }
+    }
 
     private interface Signed {
         void verify(PublicKey key) throws GeneralSecurityException;
@@ -38,6 +67,10 @@ final class Issuers {
 
     List<Issuer> all() {
         return all;
+    }
+
+    List<String> flaws() {
+        return all.stream().flatMap(it -> it.flaw().stream()).toList();
     }
 
     List<X509Certificate> certificates() {
@@ -63,7 +96,7 @@ final class Issuers {
 
     private Optional<Issuer> signer(X500Principal name, Signed signed) {
         return all.stream()
-                .filter(it -> it.certificate().getSubjectX500Principal().equals(name) && verifies(it, signed))
+                .filter(it -> it.isNamed(name) && verifies(it, signed))
                 .findFirst();
     }
 

@@ -2,7 +2,6 @@ package tidewell.web.identity;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -12,16 +11,13 @@ import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
-import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidewell.input.Durable;
 import tidewell.input.InputException;
@@ -117,13 +113,6 @@ final class Pem {
                     .generatePrivate(
                             new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(base64)));
         });
-    }
-
-    static Set<BigInteger> serials(X509CRL list) {
-        return Stream.ofNullable(list.getRevokedCertificates())
-                .flatMap(Set::stream)
-                .map(X509CRLEntry::getSerialNumber)
-                .collect(Collectors.toUnmodifiableSet());
     }
 
     static String text(String label, byte[] encoded) {

@@ -88,15 +88,15 @@ record Signer(X509Certificate certificate, PrivateKey key) {
         return sign(draft, key);
     }
 
-    /** It lasts as long as the authority, so that no cluster stops because nobody renewed a list. */
+    /** It has the dates of the authority, so that no site whose TLS checks them stops for a wrong clock or an old list. */
     byte[] revocationList(Set<BigInteger> serials) throws GeneralSecurityException, IOException {
-        Date issued = Date.from(Instant.now().minus(BACKDATING));
+        Date issued = certificate.getNotBefore();
         var list = new JcaX509v2CRLBuilder(certificate, issued).setNextUpdate(certificate.getNotAfter());
-        serials.forEach(serial -> list.addCRLEntry(serial, Date.from(Instant.now()), CRLReason.unspecified));
+        serials.forEach(serial -> list.addCRLEntry(serial, issued, CRLReason.unspecified));
         // RFC 5280 demands both. The number rises with each revocation, whatever the clock does.
         BigInteger number = BigInteger.valueOf(serials.size())
                 .shiftLeft(Long.SIZE)
-                .add(BigInteger.valueOf(issued.toInstant().toEpochMilli()));
+                .add(BigInteger.valueOf(Instant.now().toEpochMilli()));
         list.addExtension(Extension.cRLNumber, false, new CRLNumber(number))
                 .addExtension(Extension.authorityKeyIdentifier, false, keyId());
         return list.build(pen(key)).getEncoded();

@@ -2,6 +2,7 @@ package tidewell.web.identity;
 
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -23,7 +24,7 @@ record Trust(X509Certificate own, Issuers issuers, Set<String> clusterKeys, Iden
                 .filter(it -> table.names(it.certificate()) || earlier.contains(it.key()))
                 .map(Issuer::key)
                 .collect(Collectors.toSet());
-        distrust = confined.equals(earlier) ? distrust : new Distrust(distrust.revoked(), confined);
+        distrust = confined.equals(earlier) ? distrust : new Distrust(distrust.revoked(), confined, distrust.holds());
     }
 
     Trust ownedBy(X509Certificate other) {
@@ -46,10 +47,25 @@ record Trust(X509Certificate own, Issuers issuers, Set<String> clusterKeys, Iden
                 && !revokes(certificate);
     }
 
+    /** Itself, or by the end of an authority above it. */
     boolean revokes(X509Certificate certificate) {
-        return issuers.of(certificate)
-                .filter(it -> distrust.revokes(it.key(), certificate.getSerialNumber()))
-                .isPresent();
+        return endedAuthorityOf(certificate).isPresent()
+                || issuers.of(certificate)
+                        .filter(it -> distrust.revokes(it.key(), certificate.getSerialNumber()))
+                        .isPresent();
+    }
+
+    Optional<Chains.End> endedAuthorityOf(X509Certificate certificate) {
+        return issuers.of(certificate).map(new Chains(issuers, distrust)::endOf).filter(Chains.End::isPast);
+    }
+
+    /** The authorities that have ended, or soon will, and take a chain with them. */
+    List<Chains.End> endingAuthorities() {
+        return issuers.all().stream()
+                .map(new Chains(issuers, distrust)::endOf)
+                .filter(it -> Expiries.isSoon(it.end()))
+                .distinct()
+                .toList();
     }
 
     /** Such an authority gives the roles of its rows alone, also once they are gone: a table can be lost or cut short. */

@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tidewell.input.Durable;
 import tidewell.input.FolderLock;
+import tidewell.input.Folders;
 import tidewell.input.InputException;
 import tidewell.protocol.LogIds;
 import tidewell.protocol.log.PoolSettings;
@@ -64,6 +65,8 @@ public final class BackupCommand extends ClusterCommand {
             throw new InputException("the cluster has no pools, so there is nothing to back up");
         }
         keepTheWayBack(client);
+        Folders.openToAll(Durable.createPrivateFolder(folder))
+                .ifPresent(problem -> say("warning: " + problem + ": give it mode 700, or name a folder of its own"));
         try (var _ = lock(Durable.createFolder(folder.resolve(".lock")))) {
             // Earlier releases held a file that has the name of a possible pool.
             if (Files.isRegularFile(folder.resolve("lock"))) {

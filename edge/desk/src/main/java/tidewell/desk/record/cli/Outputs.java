@@ -5,8 +5,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import tidewell.input.DraftFile;
@@ -36,7 +40,12 @@ final class Outputs {
         }
         // A rename would replace a link, and leave the file that it names as it was.
         Path place = Files.exists(file) ? file.toRealPath() : file;
-        try (var draft = new DraftFile(partial(place))) {
+        // It may name owners, so a new one is for its user alone. One that is replaced keeps its readers.
+        Set<PosixFilePermission> mode = EnumSet.of(PosixFilePermission.OWNER_READ, PosixFilePermission.OWNER_WRITE);
+        if (Files.exists(place)) {
+            mode.addAll(Files.getPosixFilePermissions(place));
+        }
+        try (var draft = new DraftFile(Files.createFile(partial(place), PosixFilePermissions.asFileAttribute(mode)))) {
             OutputStream out = new BufferedOutputStream(draft.out());
             source.writeTo(out);
             out.flush();
@@ -50,6 +59,7 @@ final class Outputs {
         }
         Path partial = Files.createDirectory(partial(folder));
         try {
+            Folders.makePrivate(partial, true);
             boolean keep = filler.fill(partial);
             if (keep) {
                 Durable.install(partial, folder);
