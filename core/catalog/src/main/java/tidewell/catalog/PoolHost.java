@@ -4,6 +4,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
+import tidewell.protocol.Findings;
+import tidewell.protocol.kinds.KindFinding;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
 
@@ -45,6 +47,14 @@ public interface PoolHost {
 
     /** The pools and shards whose logs were on the disk at the start, and have been neither hosted nor dropped since. */
     Collection<String> idleLogs();
+
+    /** What all pools have measured of each kind of hardware. It comes before any placement, and with each change. */
+    default void kindsStored(Findings findings) {}
+
+    /** What the pools that are coordinated here have said that they measure, since the last call. */
+    default List<KindFinding> takeKindsFound() {
+        return List.of();
+    }
 
     /** The latest that is known of each running replica, without waiting for any. */
     List<ReplicaView> replicas();

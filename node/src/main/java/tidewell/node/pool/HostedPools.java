@@ -25,7 +25,9 @@ import tidewell.node.peer.Message;
 import tidewell.node.peer.Part;
 import tidewell.node.runtime.Pace;
 import tidewell.node.runtime.Tally;
+import tidewell.protocol.Findings;
 import tidewell.protocol.Shards;
+import tidewell.protocol.kinds.KindFinding;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
 import tidewell.replication.Pulse;
@@ -174,6 +176,16 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     @Override
     public void handOver(String pool, int node) {
         find(pool).ifPresent(hosted -> hosted.run(replica -> replica.dispatch().handOver(node)));
+    }
+
+    @Override
+    public void kindsStored(Findings findings) {
+        premises.kinds().stored(findings);
+    }
+
+    @Override
+    public List<KindFinding> takeKindsFound() {
+        return premises.kinds().takeFound();
     }
 
     @Override

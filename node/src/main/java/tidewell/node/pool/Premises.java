@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import tidewell.node.peer.Peers;
 import tidewell.node.runtime.Machine;
 import tidewell.node.runtime.Tally;
+import tidewell.planner.KindExchange;
 import tidewell.protocol.Clock;
 import tidewell.settlement.Archive;
 
@@ -21,4 +22,18 @@ public record Premises(
         Peers peers,
         Archive archive,
         NoticeBoard notices,
-        Tally tally) {}
+        Tally tally,
+        KindExchange kinds) {
+    /** For a node that has just started. */
+    public Premises(
+            int node,
+            Path logs,
+            Machine machine,
+            Clock clock,
+            Peers peers,
+            Archive archive,
+            NoticeBoard notices,
+            Tally tally) {
+        this(node, logs, machine, clock, peers, archive, notices, tally, new KindExchange());
+    }
+}

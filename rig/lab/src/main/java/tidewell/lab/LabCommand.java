@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,7 +23,9 @@ import tidewell.checker.PoolScore;
 import tidewell.input.InputException;
 import tidewell.input.Subcommand;
 import tidewell.input.Words;
+import tidewell.planner.Planner;
 import tidewell.planner.Proposal;
+import tidewell.protocol.Findings;
 import tidewell.protocol.Shards;
 import tidewell.scenario.Hardware;
 import tidewell.simulator.AgentLog;
@@ -30,6 +33,7 @@ import tidewell.simulator.AgentLog;
 @Command(name = "lab", description = "Try planners against simulated fleets in virtual time, and print their scores.")
 public final class LabCommand implements Subcommand, Runnable {
     private static final int MAX_SEEDS = 1_000;
+    private static final int EARLIER_SEEDS = 3;
     static final int MAX_THREADS = 256;
     private static final Hardware.Counter LATE_COUNTER = new Hardware.Counter(2_000, 2_000, 1);
 
@@ -96,6 +100,13 @@ public final class LabCommand implements Subcommand, Runnable {
             description = "Give every unit an energy counter of whole Wh, refreshed every 2 s and shown 2 s late.")
     boolean lateCounters;
 
+    // Gains about 5 points in pools of 40 real units. Off by default, since a fleet's first pools must do without. Turn
+    // it on to try a fleet that has worked before. See journal/decisions/kinds-in-the-catalog.md.
+    @Option(
+            names = "--known-kinds",
+            description = "Start the product's planner from what it measures of the hardware on three other seeds.")
+    boolean knownKinds;
+
     @Option(names = "--threads", paramLabel = "N", description = "Pools tried at once. Default: one for each core.")
     int threads = defaultThreads();
 
@@ -143,6 +154,8 @@ public final class LabCommand implements Subcommand, Runnable {
 
     private Tally tally(Families families, String name, Contender contender, Tally total) {
         var tally = new Tally();
+        Supplier<Planner> planners =
+                knownKinds && contender == Contender.TIDEWELL ? informedPlanners(families, name) : contender::create;
         LongStream.range(0, seeds)
                 .map(run -> firstSeed + run)
                 .parallel()
@@ -152,7 +165,7 @@ public final class LabCommand implements Subcommand, Runnable {
                         .forEach(pool -> {
                             Recording recording = Trial.run(
                                     pool,
-                                    contender,
+                                    planners,
                                     Optional.ofNullable(tradeNoticeMinutes).map(Duration::ofMinutes));
                             PoolScore score = pool.judge(recording);
                             tally.add(pool, recording, score);
@@ -168,6 +181,14 @@ public final class LabCommand implements Subcommand, Runnable {
                             }
                         }));
         return tally;
+    }
+
+    private Supplier<Planner> informedPlanners(Families families, String name) {
+        Findings findings = EarlierPools.measure(LongStream.range(0, EARLIER_SEEDS)
+                .mapToObj(run -> families.cases(name, firstSeed + seeds + run))
+                .flatMap(List::stream)
+                .toList());
+        return () -> Planner.create(EarlierPools.exchangeWith(findings));
     }
 
     private PoolCase sharded(PoolCase pool) {

@@ -15,6 +15,9 @@ final class Episode {
     private static final int MOST_STEPS = 12;
     private static final int MOST_READINGS = 12;
 
+    /** Twelve readings of a prompt meter take a little longer. */
+    private static final double WHOLE_SECONDS = 4.5;
+
     private final double beganSeconds;
     private final Start start;
 
@@ -131,6 +134,11 @@ final class Episode {
                 }
             }
         }
+    }
+
+    /** Whether it has followed its move for long enough to show any swing or tail. */
+    boolean showsWholeMove() {
+        return !mayBeAsleep && readings > 0 && readingSeconds[readings - 1] > WHOLE_SECONDS;
     }
 
     void close() {

@@ -231,6 +231,7 @@ public final class Estimator {
             unit.kind.fit.read();
         }
         if (!episode.isOpen(unit.link.reportSeconds())) {
+            unit.kind.episodeEnded(episode);
             unit.episode = null;
         }
     }

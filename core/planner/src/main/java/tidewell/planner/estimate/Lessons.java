@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  * and each kind.
  */
 public final class Lessons {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
 
     /** Nothing depends on a planner's being older than this. */
     private static final double GROWN_SECONDS = 600;

@@ -52,6 +52,16 @@ final class SetpointStep {
         return fitsTheStep ? 1 : -1;
     }
 
+    /** Other pools have found this step, or none if it is 0. One reading can still refute it. */
+    void startFrom(float foundWatts) {
+        for (int i = 0; i < scores.length; i++) {
+            if (STEPS_WATTS[i] == foundWatts) {
+                scores[i] = Math.max(scores[i], BELIEVED_SCORE);
+                watts = foundWatts;
+            }
+        }
+    }
+
     /** 0 if none is known. */
     float watts() {
         return watts;

@@ -1,0 +1,23 @@
+# Kinds of hardware in the catalog
+
+**Problem.** Each pool learned its hardware alone. A pool of two dozen homes has three of a kind, so its fit stayed rough for minutes, and a restart of all nodes lost it.
+A trial that started each kind from another pool's fit gained 8 points in pools of 40 units. [The bound on unasked power](worst-case-of-a-move.md) also moves an unmeasured kind more slowly.
+
+**The rule.** The catalog keeps up to five pools' findings for each kind. A pool starts from the one that a majority of at least two agree with, and otherwise only from its own.
+[The catalog's page](../../core/catalog/README.md#kinds-of-hardware) has the terms.
+
+| option | why not |
+| --- | --- |
+| One merged fit for each kind, weighted by readings | One large pool with a wrong `meter_lag_ms` or bad links would decide it for all. |
+| The median of each term | A fit trades dead time for settling time, so the medians of two good fits can make a bad one. |
+| A row for each kind | A node of 0.7.0 would drop rows of a new type from its copy, and never be sent them again. It keeps unknown fields of a row. So all findings ride on the row that has the cluster's id. |
+| In each pool's definition | Every pool's log would get an entry for each change. A node's planners share one object instead, and read it when they next work out their figures. |
+| Every poll carries all findings | That is some KB twice a second from each node, for ever. A poll carries only what the node's copy lacks. |
+
+**A wrong guess.** The first findings had the gain. In three pools of 300 units, 5 of 22 findings of quick kinds had 0.90 to 0.94, from one or two weak units. Another pool would have sent 10% too much. Gain is now each unit's own.
+
+**What it gains,** by itself: see [the table of the bound](worst-case-of-a-move.md#cost). A pool that starts from a finding vouches for nothing until its own units have moved, so no finding confirms itself.
+
+**Not done.** Nothing is measured before the first target, and a backup has no findings.
+
+**Tests.** `FindingsTest`, the catalog's `KindsTest`, and the lab's `KnownKindsTest`.
