@@ -82,6 +82,10 @@ public final class Node implements AutoCloseable {
         return core().pools();
     }
 
+    Tally tally() {
+        return tally;
+    }
+
     NodeCore core() {
         return Objects.requireNonNull(started);
     }

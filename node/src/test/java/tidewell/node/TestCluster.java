@@ -1,5 +1,7 @@
 package tidewell.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import tidewell.node.runtime.Tally;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -151,7 +153,7 @@ final class TestCluster implements AutoCloseable {
     void stop(int... ids) {
         CompletableFuture.allOf(Arrays.stream(ids)
                         .mapToObj(id -> Objects.requireNonNull(running.remove(id)))
-                        .map(node -> CompletableFuture.runAsync(node::close, Thread.ofPlatform()::start))
+                        .map(node -> CompletableFuture.runAsync(() -> close(node), Thread.ofPlatform()::start))
                         .toArray(CompletableFuture[]::new))
                 .join();
     }
@@ -221,5 +223,15 @@ final class TestCluster implements AutoCloseable {
     public void close() {
         http.shutdownNow();
         running.values().forEach(Node::close);
+        running.values().forEach(TestCluster::assertNoPlannerFailed);
+    }
+
+    private static void close(Node node) {
+        node.close();
+        assertNoPlannerFailed(node);
+    }
+
+    private static void assertNoPlannerFailed(Node node) {
+        assertThat(node.tally().get(Tally.Count.PLANNER_FAILURES)).as("failures of planners").isZero();
     }
 }

@@ -39,6 +39,7 @@ import tidewell.protocol.log.UnreadUnit;
  * With no trial, every call goes straight to the pool's planner.
  */
 final class TrialPlanner implements Planner {
+    private final Supplier<Planner> planners;
     private final Understudy pool;
     private final Checkpoint checkpoint;
     private final PoolState state;
@@ -53,6 +54,7 @@ final class TrialPlanner implements Planner {
 
     /** @param state has each enrolment before this planner does */
     TrialPlanner(Supplier<Planner> planners, Checkpoint checkpoint, PoolState state, Clock clock) {
+        this.planners = planners;
         pool = new Understudy(planners, checkpoint, clock);
         this.checkpoint = checkpoint;
         this.state = state;
@@ -132,7 +134,7 @@ final class TrialPlanner implements Planner {
         }
         if (run == null || trialFromSecond != settings.getTrial().getFromS()) {
             trialFromSecond = settings.getTrial().getFromS();
-            run = new TrialRun(new Understudy(Planner::createForTrial, checkpoint, clock));
+            run = new TrialRun(new Understudy(() -> planners.get().forTrial(), checkpoint, clock));
             run.enrol(settings, tested.stream().mapToObj(roster::unit).toList());
             run.planner.loggedUnread(state.unread());
             if (poolHasPlanner) {

@@ -85,8 +85,7 @@ public final class Estimator {
         if (rebooted) {
             unit.identity.bootChanged(link.bootId(), report.getBootId(), heardSeconds);
         }
-        unit.disbelieved = (unit.disbelieved || rebooted)
-                && (unit.identity.isShared(heardSeconds) || unit.identity.hasMisreported(heardSeconds));
+        unit.disbelieved = (unit.disbelieved || rebooted) && unit.identity.isInDoubt(heardSeconds);
         if (!link.everHeard() && report.getEpoch() == 0) {
             unit.stalls.neverSteered();
         }

@@ -13,6 +13,7 @@ public final class Identity {
     private double returnedSeconds = Double.NEGATIVE_INFINITY;
     private double wentBackSeconds = Double.NEGATIVE_INFINITY;
     private double misreportedSeconds = Double.NEGATIVE_INFINITY;
+    private double brokeSeconds = Double.NEGATIVE_INFINITY;
     private double keptRecordsSeconds = Double.NEGATIVE_INFINITY;
 
     void bootChanged(long fromBootId, long toBootId, double atSeconds) {
@@ -35,6 +36,16 @@ public final class Identity {
 
     public boolean hasMisreported(double nowSeconds) {
         return nowSeconds < misreportedSeconds + REMEMBERED_SECONDS;
+    }
+
+    /** The planner failed on a report, which is no fault of the unit's. */
+    public void brokePlanner(double atSeconds) {
+        brokeSeconds = atSeconds;
+    }
+
+    /** What is believed of the unit may be wrong. */
+    boolean isInDoubt(double nowSeconds) {
+        return isShared(nowSeconds) || hasMisreported(nowSeconds) || nowSeconds < brokeSeconds + REMEMBERED_SECONDS;
     }
 
     /** A report listed records that were stored long ago. */
