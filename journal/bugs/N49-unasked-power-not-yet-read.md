@@ -1,21 +1,26 @@
-# N49: A target can be `met` before a unit's own power shows (partly open)
+# N49: A target could be `met` before a unit's own power showed
 
 Found by: the lab, with the faults that N40 to N42 brought.
 
-**Showed.** Idle units behind meters that are 4 s late begin to charge by themselves. The next target is `met` before any reading shows that.
-With a standby draw that begins at once in a real pool of 200 units, 48 runs had 3 false `met`. Those were not traced: a draw within the noise of the summed readings can also take seconds to show.
+**Showed.** Idle units behind meters that are 4 s late began to charge by themselves, and the next target was `met` before any reading showed that. If they were silent, every target was `met` until they reported.
 
-**Cause.** From its last reading on, the proof bounds a unit by that reading and its orders. A silent unit is bounded so for as long as it is silent.
+**Cause.** From its last reading on, the proof bounded a unit by that reading and its orders, and said nothing of that assumption.
 
-**Fix, in part.** A target is `met` only by an instant that every answering unit has been read past. The wait is at most 12 s.
+**Rule.**
 
-**Cost.** Each `met` waits for the pool's latest meter. Its median time went from 2.1 to 2.6 s with 500 ideal units, and from 6.1 to 10.6 s with 500 real ones. There none now comes by the deadline, where a quarter did. As many come in the end. A real pool at rest now gets a marked notice for each target too.
+- A target is `met` only by an instant that every answering unit has been read past, paced ones too. The wait is at most 12 s.
+- While a whole maker is quiet, its units count as anything within their nameplates.
+- Each `met` states `unheard_kw`: the nameplates of the units that were silent at any tick of its time. That is a column of the proof, so it adds over shards, and a unit that has come back since still counts. A lost shard counts in full.
 
-**Left.** A silent unit sends the same, nothing, whether or not it begins to give power of its own. Only its nameplate bounds it, and then no large pool would ever have a `met`.
+| option | `met` in `real-everyday` | left unsaid |
+| --- | --- | --- |
+| Silent units give only what they were told | 94% | all of it |
+| Any silent unit counts as its nameplate | 45% | nothing |
+| Only a quiet maker's do, and the rest is stated (chosen) | 88% | nothing |
 
-**Paced units.** At first a unit was not waited for while it was itself asked to report seldom, as idle ones are in a pool of 2,500 or more. It now is (`PacedUnitsTest`).
-That costs time: of the targets of 3,000 ideal units, 30% have their `met` by the deadline, and not 97%. The others get a marked notice first.
+Those are one seed each. This page once said that with the second option no large pool would ever have a `met`. That was false: 5,000 ideal units had 98% in `calm`. Small pools and faults pay for it.
 
-**Tests.** `UnaskedPowerTest.noTargetIsMetBeforeLateMetersCouldShowPowerOfAUnitsOwn`. `norWhileTheUnitsThatBeginToGiveItAreSilent` is expected to fail.
+**Cost.** The wait for late meters took the median time of a `met` from 2.1 to 2.6 s with 500 ideal units, and from 6.1 to 10.6 s with 500 real ones. Of the targets of 3,000 ideal units, 30% have theirs by the deadline, and not 97%.
+A maker's outage now has no `met` and no `restored`, though others cover for it. Its bounds are wide too, so readings rule out fewer targets, and a miss then is an `unconfirmed` alarm. No command changes.
 
-`TwinFleetsTest` shows that the two silent fleets get the very same notices, and holds the bound: once the units report, no `met` is false, and an alarm comes within a deadline.
+**Tests.** `UnaskedPowerTest.noTargetIsMetBeforeLateMetersCouldShowPowerOfAUnitsOwn`, `norWhileTheUnitsThatBeginToGiveItAreSilent` and `eachMetStatesTheNameplatesOfTheUnitsThatWereNotHeard`. `PacedUnitsTest`, `TwinFleetsTest`.

@@ -166,9 +166,9 @@ final class TargetVerdicts {
             progress.gapWaits = true;
             tellOfGap(target, gapWatts, outlook, power.own(sitting));
         }
-        if (outlook instanceof Outlook.Met) {
+        if (outlook instanceof Outlook.Met(long unheardWatts)) {
             notices.raise(Notices.withSeqOf(
-                    first, notices.draft(epoch, Notice.Kind.MET, 0, "the meters show the target to be met")));
+                    first, notices.draft(epoch, Notice.Kind.MET, 0, "the meters show the target to be met").setUnheardW(unheardWatts)));
             power.met(target);
         } else if (outlook instanceof Outlook.Shortfall
                 || (progress.called && !outlet.hasSpokenOf(epoch))

@@ -113,7 +113,7 @@ public record Aggregate(
      * @param lastingWatts the part of that which their energy makes it fair to use. Shares in proportion to it run
      *     empty together
      * @param availableWatts usable power, and what the others deliver while their holds last
-     * @param absentWatts what the others could deliver, if they were within reach
+     * @param absentWatts what the others could add, if they were within reach
      * @param doubtedWatts what any of them state beyond that, but are not asked for: above a ceiling or a low gain, or behind a suspect
      *     meter or charge
      * @param ratedWatts what all could deliver at their nameplates, whatever they state

@@ -2,8 +2,16 @@ package tidewell.planner;
 
 /** What can be said so far of one target. */
 public sealed interface Outlook {
-    /** The meters show that the pool's power reached the band in time. */
-    record Met() implements Outlook {}
+    /**
+     * The meters show that the pool's power reached the band in time.
+     *
+     * @param unheardWatts the nameplates of the units that had no reading then, and are taken to have given no power of their own
+     */
+    record Met(long unheardWatts) implements Outlook {
+        public Met() {
+            this(0);
+        }
+    }
 
     /** Not on track yet, and too early to say more. Never the answer to a last call. */
     record Open() implements Outlook {}

@@ -22,7 +22,9 @@ public final class Proof {
 
     private static final int READING_MILLIS = 500;
     private static final int[] TICKS_AVERAGED = {1, 4, 8};
-    private static final int COLUMNS = 5;
+    private static final int COUNTED = 4;
+    private static final int UNHEARD = 5;
+    private static final int COLUMNS = 6;
 
     private final long startMillis;
     private final long readMillis;
@@ -34,6 +36,9 @@ public final class Proof {
     /** The best guess, by the units' energy counters. It proves nothing, and is not finite where it is unknown. */
     private final double[] countedWatts;
 
+    /** The nameplates of the units that no reading covers. It is not finite where it is unknown. */
+    private final double[] unheardWatts;
+
     /** How high power has been, and how low. */
     public record Extremes(double highWatts, double lowWatts) {}
 
@@ -44,7 +49,7 @@ public final class Proof {
      * @param variance the rest
      */
     public Proof(long startMillis, double[] leastWatts, double[] mostWatts, double[] noise, double[] variance) {
-        this(startMillis, new double[][] {leastWatts, mostWatts, noise, variance, unknown(leastWatts.length)});
+        this(startMillis, new double[][] {leastWatts, mostWatts, noise, variance, unknown(leastWatts.length), new double[leastWatts.length]});
     }
 
     private Proof(long startMillis, double[][] columns) {
@@ -58,7 +63,8 @@ public final class Proof {
         mostWatts = columns[1];
         noise = columns[2];
         variance = columns[3];
-        countedWatts = columns[4];
+        countedWatts = columns[COUNTED];
+        unheardWatts = columns[UNHEARD];
     }
 
     private static double[] unknown(int ticks) {
@@ -69,8 +75,21 @@ public final class Proof {
 
     /** With the counted power from its first tick on, unless that has too few ticks. */
     public Proof withCounted(double[] watts) {
+        return with(COUNTED, watts);
+    }
+
+    /** The same for the nameplates of the units that no reading covers. */
+    public Proof withUnheard(double[] watts) {
+        return with(UNHEARD, watts);
+    }
+
+    public double[] unheardWatts() {
+        return unheardWatts.clone();
+    }
+
+    private Proof with(int column, double[] watts) {
         double[][] columns = columns();
-        columns[COLUMNS - 1] = watts.length < ticks() ? unknown(ticks()) : Arrays.copyOf(watts, ticks());
+        columns[column] = watts.length < ticks() ? unknown(ticks()) : Arrays.copyOf(watts, ticks());
         return new Proof(startMillis, columns, readMillis);
     }
 
@@ -91,23 +110,23 @@ public final class Proof {
     }
 
     public static Proof fromFloats(long startMillis, float[] floats) {
-        int ticks = floats.length / COLUMNS;
+        int ticks = floats.length / UNHEARD;
         double[][] columns = new double[COLUMNS][ticks];
-        for (int i = 0; i < COLUMNS * ticks; i++) {
+        for (int i = 0; i < UNHEARD * ticks; i++) {
             columns[i / ticks][i % ticks] = floats[i];
         }
         return new Proof(startMillis, columns);
     }
 
-    /** With {@link #startMillis}, all that {@link #fromFloats} needs. */
+    /** For {@link #fromFloats}: all columns before {@link #unheardWatts}. */
     public float[] toFloats() {
-        var floats = FloatBuffer.allocate(COLUMNS * ticks());
-        Arrays.stream(columns()).flatMapToDouble(Arrays::stream).forEach(value -> floats.put((float) value));
+        var floats = FloatBuffer.allocate(UNHEARD * ticks());
+        Arrays.stream(columns(), 0, UNHEARD).flatMapToDouble(Arrays::stream).forEach(value -> floats.put((float) value));
         return floats.array();
     }
 
     private double[][] columns() {
-        return new double[][] {leastWatts, mostWatts, noise, variance, countedWatts};
+        return new double[][] {leastWatts, mostWatts, noise, variance, countedWatts, unheardWatts};
     }
 
     public long startMillis() {
@@ -191,8 +210,8 @@ public final class Proof {
     public Extremes extremes(long fromMillis, long toMillis) {
         double highWatts = Double.NEGATIVE_INFINITY;
         double lowWatts = Double.POSITIVE_INFINITY;
-        long first = Math.max(0, Math.floorDiv(fromMillis + BLUR_MILLIS - startMillis, TICK_MILLIS) + 1);
-        long last = Math.min(ticks() - 1, Math.floorDiv(toMillis - BLUR_MILLIS - startMillis, TICK_MILLIS));
+        long first = firstWithin(fromMillis);
+        long last = lastWithin(toMillis);
         for (int ticks : TICKS_AVERAGED) {
             double readings = Math.max(1, (double) ticks * TICK_MILLIS / READING_MILLIS);
             for (long start = first; start + ticks - 1 <= last; start++) {
@@ -203,6 +222,23 @@ public final class Proof {
             }
         }
         return new Extremes(highWatts, lowWatts);
+    }
+
+    /** The most that was unheard at the ticks which {@link #extremes} goes by. It is not finite if that is unknown. */
+    double unheardWatts(long fromMillis, long toMillis) {
+        double watts = 0;
+        for (long tick = firstWithin(fromMillis); tick <= lastWithin(toMillis); tick++) {
+            watts = Math.max(watts, unheardWatts[(int) tick]);
+        }
+        return watts;
+    }
+
+    private long firstWithin(long fromMillis) {
+        return Math.max(0, Math.floorDiv(fromMillis + BLUR_MILLIS - startMillis, TICK_MILLIS) + 1);
+    }
+
+    private long lastWithin(long toMillis) {
+        return Math.min(ticks() - 1, Math.floorDiv(toMillis - BLUR_MILLIS - startMillis, TICK_MILLIS));
     }
 
     /** The highest and lowest that power may have been in a span of time. It is anything, if the span is not covered. */

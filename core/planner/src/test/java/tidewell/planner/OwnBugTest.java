@@ -47,7 +47,7 @@ class OwnBugTest {
         opened(TrackedUnit.class, "identity").set(units.getFirst(), null);
         for (int millis = 0; millis <= 2_000; millis += 500) {
             var report = Report.newBuilder().setBootId(1).setClockMs(millis).setDeliveredW(0);
-            planner.heard(ReportRow.of(report.build()), millis);
+            planner.heard(ReportRow.of(report.setEpoch(millis == 0 ? 1 : 0).build()), millis);
         }
         return planner.figures(2_100);
     }

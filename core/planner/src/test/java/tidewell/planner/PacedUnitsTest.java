@@ -70,7 +70,7 @@ class PacedUnitsTest {
 
     @Test
     void itIsNotMetIfThatUnitHasBegunToGivePowerByItself() {
-        assertThat(outlooksIfItThenGives(4_000)).doesNotContain(new Outlook.Met());
+        assertThat(outlooksIfItThenGives(4_000)).noneMatch(Outlook.Met.class::isInstance);
     }
 
     @Test

@@ -77,7 +77,7 @@ export function metered(figure, views) {
  * @param {{kind: string, awaiting_meters?: boolean}} notice
  */
 export function noticeKind({ kind, awaiting_meters }) {
-  return el("b", awaiting_meters ? "On track, awaiting meters" : CONDITIONS[kind]?.words ?? kind);
+  return el("b", awaiting_meters ? "Not known yet, awaiting meters" : CONDITIONS[kind]?.words ?? kind);
 }
 
 /**

@@ -369,7 +369,7 @@ class PageTest {
     @Test
     void aNoticeThatAwaitsMetersSaysSo() throws Exception {
         assertThat(page("/#/epoch/a/7", 3))
-                .contains("On track, awaiting meters")
+                .contains("Not known yet, awaiting meters")
                 .doesNotContain("Unconfirmed");
     }
 

@@ -27,7 +27,7 @@ enum Point {
     UNCONFIRMED(203, Kind.STATUS, "", "A recent setpoint cannot be shown to be met"),
     OPERATOR_SILENT(204, Kind.STATUS, "", "Setpoints have stopped and the pool is ramping to zero"),
     COVER_LOST(205, Kind.STATUS, "", "The reserve would not cover the worst failure domain"),
-    AWAITING_METERS(206, Kind.STATUS, "", "It is unconfirmed only until late readings are in"),
+    AWAITING_METERS(206, Kind.STATUS, "", "Delivery is not known yet: late readings are awaited"),
     ALARM(207, Kind.STATUS, "", "The pool has an alarm"),
     CRITICAL(208, Kind.STATUS, "", "That alarm is critical"),
     STOPPED(209, Kind.STATUS, "", "The control room has stopped the pool"),

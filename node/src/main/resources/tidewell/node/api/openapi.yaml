@@ -1513,10 +1513,11 @@ components:
         seq: {type: integer, format: int64, description: "Absent for epoch 0, in a notice about the schedule while no target is in force, and if the node no longer knows it."}
         kind: {enum: [short, unconfirmed, operator_silent, overridden, met, unproved, restored], description: "The last three only as verdicts."}
         repeat: {type: integer, description: "0 in a target's first verdict. It tells the epoch's later notices apart, and has gaps."}
-        awaiting_meters: {type: boolean, description: "An unconfirmed that is on track by the estimate. It is no alarm."}
+        awaiting_meters: {type: boolean, description: "An unconfirmed whose outcome is not known yet. It is no alarm, and no word that the pool delivers."}
         kw: {type: number, description: "The power that is missing by the estimate, signed like the pool's targets."}
         least_kw: {type: number, description: "With most_kw, what was possible. Both are absent where no estimate gave kw."}
         most_kw: {type: number}
+        unheard_kw: {type: number, description: "In each met: the nameplates of the units that had no reading. The proof takes them to have given no power of their own."}
         as_of: {type: string, format: date-time, description: "The time of the sizes, or of a restored's proof."}
         cause: {type: string}
         node: {type: integer, description: "The node that raised it."}

@@ -26,7 +26,6 @@ class TinyPoolAlarmsTest {
     }
 
     @Test
-    @ExpectedToFail("N106")
     void aTargetThatIsNarrowlyMissedAfterAReversalIsNotMet() {
         assertThat(GateRun.of("tiny-pools", 708).breaches()).isZero();
     }

@@ -186,12 +186,31 @@ class UnaskedPowerTest {
     }
 
     @Test
-    @ExpectedToFail("N49")
     void norWhileTheUnitsThatBeginToGiveItAreSilent() {
         String keys =
                 "events: [{at_s: 20, do: silence, units: {maker: m1}}, {at_s: 40, do: own_power, to_pct: -80, units: {maker: m1}}]";
 
         assertThat(run(keys, _ -> 0).falseMet()).as("false met").isEmpty();
+    }
+
+    @Test
+    void eachMetStatesTheNameplatesOfTheUnitsThatWereNotHeard() {
+        Hearing run = run("events: [{at_s: 30, do: silence, units: {share: 0.05}}]");
+        var met = run.told.stream()
+                .filter(told -> told.notice().getKind() == Notice.Kind.MET)
+                .toList();
+
+        assertThat(met).allMatch(told -> told.notice().hasUnheardW());
+        assertThat(met)
+                .filteredOn(told -> told.atMillis() > 10_000 && told.atMillis() < 30_000)
+                .isNotEmpty()
+                .allMatch(told -> told.notice().getUnheardW() == 0);
+        assertThat(met)
+                .filteredOn(told -> told.atMillis() > 40_000)
+                .isNotEmpty()
+                .extracting(told -> told.notice().getUnheardW())
+                .containsOnly(met.getLast().notice().getUnheardW())
+                .doesNotContain(0L);
     }
 
     @ParameterizedTest

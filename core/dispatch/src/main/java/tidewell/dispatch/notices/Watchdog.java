@@ -45,7 +45,7 @@ public final class Watchdog {
     private static final long NEVER = Long.MIN_VALUE / 8;
     private static final String UNHEARD = "this node is behind or hears no coordinator, and cannot judge the pool";
     private static final String LATE =
-            "the coordinator's verdict is late, and its last word was that the pool is on track";
+            "it is not known yet whether the pool delivers: the coordinator's verdict is late";
 
     /**
      * An epoch, as a notice names it.

@@ -35,6 +35,9 @@ public final class Aggregates {
         for (float value : proof.toFloats()) {
             sums.addProof(value);
         }
+        for (double watts : proof.unheardWatts()) {
+            sums.addProofUnheardW((float) watts);
+        }
         return sums;
     }
 
@@ -113,7 +116,7 @@ public final class Aggregates {
         for (int i = 0; i < values.length; i++) {
             values[i] = sums.getProof(i);
         }
-        return Proof.fromFloats(sums.getProofFromMs(), values).readUntil(sums.getProofReadMs());
+        return Proof.fromFloats(sums.getProofFromMs(), values).withUnheard(sums.getProofUnheardWList().stream().mapToDouble(Float::doubleValue).toArray()).readUntil(sums.getProofReadMs());
     }
 
     static Aggregate sum(Aggregate one, Aggregate other) {

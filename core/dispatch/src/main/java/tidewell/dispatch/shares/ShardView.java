@@ -1,5 +1,6 @@
 package tidewell.dispatch.shares;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -94,7 +95,7 @@ final class ShardView {
         if (!sameLeader) {
             breakMillis = nowMillis;
             clock = new PeerClock();
-            sums = sums.toBuilder().clearProof().build();
+            sums = sums.toBuilder().clearProof().clearProofUnheardW().build();
         }
         clock.theirsCameFirst(sentMillis, nowMillis);
         if (news.getEcho().getProcessId() == processId) {
@@ -359,7 +360,9 @@ final class ShardView {
     Proof proof(boolean lost, long nowMillis) {
         long restMillis = Math.max(grantedMillis + AT_REST_AFTER_MILLIS, nowMillis - PROVED_MILLIS);
         if (lost && nowMillis > restMillis) {
-            return Proof.atRest(restMillis, (int) ((nowMillis - restMillis) / Proof.TICK_MILLIS) + 1)
+            double[] unheardWatts = new double[(int) ((nowMillis - restMillis) / Proof.TICK_MILLIS) + 1];
+            Arrays.fill(unheardWatts, (double) Math.max(Aggregates.ratedWatts(sums.getUp()), Aggregates.ratedWatts(sums.getDown())));
+            return Proof.atRest(restMillis, unheardWatts.length).withUnheard(unheardWatts)
                     .with(Aggregates.strayIn(sums));
         }
         Proof proof = Aggregates.proofIn(sums);

@@ -13,12 +13,14 @@ import tools.jackson.databind.JsonNode;
 
 /** Checks the streams of alarms: an episode has one id, and its end is final. */
 final class AlarmChecker {
-    private record Id(String pool, long startMillis) {}
+    private record Id(String pool, long number) {}
+
+    private record Judged(long startMillis, long heardMicros) {}
 
     private final Town town;
     private final Ears ears;
-    /** Those that coordinators have given, and when each was first heard. */
-    private final Map<Id, Long> judgedMicros = new HashMap<>();
+    /** Those that coordinators have given. */
+    private final Map<Id, Judged> judged = new HashMap<>();
 
     /** The pools whose alarm stands, by each node's newest connection. */
     private final Map<Integer, Set<String>> standing = new HashMap<>();
@@ -59,20 +61,21 @@ final class AlarmChecker {
         };
     }
 
-    /** An id is the time at which its episode began, and none ends before a calm. A node that stops may forget or miss one. */
+    /** No episode ends before a calm. Ids rise, so after a clock that was ahead they are no times. A node that stops may forget or miss one. */
     private void checkIsTheOnlyOne(Id id, int node, JsonNode event) {
         // Each timer that hears no coordinator has an alarm of its own, whose id is older than its start.
-        boolean timers = Instant.parse(event.path("start").asString()).toEpochMilli() > id.startMillis;
-        if (timers || judgedMicros.putIfAbsent(id, town.timeline.nowMicros()) != null) {
+        long startMillis = Instant.parse(event.path("start").asString()).toEpochMilli();
+        boolean timers = startMillis > id.number;
+        if (timers || judged.putIfAbsent(id, new Judged(startMillis, town.timeline.nowMicros())) != null) {
             return;
         }
         town.count("episodes");
-        List<Id> twins = judgedMicros.entrySet().stream()
-                .filter(other -> town.nodes.ids().stream().allMatch(each -> ears.hasHeardSince(each, other.getValue())))
+        List<Id> twins = judged.entrySet().stream()
+                .filter(other -> town.nodes.ids().stream().allMatch(each -> ears.hasHeardSince(each, other.getValue().heardMicros)))
+                .filter(other -> Math.abs(other.getValue().startMillis - startMillis)
+                        < Episode.CALM_MILLIS - Books.CLOCKS_APART_MICROS / 1_000)
                 .map(Map.Entry::getKey)
                 .filter(other -> other.pool.equals(id.pool) && !other.equals(id))
-                .filter(other -> Math.abs(other.startMillis - id.startMillis)
-                        < Episode.CALM_MILLIS - Books.CLOCKS_APART_MICROS / 1_000)
                 .toList();
         town.timeline.require(
                 twins.isEmpty(), Check.TRUE_NOTICES, "node %d gave the episode %s another id: %s", node, twins, event);
