@@ -23,4 +23,6 @@ Those are one seed each. This page once said that with the second option no larg
 **Cost.** The wait for late meters took the median time of a `met` from 2.1 to 2.6 s with 500 ideal units, and from 6.1 to 10.6 s with 500 real ones. Of the targets of 3,000 ideal units, 30% have theirs by the deadline, and not 97%.
 A maker's outage now has no `met` and no `restored`, though others cover for it. Its bounds are wide too, so readings rule out fewer targets, and a miss then is an `unconfirmed` alarm. No command changes.
 
+**A second bug.** A quiet maker takes the last proof back. Whether a notice was owed was judged before that, so a pool that had just gone dark got a marked one (`MarkedNoticeTest.unitsThatAreSteeredUnheardAreNotExpectedToKeepToIt`).
+
 **Tests.** `UnaskedPowerTest.noTargetIsMetBeforeLateMetersCouldShowPowerOfAUnitsOwn`, `norWhileTheUnitsThatBeginToGiveItAreSilent` and `eachMetStatesTheNameplatesOfTheUnitsThatWereNotHeard`. `PacedUnitsTest`, `TwinFleetsTest`.

@@ -1,8 +1,7 @@
 package tidewell.node;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import tidewell.node.runtime.Tally;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -25,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tidewell.node.runtime.ProcessClock;
+import tidewell.node.runtime.Tally;
 import tidewell.protocol.Clock;
 import tidewell.testkit.TestPorts;
 import tidewell.web.Json;
@@ -232,6 +232,8 @@ final class TestCluster implements AutoCloseable {
     }
 
     private static void assertNoPlannerFailed(Node node) {
-        assertThat(node.tally().get(Tally.Count.PLANNER_FAILURES)).as("failures of planners").isZero();
+        assertThat(node.tally().get(Tally.Count.PLANNER_FAILURES))
+                .as("failures of planners")
+                .isZero();
     }
 }

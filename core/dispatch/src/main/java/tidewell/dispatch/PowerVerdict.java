@@ -224,6 +224,8 @@ final class PowerVerdict {
         dark = standing.dark() && !relief.turn().takesNoTarget(sitting.nowMillis());
         if (standing.insideMillis() != Standing.NEVER && !target.wasCorridorTooWide(standing.insideMillis())) {
             provedMillis = standing.insideMillis();
+            // A proof that is taken back can make a notice owed at once.
+            wholeMillis = Math.min(wholeMillis, provedMillis);
         }
         // Once nothing is asked, power can be astray, but no target can be short.
         boolean asked = !target.hasRunOut(sitting.nowMillis()) || last.getScheduledW() != 0;

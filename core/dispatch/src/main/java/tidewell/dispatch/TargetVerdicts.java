@@ -168,7 +168,9 @@ final class TargetVerdicts {
         }
         if (outlook instanceof Outlook.Met(long unheardWatts)) {
             notices.raise(Notices.withSeqOf(
-                    first, notices.draft(epoch, Notice.Kind.MET, 0, "the meters show the target to be met").setUnheardW(unheardWatts)));
+                    first,
+                    notices.draft(epoch, Notice.Kind.MET, 0, "the meters show the target to be met")
+                            .setUnheardW(unheardWatts)));
             power.met(target);
         } else if (outlook instanceof Outlook.Shortfall
                 || (progress.called && !outlet.hasSpokenOf(epoch))

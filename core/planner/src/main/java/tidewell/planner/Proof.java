@@ -49,7 +49,9 @@ public final class Proof {
      * @param variance the rest
      */
     public Proof(long startMillis, double[] leastWatts, double[] mostWatts, double[] noise, double[] variance) {
-        this(startMillis, new double[][] {leastWatts, mostWatts, noise, variance, unknown(leastWatts.length), new double[leastWatts.length]});
+        this(startMillis, new double[][] {
+            leastWatts, mostWatts, noise, variance, unknown(leastWatts.length), new double[leastWatts.length]
+        });
     }
 
     private Proof(long startMillis, double[][] columns) {
@@ -121,7 +123,9 @@ public final class Proof {
     /** For {@link #fromFloats}: all columns before {@link #unheardWatts}. */
     public float[] toFloats() {
         var floats = FloatBuffer.allocate(UNHEARD * ticks());
-        Arrays.stream(columns(), 0, UNHEARD).flatMapToDouble(Arrays::stream).forEach(value -> floats.put((float) value));
+        Arrays.stream(columns(), 0, UNHEARD)
+                .flatMapToDouble(Arrays::stream)
+                .forEach(value -> floats.put((float) value));
         return floats.array();
     }
 

@@ -24,7 +24,7 @@ class OwnBugTest {
 
     @Test
     void aNodesPassesItOnAndSetsTheUnitAsideWithoutBlamingIt() throws ReflectiveOperationException {
-        Figures figures = readWithABug(Planner.createEnduring(bugs::add));
+        Figures figures = readWithABug(Planner.createEnduring(new KindExchange(), bugs::add));
 
         assertThat(bugs).singleElement().asString().contains("a report of home-7");
         assertThat(figures.makers().getFirst().setAside()).isOne();
@@ -33,7 +33,7 @@ class OwnBugTest {
 
     @Test
     void soDoesThePlannerOfItsTrial() throws ReflectiveOperationException {
-        readWithABug(Planner.createEnduring(bugs::add).forTrial());
+        readWithABug(Planner.createEnduring(new KindExchange(), bugs::add).forTrial());
 
         assertThat(bugs).hasSize(1);
     }

@@ -3,7 +3,6 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** One unit that the estimate has wrong can be many bands of a pool of a dozen. */

@@ -14,7 +14,6 @@ import tidewell.protocol.Shards;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Steps;
-import tidewell.testkit.ExpectedToFail;
 
 /** A unit may give more than it was told. */
 class UnaskedPowerTest {
@@ -195,7 +194,7 @@ class UnaskedPowerTest {
 
     @Test
     void eachMetStatesTheNameplatesOfTheUnitsThatWereNotHeard() {
-        Hearing run = run("events: [{at_s: 30, do: silence, units: {share: 0.05}}]");
+        Hearing run = run("drops_per_h: 0, events: [{at_s: 30, do: silence, units: {share: 0.05}}]");
         var met = run.told.stream()
                 .filter(told -> told.notice().getKind() == Notice.Kind.MET)
                 .toList();

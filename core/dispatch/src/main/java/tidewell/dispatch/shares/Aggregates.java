@@ -116,7 +116,11 @@ public final class Aggregates {
         for (int i = 0; i < values.length; i++) {
             values[i] = sums.getProof(i);
         }
-        return Proof.fromFloats(sums.getProofFromMs(), values).withUnheard(sums.getProofUnheardWList().stream().mapToDouble(Float::doubleValue).toArray()).readUntil(sums.getProofReadMs());
+        return Proof.fromFloats(sums.getProofFromMs(), values)
+                .withUnheard(sums.getProofUnheardWList().stream()
+                        .mapToDouble(Float::doubleValue)
+                        .toArray())
+                .readUntil(sums.getProofReadMs());
     }
 
     static Aggregate sum(Aggregate one, Aggregate other) {

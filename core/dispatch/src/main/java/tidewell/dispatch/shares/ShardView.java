@@ -361,8 +361,10 @@ final class ShardView {
         long restMillis = Math.max(grantedMillis + AT_REST_AFTER_MILLIS, nowMillis - PROVED_MILLIS);
         if (lost && nowMillis > restMillis) {
             double[] unheardWatts = new double[(int) ((nowMillis - restMillis) / Proof.TICK_MILLIS) + 1];
-            Arrays.fill(unheardWatts, (double) Math.max(Aggregates.ratedWatts(sums.getUp()), Aggregates.ratedWatts(sums.getDown())));
-            return Proof.atRest(restMillis, unheardWatts.length).withUnheard(unheardWatts)
+            Arrays.fill(unheardWatts, (double)
+                    Math.max(Aggregates.ratedWatts(sums.getUp()), Aggregates.ratedWatts(sums.getDown())));
+            return Proof.atRest(restMillis, unheardWatts.length)
+                    .withUnheard(unheardWatts)
                     .with(Aggregates.strayIn(sums));
         }
         Proof proof = Aggregates.proofIn(sums);

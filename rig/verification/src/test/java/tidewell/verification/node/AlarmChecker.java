@@ -71,7 +71,8 @@ final class AlarmChecker {
         }
         town.count("episodes");
         List<Id> twins = judged.entrySet().stream()
-                .filter(other -> town.nodes.ids().stream().allMatch(each -> ears.hasHeardSince(each, other.getValue().heardMicros)))
+                .filter(other -> town.nodes.ids().stream()
+                        .allMatch(each -> ears.hasHeardSince(each, other.getValue().heardMicros)))
                 .filter(other -> Math.abs(other.getValue().startMillis - startMillis)
                         < Episode.CALM_MILLIS - Books.CLOCKS_APART_MICROS / 1_000)
                 .map(Map.Entry::getKey)
