@@ -1,5 +1,11 @@
 package tidewell.catalog;
 
+import java.util.function.Predicate;
+import java.util.TreeSet;
+import java.util.SortedMap;
+import java.util.Objects;
+import java.util.Map;
+import static java.util.stream.Collectors.groupingBy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -7,37 +13,55 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import tidewell.catalog.wire.ScheduleEdit;
 
-/** Adds up the rows of one pool and column. Only those of different bids may overlap, since any other may be a repeat. */
+/** Adds up the rows of one pool and column. Only those of different bids may overlap, since any other may be a repeat. A row of zero
+ * with no bid adds nothing, and says that all which is loaded there goes. */
 final class Bids {
-    /** A time in which the same rows hold. Its line is that of the last to begin. */
-    record Block(int line, long fromSecond, long untilSecond, long watts) {}
-
-    private record Step(int line, int rows, long watts) {
-        Step plus(Step other) {
-            return new Step(other.line == 0 ? line : other.line, rows + other.rows, watts + other.watts);
+    /** A time in which the same rows hold. Its line is that of the last to begin, and a row with no bid has the empty name. */
+    record Block(int line, long fromSecond, long untilSecond, SortedMap<String, Long> wattsByBid) {
+        long watts() {
+            return wattsByBid.values().stream().mapToLong(Long::longValue).sum();
         }
     }
+
+    /** In one column of a pool, counting each bid once for each block. Every node copies them. */
+    private static final int MAX_NAMES = 20_000;
 
     private Bids() {}
 
     static List<Block> sum(List<ScheduleEdit> byStart, String column, ToLongFunction<ScheduleEdit> watts) {
-        refuseRepeats(byStart, column);
-        var steps = new TreeMap<Long, Step>();
-        for (ScheduleEdit row : byStart) {
-            steps.merge(row.getFromS(), new Step(row.getLine(), 1, watts.applyAsLong(row)), Step::plus);
-            steps.merge(row.getUntilS(), new Step(0, -1, -watts.applyAsLong(row)), Step::plus);
-        }
+        Predicate<ScheduleEdit> clears = row -> row.getBid().isEmpty() && watts.applyAsLong(row) == 0;
+        refuseRepeats(byStart.stream().filter(clears.negate()).toList(), column);
+        refuseRepeats(byStart.stream().filter(row -> row.getBid().isEmpty()).toList(), column);
+        Map<Long, List<ScheduleEdit>> beginning = byStart.stream().collect(groupingBy(ScheduleEdit::getFromS));
+        Map<Long, List<ScheduleEdit>> ending = byStart.stream().collect(groupingBy(ScheduleEdit::getUntilS));
+        var borders = new TreeSet<>(beginning.keySet());
+        borders.addAll(ending.keySet());
         var blocks = new ArrayList<Block>();
-        var sum = new Step(0, 0, 0);
-        long fromSecond = 0;
-        for (var step : steps.entrySet()) {
-            if (sum.rows() > 0) {
-                blocks.add(new Block(sum.line(), fromSecond, step.getKey(), sum.watts()));
+        var holding = new TreeMap<String, Long>();
+        int line = 0;
+        int names = 0;
+        for (long from : borders) {
+            ending.getOrDefault(from, List.of()).forEach(row -> holding.remove(row.getBid()));
+            for (ScheduleEdit row : beginning.getOrDefault(from, List.of())) {
+                holding.put(row.getBid(), watts.applyAsLong(row));
+                line = row.getLine();
             }
-            fromSecond = step.getKey();
-            sum = sum.plus(step.getValue());
+            if (!holding.isEmpty()) {
+                blocks.add(new Block(line, from, Objects.requireNonNull(borders.higher(from)), new TreeMap<>(holding)));
+                names += holding.tailMap("", false).size();
+                refuseTooMany(names, column);
+            }
         }
         return blocks;
+    }
+
+    static void refuseTooMany(int names, String column) {
+        if (names > MAX_NAMES) {
+            throw Tally.refusal(
+                    0,
+                    "a pool's %s would have over %d bids, counting each again where another begins or ends. Load the later days later."
+                            .formatted(column, MAX_NAMES));
+        }
     }
 
     private static void refuseRepeats(List<ScheduleEdit> byStart, String column) {

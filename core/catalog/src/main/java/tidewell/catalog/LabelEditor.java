@@ -38,6 +38,10 @@ final class LabelEditor {
         spellings.forEach((column, names) -> names.enrolled(labels.getOrDefault(column, ""), keeps.test(column)));
     }
 
+    void refuseNumbers() {
+        spellings.values().forEach(Spellings::refuseNumbers);
+    }
+
     /** A second spelling would leave units out of their group's test. */
     void check() {
         spellings.forEach((column, names) -> names.forEachClash((problem, line) -> {

@@ -51,6 +51,9 @@ final class PoolEditor {
         List<PoolEdit> edits = request.getEditsList();
         var lines = new HashMap<String, Integer>();
         var created = new ArrayList<PoolRow.Builder>();
+        if (request.getFromFile()) {
+            refuseNumbers(edits);
+        }
         for (var edit : edits) {
             String name = edit.getSettings().getName();
             Integer earlier = lines.put(name, edit.getLine());
@@ -81,6 +84,13 @@ final class PoolEditor {
         address(edits, created);
         created.forEach(this::noteCreated);
         place(withShards(edits, created));
+    }
+
+    private void refuseNumbers(List<PoolEdit> edits) {
+        var names = new Spellings();
+        edits.forEach(edit -> names.requested(edit.getSettings().getName(), edit.getLine()));
+        directory.pools().forEach(pool -> names.enrolled(pool.pool(), true));
+        names.refuseNumbers();
     }
 
     private void noteCreated(PoolRow.Builder pool) {

@@ -1,5 +1,7 @@
 package tidewell.catalog;
 
+import tidewell.catalog.wire.BidBlock;
+import java.util.ArrayList;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summarizingLong;
 import static java.util.stream.Collectors.toList;
@@ -82,19 +84,20 @@ final class ScheduleEditor {
     }
 
     private void change(String pool, List<ScheduleEdit> edits) {
-        PoolSettings old = draft.base()
+        PoolRow row = draft.base()
                 .directory()
                 .poolRow(pool)
                 .filter(Directory::isPool)
-                .map(PoolRow::getSettings)
                 .orElseThrow(() -> Tally.refusal(
                         edits.getFirst().getLine(), "there is no pool " + pool + ". See `tidewell pools list`."));
+        PoolSettings old = row.getSettings();
         draft.concerns(pool);
         Schedule was = old.getSchedule();
         Steps energy = changed(old, was.getEnergy(), ENERGY, edits);
         Schedule.Builder schedule = was.toBuilder()
                 .setUp(changed(old, was.getUp(), UP, edits))
                 .setDown(changed(old, was.getDown(), DOWN, edits));
+        replaceBids(row, edits);
         if (energy.getFromSCount() > 0) {
             schedule.setEnergy(energy);
         }
@@ -117,6 +120,21 @@ final class ScheduleEditor {
         }
         tally.changed("changed", () -> described(pool, was, edits, begins));
         noteStretches(old, draft.pool(pool).getSettings());
+    }
+
+    private void replaceBids(PoolRow pool, List<ScheduleEdit> byStart) {
+        var before = new ArrayList<BidBlock>();
+        var after = new ArrayList<BidBlock>();
+        for (Column column : List.of(UP, DOWN, ENERGY)) {
+            var bids = new LoadedBids(column.name(), pool.getBidsList(), request.getNowS());
+            before.addAll(bids.toBlocks());
+            Steps sums = column.steps().apply(pool.getSettings().getSchedule());
+            column.blocks(byStart).forEach(block -> bids.replace(block, sums));
+            after.addAll(bids.toBlocks());
+        }
+        if (!after.equals(before)) {
+            draft.pool(pool.getSettings().getName()).clearBids().addAllBids(after);
+        }
     }
 
     private void requireUnitsFor(PoolSettings pool, ScheduleEdit first) {

@@ -1,5 +1,10 @@
 package tidewell.catalog;
 
+import tidewell.catalog.wire.UnitRow;
+import tidewell.catalog.wire.UnitEdit;
+import tidewell.protocol.log.Unit;
+import java.util.List;
+import tidewell.input.TextFiles;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,6 +23,38 @@ final class Spellings {
 
     private final Map<String, String> byFolded = new HashMap<>();
 
+    /** The enrolled names that the request lacks, by the number that it has in their place. */
+    private final Map<String, String> byNumber = new LinkedHashMap<>();
+
+    static void refuseIfNumberOf(String enrolled, String name, int line) {
+        if (Names.asNumbers(enrolled).contains(name)) {
+            throw Tally.refusal(
+                    line,
+                    "%s is what a spreadsheet makes of %s. Import that column as text. If it is meant, type it in a command, or list both in one table."
+                            .formatted(TextFiles.quote(name), TextFiles.quote(enrolled)));
+        }
+    }
+
+    /** For a unit's own row, where the number may well be another unit's true name for the same thing. */
+    static void refuseNumbers(UnitRow row, UnitEdit edit) {
+        Unit enrolled = UnitRows.latest(row);
+        refuseIfNumberOf(enrolled.getOwner(), edit.getOwner(), edit.getLine());
+        refuseIfNumberOf(enrolled.getMaker(), edit.getMaker(), edit.getLine());
+        UnitRows.labels(row)
+                .forEach((column, value) ->
+                        refuseIfNumberOf(value, edit.getLabelsOrDefault(column, ""), edit.getLine()));
+    }
+
+    /** Comes after all that is enrolled. */
+    void refuseNumbers() {
+        byNumber.forEach((number, name) -> {
+            Integer line = newLines.get(number);
+            if (line != null) {
+                refuseIfNumberOf(name, number, line);
+            }
+        });
+    }
+
     void requested(String name, int line) {
         if (!name.isEmpty() && newLines.putIfAbsent(name, line) == null) {
             byFolded.put(Names.folded(name), UNCLAIMED);
@@ -26,6 +63,11 @@ final class Spellings {
 
     /** Comes after all that is requested. A spelling that does not stay may be replaced by another. */
     void enrolled(String name, boolean stays) {
+        for (String number : newLines.isEmpty() ? List.<String>of() : Names.asNumbers(name)) {
+            if (newLines.containsKey(number) && !byFolded.containsKey(name)) {
+                byNumber.put(number, name);
+            }
+        }
         if (!byFolded.isEmpty() && (newLines.remove(name) != null || stays)) {
             byFolded.replace(Names.folded(name), name);
         }

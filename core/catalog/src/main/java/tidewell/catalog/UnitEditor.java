@@ -165,6 +165,10 @@ final class UnitEditor {
 
     /** A second spelling would split a failure domain or an owner's pay. Serial numbers may differ so little. */
     private void checkSpellings() {
+        if (request.getFromFile()) {
+            Stream.of(units, makers, owners).forEach(Spellings::refuseNumbers);
+            labels.refuseNumbers();
+        }
         makers.forEachClash((problem, line) -> {
             throw Tally.refusal(line, "maker " + problem);
         });
@@ -190,6 +194,9 @@ final class UnitEditor {
             return;
         }
         var row = draft.unit(whereabouts.pool, whereabouts.slot);
+        if (request.getFromFile()) {
+            Spellings.refuseNumbers(row, edit);
+        }
         var edited = edited(whereabouts.pool, row, moving ? arrival(edit) : edit).toBuilder()
                 .clearLabels()
                 .putAllLabels(LabelEditor.merged(row.getLabelsMap(), edit))

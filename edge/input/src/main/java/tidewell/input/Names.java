@@ -1,5 +1,10 @@
 package tidewell.input;
 
+import java.util.stream.Stream;
+import java.util.List;
+import java.math.RoundingMode;
+import java.math.MathContext;
+import java.math.BigDecimal;
 import java.text.Normalizer;
 import java.util.Locale;
 import java.util.Optional;
@@ -10,6 +15,9 @@ public final class Names {
     public static final int MAX_LENGTH = 64;
 
     private static final Pattern POOL = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
+
+    private static final Pattern DIGITS = Pattern.compile("[0-9]+");
+    private static final int SPREADSHEET_DIGITS = 15;
 
     private Names() {}
 
@@ -46,6 +54,21 @@ public final class Names {
     public static String folded(String name) {
         String spaced = name.contains("  ") ? name.replaceAll(" +", " ") : name;
         return Normalizer.normalize(spaced, Normalizer.Form.NFC).toLowerCase(Locale.ROOT);
+    }
+
+    /**
+     * What else a spreadsheet may save for a name of digits: it drops leading zeros, and cuts or rounds what follows
+     * the fifteenth digit.
+     */
+    public static List<String> asNumbers(String name) {
+        boolean fragile = name.startsWith("0") || name.length() > SPREADSHEET_DIGITS;
+        if (!fragile || !DIGITS.matcher(name).matches()) {
+            return List.of();
+        }
+        return Stream.of(RoundingMode.DOWN, RoundingMode.HALF_UP)
+                .map(mode -> new BigDecimal(name, new MathContext(SPREADSHEET_DIGITS, mode)).toPlainString())
+                .filter(number -> !number.equals(name))
+                .toList();
     }
 
     /** The problem with a name that folds like another. {@code place} says where that one stands. */

@@ -193,7 +193,7 @@ public final class CatalogApi {
         var edits = Sheets.pools(sheet(request, MAX_POOLS_BYTES));
         long leap = request.queryLong("leap", 0);
         checkLeap(leap);
-        return change(request, question().setPools(edits.setLeap(leap).setOverBackup(request.flag("over_backup"))));
+        return change(request, question().setPools(edits.setLeap(leap).setFromFile(isFile(request)).setOverBackup(request.flag("over_backup"))));
     }
 
     static void checkLeap(long leap) {
@@ -237,6 +237,7 @@ public final class CatalogApi {
             var edits = Sheets.units(
                             sheet(request, FleetRow.MAX_UPLOAD_BYTES),
                             bytes -> request.reserve(HEAP_BYTES_PER_ROW + (long) COPIES_OF_ROW * bytes))
+                    .setFromFile(isFile(request))
                     .setOverBackup(request.flag("over_backup"))
                     .setAllowMoves(request.flag("move"))
                     .setAllowOddRatings(request.flag("odd_ratings"))
@@ -381,6 +382,10 @@ public final class CatalogApi {
     /** What messages call the table. A client may give its file's name. */
     private static String source(Request request) {
         return request.query("file").orElse("the table");
+    }
+
+    private static boolean isFile(Request request) {
+        return !source(request).equals(Upload.TYPED);
     }
 
     private static Sheet sheet(Request request, int maxBytes) {

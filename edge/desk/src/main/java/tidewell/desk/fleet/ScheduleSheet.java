@@ -1,5 +1,9 @@
 package tidewell.desk.fleet;
 
+import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.LinkedHashMap;
+import java.util.Collection;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -74,15 +78,33 @@ final class ScheduleSheet {
         return edits;
     }
 
-    /** Rows with no end may each be meant to last until the next: two on the hour, or three on half-hours. */
+    /** A pool's rows are judged together, and then by column and by bid, so that no other row hides a series. */
     private static void refuseLongerBlocks(String source, List<ScheduleEdit> withoutEnd) {
-        if (!allBeginOn(2 * Award.QUARTER_SECONDS, withoutEnd)) {
+        List<Predicate<ScheduleEdit>> columns =
+                List.of(_ -> true, ScheduleEdit::hasUpW, ScheduleEdit::hasDownW, ScheduleEdit::hasScheduledW);
+        for (List<ScheduleEdit> ofPool : grouped(withoutEnd, ScheduleEdit::getPool)) {
+            for (Predicate<ScheduleEdit> column : columns) {
+                List<ScheduleEdit> series = ofPool.stream().filter(column).toList();
+                refuseIfFurtherApart(source, series);
+                grouped(series, ScheduleEdit::getBid).forEach(ofBid -> refuseIfFurtherApart(source, ofBid));
+            }
+        }
+    }
+
+    private static Collection<List<ScheduleEdit>> grouped(List<ScheduleEdit> rows, Function<ScheduleEdit, String> key) {
+        return rows.stream()
+                .collect(Collectors.groupingBy(key, LinkedHashMap::new, Collectors.toList()))
+                .values();
+    }
+
+    /** Rows with no end may each be meant to last until the next: two on the hour, or three on half-hours. */
+    private static void refuseIfFurtherApart(String source, List<ScheduleEdit> series) {
+        if (!allBeginOn(2 * Award.QUARTER_SECONDS, series)) {
             return;
         }
-        int mostRows = allBeginOn(4 * Award.QUARTER_SECONDS, withoutEnd) ? 1 : 2;
-        var startsByPool = new HashMap<String, Set<Long>>();
-        for (ScheduleEdit edit : withoutEnd) {
-            Set<Long> starts = startsByPool.computeIfAbsent(edit.getPool(), _ -> new HashSet<>());
+        int mostRows = allBeginOn(4 * Award.QUARTER_SECONDS, series) ? 1 : 2;
+        var starts = new HashSet<Long>();
+        for (ScheduleEdit edit : series) {
             starts.add(edit.getFromS());
             if (starts.size() > mostRows) {
                 throw new InputException(

@@ -26,7 +26,7 @@ import tidewell.web.Response;
 
 /** The picocli mixin of the commands that change pools or units. All of them send a table. */
 final class Upload {
-    private static final String TYPED = "arguments";
+    static final String TYPED = "arguments";
 
     @Spec(Spec.Target.MIXEE)
     private CommandSpec spec;

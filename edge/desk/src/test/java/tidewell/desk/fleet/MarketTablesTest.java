@@ -1,5 +1,7 @@
 package tidewell.desk.fleet;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -28,6 +30,47 @@ north;2027-01-06 11:00Z;2027-01-06 13:00Z;;;125;B-3
                         "north,2027-01-06T11:00:00Z,2027-01-06T12:00:00Z,875,1000",
                         "north,2027-01-06T12:00:00Z,2027-01-06T13:00:00Z,125,0");
         assertThat(run("schedule", "apply", table)).contains("1 unchanged");
+    }
+
+    private String bids(String... rows) throws IOException {
+        return run(
+                "schedule",
+                "apply",
+                file("pool,from,until,up_kw,bid\n"
+                        + Stream.of(rows)
+                                .map(row -> "north,2027-01-06 %s:00Z,2027-01-06 %s:00Z,%s\n"
+                                        .formatted((Object[]) row.split(" ")))
+                                .collect(Collectors.joining())));
+    }
+
+    @Test
+    void aSecondBidNeitherReplacesTheFirstNorVanishes() throws IOException {
+        bids("08 12 30.0,A-1");
+
+        assertThat(bids("08 12 30.0,B-2")).contains("refused", "line 2", "lacks bid \"A-1\"");
+        assertThat(bids("11 13 50.0,B-2")).contains("refused", "2027-01-06T11:00:00Z");
+        assertThat(bids("12 13 50.0,B-2")).contains("1 changed");
+        assertThat(bids("08 12 30.0,A-1", "08 12 30.0,B-2")).contains("up_kw 60 for 4 h");
+        assertThat(bids("08 12 60.0,A-1")).contains("refused", "lacks bid \"B-2\"");
+    }
+
+    @Test
+    void aBidThatWasWithdrawnNeedNotComeAgain() throws IOException {
+        bids("08 12 30.0,A-1", "08 12 20.0,B-2");
+
+        assertThat(bids("08 12 0.0,A-1", "08 12 20.0,B-2")).contains("up_kw 20 for 4 h");
+        assertThat(bids("08 12 25.0,B-2")).contains("up_kw 25 for 4 h");
+    }
+
+    /** So it is with what an earlier release loaded, or a restore brought back. */
+    @Test
+    void aBidReplacesATotalOnlyBesideARowThatClearsIt() throws IOException {
+        bids("08 12 20.0,A-1");
+        assertThat(bids("08 12 30.0,")).contains("up_kw 30 for 4 h");
+
+        assertThat(bids("08 12 30.0,A-1")).contains("refused", "under no bid");
+        assertThat(bids("08 12 0.0,", "08 12 30.0,B-2")).contains("1 unchanged");
+        assertThat(bids("08 12 35.0,B-2")).contains("up_kw 35 for 4 h");
     }
 
     @ParameterizedTest

@@ -40,6 +40,10 @@ class ScheduleSheetTest {
             pool,from,up_kw/p,2027-01-08,5                                      | or its first quarter-hour
             pool,from,until,up_kw/p,2027-01-11,2027-01-17,5                     | start of that day or its end
             pool,from,scheduled_kw/p,AT,5/p,2027-01-08 09:00,6                  | lie further apart
+            pool,from,up_kw,scheduled_kw/p,AT,5.0,/p,2027-01-08 09:00,6.0,/p,2027-01-08 07:45,,-2.0 | lie further apart
+            pool,from,up_kw/p,AT,5/p,2027-01-08 09:00,6/q,2027-01-08 07:45,2    | lie further apart
+            pool,from,up_kw,bid/p,AT,5,A/p,2027-01-08 09:00,6,A/p,2027-01-08 07:45,2,B | lie further apart
+            pool,from,up_kw,down_kw/p,AT,5.0,/p,2027-01-08 12:00,,6.0           | lie further apart
             START;END;PRODUCT/2027-01-08;2027-01-08;POS_00_04                   | has: "start,end,product"
             pool,from,up_kw/p,AT,5/p,2027-01-08 08:30,6/p,2027-01-08 09:00,7     | lie further apart
             pool~from~up_kw/p~AT~18.000                                         | decimals or thousands
