@@ -22,8 +22,6 @@ RETURN_S = 12
 REDIAL_S = 6
 # How far back a stream with no Last-Event-ID starts.
 FRESH_STREAM_S = 10
-# What a node adds to the repeat of a copy that it gives with no size.
-SIZELESS = 1 << 30
 RESTARTS = {"rolling_restart", "earlier_release"}
 
 
@@ -169,16 +167,12 @@ def _could_be_logged(history: History, notice: Notice) -> bool:
                    for span in faults(history, said_at(notice), shown))
 
 
-def _is_sizeless(notice: Notice) -> bool:
-    return notice.repeat >= SIZELESS and not notice.kw and notice.as_of is None
-
-
 def notices_are_recorded(history: History) -> Cases:
-    """Each repeat too, unless its seq never took effect. Of a copy with no size, the record has the whole notice."""
+    """Each repeat too, unless its seq never took effect."""
     logged, taken = set(history.logged_notices), {(each.pool, each.seq) for each in history.revisions}
     for key, copies in grouped(history.notices, lambda each: (each.pool, each.epoch, each.kind, each.repeat)).items():
         owed = (each for each in copies if (each.pool, each.seq) in taken or each.epoch and each.seq is None)
-        found = key in logged or all(map(_is_sizeless, copies)) and (*key[:3], key[3] - SIZELESS) in logged
+        found = key in logged
         if found or any(_could_be_logged(history, each) for each in owed):
             yield found, [each for each in copies if each.listener == "steady"]
 
@@ -233,7 +227,7 @@ def streams_resume_exactly(history: History) -> Cases:
 def streams_agree(history: History) -> Cases:
     """
     What a node put on one is on the other, unless the node was stopped, or the record ended, just then.
-    A starting node may hear its peers between the two, so that only one has a warning bare, or with no size.
+    A starting node may hear its peers between the two, so that only one has a warning bare.
     """
     def said(each: Notice) -> tuple[object, ...]:
         which = each.node, each.pool, each.raised
@@ -242,8 +236,7 @@ def streams_agree(history: History) -> Cases:
     notices = [each for each in history.notices if each.listener == "steady"]
     warnings = [each for each in history.verdicts if each.kind not in ("met", "restored", "unproved")]
     bare = {(each.node, each.pool, each.raised) for each in notices + warnings
-            if (each.epoch, each.kind) == (0, "unconfirmed") and "has not heard its peers" in each.cause
-            or _is_sizeless(each)}
+            if (each.epoch, each.kind) == (0, "unconfirmed") and "has not heard its peers" in each.cause}
     for stream, other in (notices, {*map(said, warnings)}), (warnings, {*map(said, notices)}):
         for each in stream:
             near = faults(history, each.received - SPREAD_S, each.received + REDIAL_S)

@@ -6,7 +6,7 @@ Found by: node seed 107, once other fixes had shifted it.
 
 **Cause.** Notices are worded by the node's copy of the directory, which was still the disk's. [L19g](L19g-sign-on-an-old-disk.md) had mended that for targets alone.
 
-**Fix.** After a start, notices that are only read back wait until the catalog's leader has been heard, for at most 5 s. New ones go out at once, and the listener keeps its place meanwhile.
+**The first fix,** which [L153](L153-a-sign-that-could-change.md) replaced. After a start, notices that are only read back wait until the catalog's leader has been heard, for at most 5 s. New ones go out at once, and the listener keeps its place meanwhile.
 At first those all had one id, so a listener that hung up got them again (audit run 13010). An id now has its place among the news and its place among the rest.
 
 A node that reaches no other cannot learn of the change at all. With TLS its warnings were bare already. Now, until any other node has answered it or a person has vouched for its disk, its notices have no size, and nothing is read back to a resuming listener. A change of sign needs every node, so any sound one will do.

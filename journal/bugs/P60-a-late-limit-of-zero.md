@@ -1,4 +1,4 @@
-# P60: A limit of zero that is loaded late is passed (open)
+# P60: A limit of zero that is loaded late is passed
 
 Found by: [the audit](X6-seen-and-not-traced.md), which saw up to 124 W.
 
@@ -20,5 +20,12 @@ So a limit that is loaded 5 s ahead is passed by 500 W for 15 s at least. Only n
 
 **The bound that holds.** Within a second of the loading every unit of the area has a setpoint of zero, and keeps it. What is left is the hardware's own way back.
 
-**Tests.** In `GridLimitsTest`, `soIsOneThatIsLoadedOnlySecondsAhead` is expected to fail, and `itsUnitsAreAllStoppedAtOnceAndStayStopped` has the bound.
+**Rule.** What was wrong was the confirmation. A row that lowers an area's limit within the next 60 s is loaded and acted on, but confirmed only from then: `holds_from`, a warning, and exit code 1.
+The 60 s cover the wait for the pools (6 s), a silent unit's hold (13 s) and the longest rest that an inverter may take (30 s), with its fall. An enrolled `revert_ms` and `command_delay_ms` add to them.
+It holds for every level, since a silent unit passes any. A repeat counts from the area's last change, so sending it again after a 503 confirms no more.
+
+**Cost.** None in delivery. A script that loads a limit for now gets 1 where it got 0. So does one that repeats a standing limit within a minute of another change of that area.
+The catalog does not see a `revert_ms` that only an agent states.
+
+**Tests.** `LateLimitsTest`. In `GridLimitsTest`, `soIsOneThatIsLoadedOnlySecondsAheadFromWhenItIsConfirmed` judges as long a time as before, from then on, and `itsUnitsAreAllStoppedAtOnceAndStayStopped` has the bound.
 `InverterLimitsTest.noSetpointsBringAUnitThatMustRestBackToItsBaselineSooner` has the argument's home, under 200 sequences of setpoints.

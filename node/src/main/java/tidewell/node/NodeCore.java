@@ -1,5 +1,7 @@
 package tidewell.node;
 
+import tidewell.protocol.log.PoolSettings;
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -155,14 +157,7 @@ public final class NodeCore implements AutoCloseable {
         new TargetRoute(whereabouts, targets).mount(router);
         new OrderRoute(whereabouts, pools, shell.machine()).mount(router);
         var streams = new EventStreams(this::isRemoved);
-        new NoticeRoute(
-                        premises.notices(),
-                        pool -> catalog.directory().pool(pool),
-                        streams,
-                        informed,
-                        catalog::awaitsFirstWord,
-                        catalog::hasComparedCopies)
-                .mount(router);
+        new NoticeRoute(premises.notices(), this::settingsOf, streams, informed).mount(router);
         Lookout.of(premises, () -> isRemoved() ? List.of() : catalog.directory().pools(), pools, calls)
                 .keepLooking(loop("looking for unwatched pools"));
         new Timers(this::watchdogs, clock, parts.own(shell.machine().worker("timers"))).keepTicking();
@@ -224,6 +219,12 @@ public final class NodeCore implements AutoCloseable {
         return catalog().directory().nodeRows().stream()
                 .filter(Directory::stays)
                 .toList();
+    }
+
+    private Stream<PoolSettings> settingsOf(String pool) {
+        return Stream.concat(
+                catalog.directory().pool(pool).map(Placement::settings).stream(),
+                pools.find(pool).flatMap(HostedPool::loggedSettings).stream());
     }
 
     private boolean isRemoved() {

@@ -275,7 +275,9 @@ class BackupTest extends BackupFixture {
         Path catalog = NodeConfig.read(cluster.config(0)).data().resolve("catalog");
         apply("units", "unit,group,owner\na-1,first,Ada\na-2,second,Ada\n");
         apply("units", "unit,owner\na-1,Bo\na-2,Bo\n");
-        apply("pools", "pool,keep_target_ms,offtake_positive\na,20000,true\n");
+        apply("pools", "pool,keep_target_ms\na,20000\n");
+        // Only an earlier release, or a restore, changes the sign of a pool with a record.
+        apply("pools?over_backup=true", "pool,offtake_positive\na,true\n");
         succeed(new BackupCommand(), backup());
         SavedPool saved = fleet().getPools(0);
         cluster.stop(0);

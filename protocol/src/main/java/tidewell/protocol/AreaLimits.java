@@ -15,6 +15,9 @@ public final class AreaLimits {
     /** The end of a limit that holds until it is withdrawn. */
     public static final long NO_END = Long.MAX_VALUE;
 
+    /** How long before its start a limit must be loaded to hold: a silent unit's hold, an inverter's rest and its fall. */
+    public static final int LEAD_SECONDS = 60;
+
     private AreaLimits() {}
 
     /** @param sign positive for discharge */

@@ -1,5 +1,6 @@
 package tidewell.catalog;
 
+import tidewell.protocol.Reverts;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -40,6 +41,7 @@ final class Areas {
     private final Map<String, SortedMap<String, AreaLimit>> copies;
 
     private final Map<String, SortedMap<String, Rating>> ratings = new HashMap<>();
+    private final Map<String, Long> outlastMillis = new HashMap<>();
     private final Set<String> countedPools = new HashSet<>();
     private final Set<String> changedPools = new TreeSet<>();
 
@@ -119,9 +121,17 @@ final class Areas {
                                     ? new Rating(unit.getDischargeW(), unit.getChargeW())
                                     : Rating.NOTHING,
                             Rating::plus);
+            if (unit.getRevertMs() != Reverts.NEVER) {
+                outlastMillis.merge(unit.getArea(), Reverts.outlastMillis(unit), Math::max);
+            }
             // A pool steers a unit until its own log has it as gone.
             ratings.computeIfAbsent(unit.getArea(), _ -> new TreeMap<>()).putIfAbsent(pool, Rating.NOTHING);
         }
+    }
+
+    /** How long past its hold a counted unit may keep a setpoint, of those that end it at all. */
+    long outlastSeconds(String area) {
+        return Math.ceilDiv(outlastMillis.getOrDefault(area, 0L), 1_000);
     }
 
     Set<String> withUnits() {

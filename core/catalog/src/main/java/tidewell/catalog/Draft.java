@@ -32,6 +32,7 @@ final class Draft {
     private final Map<PageKey, List<ByteString>> openPages = new LinkedHashMap<>();
     private final Set<String> concerned = new TreeSet<>();
     private final Set<String> withNewOwners = new TreeSet<>();
+    private final Set<String> withNewSigns = new TreeSet<>();
 
     private final Set<String> withChangedAreas = new TreeSet<>();
     private Optional<Delta> regained = Optional.empty();
@@ -160,6 +161,14 @@ final class Draft {
     /** 0 if there is none. */
     long versionForAllNodes() {
         return versionForAllNodes;
+    }
+
+    void turnsSign(String pool) {
+        withNewSigns.add(pool);
+    }
+
+    Set<String> withNewSigns() {
+        return withNewSigns;
     }
 
     /** A request adds a node, by this version. It too may be a repeat. See {@link Witness}. */

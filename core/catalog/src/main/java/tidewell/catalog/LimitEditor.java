@@ -1,5 +1,8 @@
 package tidewell.catalog;
 
+import tidewell.protocol.log.Steps;
+import java.util.stream.Stream;
+import java.time.Instant;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
@@ -53,11 +56,13 @@ public final class LimitEditor {
     private final Tally tally;
     private final LimitEdits request;
     private final Past past;
+    private final Census census;
     private final Areas areas;
     private final List<LimitEdit> inVain = new ArrayList<>();
     private int noted;
 
-    LimitEditor(Draft draft, Tally tally, LimitEdits request, Past past) {
+    LimitEditor(Draft draft, Tally tally, LimitEdits request, Past past, Census census) {
+        this.census = census;
         this.draft = draft;
         this.tally = tally;
         this.request = request;
@@ -139,6 +144,9 @@ public final class LimitEditor {
 
         Set<String> pools = areas.poolsIn(area);
         pools.forEach(draft::concerns);
+        if (pools.stream().anyMatch(this::mayHaveLoadedUnits)) {
+            COLUMNS.forEach(column -> toCome.forEach(edit -> noteIfLate(edit, column, old)));
+        }
         List<LimitRows.Change> changes = rows.changesFrom(LimitRows.of(old), request.getNowS());
         if (changes.isEmpty()) {
             tally.unchanged();
@@ -159,6 +167,37 @@ public final class LimitEditor {
         for (LimitRows.Change change : changes) {
             tally.changed("changed", () -> "limit " + change.name() + ": " + change.differences());
             pools.forEach(pool -> change.noteIn(tally.minutes(), pool));
+        }
+    }
+
+    private boolean mayHaveLoadedUnits(String name) {
+        return draft.base()
+                .directory()
+                .poolRow(name)
+                .filter(pool -> LogMarks.hasRecord(pool, census))
+                .isPresent();
+    }
+
+    /** A row that lowers nothing may repeat a late one, so it counts from the area's last change. */
+    private void noteIfLate(LimitEdit edit, Column column, AreaLimit old) {
+        long watts = column.watts().applyAsLong(edit);
+        if (!column.given().test(edit) || watts == AreaLimits.NONE) {
+            return;
+        }
+        long leadSeconds = AreaLimits.LEAD_SECONDS + areas.outlastSeconds(edit.getArea());
+        long fromSecond = Math.max(edit.getFromS(), request.getNowS());
+        long nearSecond = Math.min(edit.getUntilS(), request.getNowS() + leadSeconds);
+        Steps before = AreaLimits.side(old, column.sign()).getLimit();
+        boolean lowers = Stream.concat(Stream.of(fromSecond), before.getFromSList().stream())
+                .filter(second -> second >= fromSecond && second < nearSecond)
+                .map(second -> AreaLimits.wattsAt(before, second))
+                .anyMatch(allowed -> allowed == AreaLimits.NONE || allowed > watts);
+        long loadedSecond = lowers ? request.getNowS() : Math.min(request.getNowS(), old.getEdition() / 1_000);
+        long holdsSecond = loadedSecond + leadSeconds;
+        if (fromSecond < holdsSecond) {
+            tally.outcome().setHoldsFromS(Math.max(holdsSecond, tally.outcome().getHoldsFromS()));
+            tally.warn("line %d: this %s is acted on at once, but holds only from %s, when loaded units have followed"
+                    .formatted(edit.getLine(), column.name(), Instant.ofEpochSecond(holdsSecond)));
         }
     }
 

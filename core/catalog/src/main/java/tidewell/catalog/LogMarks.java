@@ -30,6 +30,12 @@ final class LogMarks {
         }
     }
 
+    /** As far as the pool's replicas have told, though it may not be marked yet. */
+    static boolean hasRecord(PoolRow pool, Census census) {
+        return pool.getSettings().getRecordedLogsCount() > 0
+                || census.latest(pool).anyMatch(report -> report.getEpoch() > 0);
+    }
+
     static void awaitId(Draft draft, String log) {
         storeId(draft, log, 0);
     }

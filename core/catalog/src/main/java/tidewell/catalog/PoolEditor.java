@@ -228,7 +228,17 @@ final class PoolEditor {
                             .formatted(present, Shards.MAX_AT_ONCE, Shards.MAX_AT_ONCE / present * present));
         }
         differences.note("shards", shards, Math.max(shards, edit.getShards()));
-        if (address != pool.getCommonAddress() || settings.getOfftakePositive() != old.getOfftakePositive()) {
+        boolean turns = settings.getOfftakePositive() != old.getOfftakePositive();
+        // A backup may be from before the sign was settled.
+        if (turns && !request.getOverBackup()) {
+            if (LogMarks.hasRecord(pool, census)) {
+                throw refusal(
+                        edit,
+                        "has taken a target, so its offtake_positive is fixed. Have the operator's link turn the sign, or move the units to a new pool.");
+            }
+            draft.turnsSign(old.getName());
+        }
+        if (address != pool.getCommonAddress() || turns) {
             settings = settings.toBuilder()
                     .setReadingChanges(old.getReadingChanges() + 1)
                     .build();

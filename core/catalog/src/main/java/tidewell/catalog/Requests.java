@@ -37,7 +37,7 @@ final class Requests {
             case SCHEDULE -> new ScheduleEditor(draft, tally, request.getSchedule(), past).apply();
             case ENERGY_SCHEDULE -> new ScheduleEditor(draft, tally, request.getEnergySchedule(), past).apply();
             case TRIAL -> new TrialEditor(draft, tally, request.getTrial()).apply();
-            case LIMITS -> new LimitEditor(draft, tally, request.getLimits(), past).apply();
+            case LIMITS -> new LimitEditor(draft, tally, request.getLimits(), past, census).apply();
             case UNITS -> new UnitEditor(draft, tally, request.getUnits()).apply();
             case NODES -> new NodeEditor(draft, tally).apply(request.getNodes());
             case FIND_UNIT ->

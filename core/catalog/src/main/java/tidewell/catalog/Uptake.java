@@ -1,5 +1,6 @@
 package tidewell.catalog;
 
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -86,16 +87,21 @@ record Uptake(
             return Optional.of("every node reads targets by offtake_positive and common_address, and nodes " + silent
                     + " are silent. Nothing was changed. Start or remove them first.");
         }
-        return draft.withNewOwners().stream()
+        return unheard(draft.withNewOwners(), "whose record would go on naming the former owners", draft, census)
+                .or(() -> unheard(draft.withNewSigns(), "which may have taken a target", draft, census));
+    }
+
+    private static Optional<String> unheard(Set<String> pools, String harm, Draft draft, Census census) {
+        return pools.stream()
                 .filter(name -> draft.base()
                         .directory()
                         .poolRow(name)
                         .filter(pool -> maySteer(pool) && !census.hearsCoordinator(pool))
                         .isPresent())
                 .findFirst()
-                .map(
-                        name -> "the catalog hears no coordinator of pool " + name
-                                + ", whose record would go on naming the former owners. Nothing was changed. Try again once it has one.");
+                .map(name ->
+                        "the catalog hears no coordinator of pool %s, %s. Nothing was changed. Try again once it has one."
+                                .formatted(name, harm));
     }
 
     /** Once every node has a change of sign or address, a repeat of it waits for none. */

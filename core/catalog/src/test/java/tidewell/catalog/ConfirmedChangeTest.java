@@ -1,5 +1,6 @@
 package tidewell.catalog;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -282,5 +283,38 @@ class ConfirmedChangeTest {
 
     private static CatalogRequest.Builder suspension(String unit) {
         return Edits.units(Stream.of(UnitEdit.newBuilder().setName(unit).setStanding(Unit.Standing.SUSPENDED)));
+    }
+
+    private static CatalogRequest.Builder turnOfTheSign() {
+        return changesOfHowTargetsAreRead().toList().getLast();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {500, 5_000})
+    void theSignIsFixedOnceThePoolHasTakenATarget(int sinceMillis) {
+        cluster.epoch = 1;
+        cluster.run(sinceMillis);
+
+        var outcome = cluster.ask(0, turnOfTheSign());
+
+        assertThat(outcome.getStatus()).isEqualTo(Status.INVALID);
+        assertThat(outcome.getProblem()).contains("offtake_positive is fixed");
+    }
+
+    @Test
+    void norIsItChangedWhileThePoolCannotSayWhetherItHas() {
+        cluster.leaderless.add("p0");
+        cluster.run(1_000);
+
+        assertThat(cluster.ask(0, turnOfTheSign()).getProblem()).contains("no coordinator of pool p0");
+    }
+
+    @Test
+    void aTableThatRepeatsAFixedSignIsTaken() {
+        cluster.insist(0, turnOfTheSign());
+        cluster.epoch = 1;
+        cluster.run(5_000);
+
+        assertThat(cluster.ask(0, turnOfTheSign()).getCountsMap()).containsOnlyKeys("unchanged");
     }
 }

@@ -115,21 +115,6 @@ class FollowingTest {
     }
 
     @Test
-    void aNodeThatStartsAloneDoubtsItsCopyUntilItHasReachedAnyOther() {
-        var cluster = clusterWithFleet(10, 1);
-        cluster.run(2_000);
-        IntStream.range(0, 10).forEach(cluster::kill);
-
-        cluster.start(0);
-        cluster.run(60_000);
-        assertThat(cluster.node(0).catalog.hasComparedCopies()).isFalse();
-
-        cluster.start(9);
-        cluster.run(4_000);
-        assertThat(cluster.node(0).catalog.hasComparedCopies()).isTrue();
-    }
-
-    @Test
     void aNodeThatTheLeaderAnswersPollsEvery400Millis() {
         var cluster = clusterWithFleet(10, 1);
         int before = cluster.node(7).messagesReceived;

@@ -1,5 +1,8 @@
 package tidewell.node.api;
 
+import tidewell.protocol.log.PoolSettings;
+import java.util.stream.Stream;
+import java.util.Comparator;
 import static tidewell.node.api.EventStreams.write;
 
 import java.io.IOException;
@@ -39,7 +42,7 @@ public final class NoticeRoute {
             "the node has just started, has not heard its peers, and cannot vouch for the pool";
 
     private static final Duration FRESH_LISTENER_GETS = Duration.ofSeconds(10);
-    private static final Pattern PLACE = Pattern.compile("(\\d{1,18})(?:\\.(\\d{1,18}))?");
+    private static final Pattern PLACE = Pattern.compile("\\d{1,18}");
     private static final Duration HEARTBEAT = Duration.ofMillis(500);
 
     private record Event(
@@ -59,58 +62,30 @@ public final class NoticeRoute {
             Instant raised) {}
 
     private final NoticeBoard board;
-    private final Function<String, Optional<Placement>> directory;
+
+    /** All that this node has of a pool. On an old disk, either its directory or its log may catch up first. */
+    private final Function<String, Stream<PoolSettings>> settings;
+
     private final EventStreams streams;
     private final BooleanSupplier informed;
-    private final BooleanSupplier signsMayBeOld;
-    private final BooleanSupplier signsAreKnown;
 
-    /**
-     * @param informed whether the node knows yet which identities are revoked
-     * @param signsMayBeOld the directory is still the disk's, and about to be checked
-     * @param signsAreKnown another node has checked it. A change of sign needs every node, so any one will do
-     */
+    /** @param informed whether the node knows yet which identities are revoked */
     public NoticeRoute(
             NoticeBoard board,
-            Function<String, Optional<Placement>> directory,
+            Function<String, Stream<PoolSettings>> settings,
             EventStreams streams,
-            BooleanSupplier informed,
-            BooleanSupplier signsMayBeOld,
-            BooleanSupplier signsAreKnown) {
-        this.signsAreKnown = signsAreKnown;
-        this.signsMayBeOld = signsMayBeOld;
+            BooleanSupplier informed) {
         this.informed = informed;
         this.streams = streams;
         this.board = board;
-        this.directory = directory;
+        this.settings = settings;
     }
 
     /** A bulletin, and what begins the ids of its events in this process. */
     private record Source(Bulletin bulletin, String idPrefix) {
-        Place place(String lastEventId) {
-            var numbers =
-                    PLACE.matcher(lastEventId.startsWith(idPrefix) ? lastEventId.substring(idPrefix.length()) : "");
-            if (!numbers.matches()) {
-                return new Place(0, 0);
-            }
-            long news = Math.min(Long.parseLong(numbers.group(1)), bulletin.count());
-            return new Place(news, numbers.group(2) == null ? news : Math.min(news, Long.parseLong(numbers.group(2))));
-        }
-    }
-
-    /** The numbers up to which a listener has had the news, and what is read back. */
-    private static final class Place {
-        long news;
-        long all;
-
-        Place(long news, long all) {
-            this.news = news;
-            this.all = all;
-        }
-
-        @Override
-        public String toString() {
-            return news == all ? Long.toString(news) : news + "." + all;
+        long place(String lastEventId) {
+            String number = lastEventId.startsWith(idPrefix) ? lastEventId.substring(idPrefix.length()) : "";
+            return PLACE.matcher(number).matches() ? Math.min(Long.parseLong(number), bulletin.count()) : 0;
         }
     }
 
@@ -127,31 +102,20 @@ public final class NoticeRoute {
 
     private void listen(Source source, Request request, OutputStream out) throws IOException, InterruptedException {
         Optional<String> resume = request.header("Last-Event-ID");
-        Place place = resume.map(source::place).orElseGet(() -> {
-            long before = source.bulletin().numberBefore(FRESH_LISTENER_GETS);
-            return new Place(before, before);
-        });
+        long place = resume.map(source::place).orElseGet(() -> source.bulletin().numberBefore(FRESH_LISTENER_GETS));
         long fromMicros =
                 resume.isPresent() ? Long.MIN_VALUE : source.bulletin().microsBefore(FRESH_LISTENER_GETS);
         Predicate<Posted> wanted = posted -> request.identity().mayRead(posted.pool())
                 && (posted.isNews() || posted.notice().getRaisedUs() >= fromMicros);
         // An id with no data moves the listener's place, so that it has one before its first notice.
         write(out, "retry: 250\nid: " + source.idPrefix() + place + "\n\n");
-        // An alarm cannot wait for the pool's sign to be checked, and what is read back can.
-        for (long seen = place.all;
-                resume.isPresent()
-                        && streams.goOn()
-                        && (signsMayBeOld.getAsBoolean() || !signsAreKnown.getAsBoolean()); ) {
-            seen = writeAfter(seen, source, wanted, place, true, out);
-        }
         while (streams.goOn()) {
-            writeAfter(place.all, source, wanted, place, false, out);
+            place = writeAfter(place, source, wanted, out);
         }
     }
 
-    /** Moves the place on, and gives the last number that it has looked at. */
-    private long writeAfter(
-            long seen, Source source, Predicate<Posted> wanted, Place place, boolean onlyNews, OutputStream out)
+    /** Gives the last number that it has looked at. */
+    private long writeAfter(long seen, Source source, Predicate<Posted> wanted, OutputStream out)
             throws IOException, InterruptedException {
         out.flush();
         List<Posted> news = source.bulletin().after(seen, HEARTBEAT);
@@ -163,19 +127,13 @@ public final class NoticeRoute {
         if (missed > 0) {
             write(out, "event: gap\ndata: {\"missed\":" + missed + "}\n\n");
         }
-        boolean noneIsHeld = seen == place.all;
         for (Posted posted : news) {
-            boolean due = posted.isNews() ? posted.number() > place.news : !onlyNews;
-            noneIsHeld &= posted.isNews() || !onlyNews;
-            place.news = Math.max(place.news, posted.number());
-            place.all = noneIsHeld ? posted.number() : place.all;
-            if (due
-                    && wanted.test(posted)
+            if (wanted.test(posted)
                     && (informed.getAsBoolean()
                             || !NoticeKinds.isGoodNews(posted.notice().getKind()))) {
                 write(
                         out,
-                        "id: " + source.idPrefix() + place + "\ndata: " + Json.MAPPER.writeValueAsString(event(posted))
+                        "id: " + source.idPrefix() + posted.number() + "\ndata: " + Json.MAPPER.writeValueAsString(event(posted))
                                 + "\n\n");
             }
         }
@@ -196,21 +154,11 @@ public final class NoticeRoute {
                 .build();
     }
 
-    private static Notice sizeless(Notice notice) {
-        var copy = notice.toBuilder().clearWatts().clearLeastW().clearMostW().clearAsOfUs();
-        return copy.build().equals(notice)
-                ? notice
-                : copy.setRepeat(Repeats.ofSizeless(notice)).build();
-    }
-
     private Event event(Posted posted) {
         Notice notice = informed.getAsBoolean() ? posted.notice() : bare(posted.notice());
-        if (!signsAreKnown.getAsBoolean()) {
-            notice = sizeless(notice);
-        }
-        OperatorSign sign = directory
-                .apply(posted.pool())
-                .map(placement -> OperatorSign.of(placement.settings()))
+        OperatorSign sign = settings.apply(posted.pool())
+                .max(Comparator.comparingInt(PoolSettings::getReadingChanges))
+                .map(OperatorSign::of)
                 .orElse(OperatorSign.UPWARD_POSITIVE);
         double oneKw = sign.toKilowatts(notice.getLeastW());
         double otherKw = sign.toKilowatts(notice.getMostW());

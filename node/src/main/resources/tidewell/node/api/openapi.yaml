@@ -330,6 +330,7 @@ paths:
       description: >-
         The columns are area, from, until, max_up_kw, max_down_kw and reference. A row replaces what its area had under its
         reference for that time. Of several references the least holds. It is confirmed once every pool in the area has logged it.
+        A limit that comes too late for its start is confirmed only from the answer's holds_from.
       parameters:
         - $ref: "#/components/parameters/dryRun"
         - $ref: "#/components/parameters/ticket"
@@ -1694,6 +1695,7 @@ components:
         counts: {type: object, additionalProperties: {type: integer}}
         changes: {type: array, items: {type: string}, description: "The first hundred."}
         warnings: {type: array, items: {type: string}}
+        holds_from: {type: string, format: date-time, description: "Only of grid limits that come too late for their start. They are loaded, and hold from this time."}
     Limits:
       type: object
       properties:

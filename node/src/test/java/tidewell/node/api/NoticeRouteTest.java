@@ -1,5 +1,6 @@
 package tidewell.node.api;
 
+import tidewell.protocol.log.PoolSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
@@ -31,75 +32,29 @@ import tidewell.web.WebServer;
 
 @Timeout(60)
 class NoticeRouteTest {
-    private static final Pattern KEY_FIELDS = Pattern.compile("\"(epoch|kind|repeat)\":[^,]+");
-
-    private final AtomicBoolean old = new AtomicBoolean(true);
-    private final AtomicBoolean known = new AtomicBoolean(true);
     private final Map<NoticeBoard, Router> routers = new HashMap<>();
+    private volatile List<PoolSettings> settings = List.of();
     private String lastId = "earlier-7";
 
     @Test
-    void whatIsReadBackFromAnOldDiskWaitsForThePoolsSignAndNewsDoesNot() throws Exception {
+    void theNewestSettingsGiveTheSignAtOnceWhicheverIsOld() throws Exception {
+        PoolSettings old = Pools.defaults("p", 100_000);
+        PoolSettings turned =
+                old.toBuilder().setOfftakePositive(true).setReadingChanges(1).build();
         var board = new NoticeBoard(new VirtualTime(0), (_, _) -> {});
-        var shortfall = Notice.newBuilder().setKind(Notice.Kind.SHORT).setWatts(5_000);
-        board.post("p", shortfall.setEpoch(1).setReplayed(true).build());
-        board.post("p", shortfall.setEpoch(2).setReplayed(false).build());
+        board.post("p", Notice.newBuilder().setWatts(5_000).setReplayed(true).build());
 
-        listen(board, request -> request.header("Last-Event-ID", "earlier-7"), events -> {
-            assertThat(events.next()).contains("\"epoch\":2");
-            old.set(false);
-            assertThat(events.next()).contains("\"epoch\":1", "\"kw\":-5");
-        });
-    }
-
-    @Test
-    void aNodeThatHasReachedNoOtherWarnsWithNoSizeAndReadsNothingBack() throws Exception {
-        var board = new NoticeBoard(new VirtualTime(0), (_, _) -> {});
-        var doubt = Notice.newBuilder().setKind(Notice.Kind.UNCONFIRMED).setWatts(5_000);
-        board.post("p", doubt.setEpoch(1).setReplayed(true).build());
-        board.post("p", doubt.setEpoch(2).setReplayed(false).build());
-        old.set(false);
-        known.set(false);
-
-        listen(board, request -> request.header("Last-Event-ID", "earlier-7"), events -> {
-            assertThat(events.next()).contains("\"epoch\":2", "\"kw\":0");
-            known.set(true);
-            assertThat(events.next()).contains("\"epoch\":1", "\"kw\":-5");
-        });
-    }
-
-    @Test
-    void aClientThatDropsRepeatsStillLearnsTheSizeOfAWarning() throws Exception {
-        var board = new NoticeBoard(new VirtualTime(0), (_, _) -> {});
-        board.post(
-                "p",
-                Notice.newBuilder()
-                        .setKind(Notice.Kind.UNCONFIRMED)
-                        .setEpoch(1)
-                        .setWatts(5_000)
-                        .build());
-        old.set(false);
-        var firstCopies = new HashMap<List<String>, String>();
-
-        for (boolean reachedAnother : List.of(false, true)) {
-            known.set(reachedAnother);
-            listen(board, request -> request.header("Last-Event-ID", "earlier-7"), events -> {
-                String event = events.next();
-                firstCopies.putIfAbsent(
-                        KEY_FIELDS
-                                .matcher(event)
-                                .results()
-                                .map(MatchResult::group)
-                                .toList(),
-                        event);
-            });
+        for (List<PoolSettings> known : List.of(List.of(old, turned), List.of(turned, old))) {
+            settings = known;
+            listen(
+                    board,
+                    request -> request.header("Last-Event-ID", "earlier-7"),
+                    events -> assertThat(events.next()).contains("\"kw\":-5"));
         }
-
-        assertThat(firstCopies.values()).anyMatch(event -> event.contains("\"kw\":-5"));
     }
 
     @Test
-    void aListenerThatHangsUpMeanwhileGetsEachOnce() throws Exception {
+    void aListenerThatHangsUpGetsEachOnce() throws Exception {
         var board = new NoticeBoard(new VirtualTime(0), (_, _) -> {});
         for (int epoch = 1; epoch <= 5; epoch++) {
             board.post(
@@ -110,8 +65,7 @@ class NoticeRouteTest {
                             .build());
         }
 
-        for (int epoch : List.of(1, 3, 5, 2, 4, 6)) {
-            old.set(epoch % 2 == 1);
+        for (int epoch : List.of(1, 2, 3, 4, 5, 6)) {
             if (epoch == 6) {
                 board.post("p", Notice.newBuilder().setEpoch(epoch).build());
             }
@@ -127,7 +81,6 @@ class NoticeRouteTest {
         var time = new VirtualTime(0);
         var board = new NoticeBoard(time, (_, _) -> {});
         var shortfall = Notice.newBuilder().setKind(Notice.Kind.SHORT).setReplayed(true);
-        old.set(false);
 
         listen(board, request -> request, events -> {
             board.post(
@@ -148,7 +101,7 @@ class NoticeRouteTest {
             throws Exception {
         Router router = routers.computeIfAbsent(board, _ -> {
             var its = new Router();
-            new NoticeRoute(board, this::pool, new EventStreams(() -> false), () -> true, old::get, known::get)
+            new NoticeRoute(board, _ -> settings.stream(), new EventStreams(() -> false), () -> true)
                     .mount(its);
             return its;
         });
@@ -167,12 +120,5 @@ class NoticeRouteTest {
                     .filter(line -> line.startsWith("data:"))
                     .iterator());
         }
-    }
-
-    private Optional<Placement> pool(String name) {
-        var settings = Pools.defaults(name, 100_000).toBuilder()
-                .setOfftakePositive(!old.get())
-                .build();
-        return Optional.of(new Placement(settings, new Layout(0, List.of()), List.of(), List.<Integer>of(), List.of()));
     }
 }

@@ -201,9 +201,9 @@ class GridLimitsTest {
     }
 
     @Test
-    @ExpectedToFail("P60")
-    void soIsOneThatIsLoadedOnlySecondsAhead() {
-        var limited = new LimitedRun(pool(105, "hardware: real"), new Limits(10, 4, 0, 60, 65, 200));
+    void soIsOneThatIsLoadedOnlySecondsAheadFromWhenItIsConfirmed() {
+        var limited =
+                new LimitedRun(pool(160, "hardware: real"), new Limits(10, 4, 0, 60, 65, 200)).judgedOnceConfirmed();
 
         limited.run();
 

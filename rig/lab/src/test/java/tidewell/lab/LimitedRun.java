@@ -1,5 +1,6 @@
 package tidewell.lab;
 
+import tidewell.protocol.AreaLimits;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
@@ -30,6 +31,7 @@ final class LimitedRun {
     private final PoolCase pool;
     private final Limits limits;
     private final List<Watch> watches;
+    private int judgedFromSecond = Integer.MIN_VALUE;
 
     LimitedRun(PoolCase pool, Limits limits) {
         this.pool = pool;
@@ -74,6 +76,12 @@ final class LimitedRun {
                 .orElse(0);
     }
 
+    /** Leaves out the time before the desk confirms a limit that is loaded late. */
+    LimitedRun judgedOnceConfirmed() {
+        judgedFromSecond = limits.loadedSecond + AreaLimits.LEAD_SECONDS;
+        return this;
+    }
+
     /** Whether a unit lies in an area that has a limit. */
     boolean isLimited(int slot) {
         return watches.stream().flatMap(watch -> watch.units.stream()).anyMatch(unit -> unit.getSlot() == slot);
@@ -95,7 +103,9 @@ final class LimitedRun {
 
     private void sample() {
         if (trial.nowMillis() < limits.untilSecond * 1000L) {
-            watches.forEach(Watch::sample);
+            if (trial.nowMillis() >= judgedFromSecond * 1000L) {
+                watches.forEach(Watch::sample);
+            }
             trial.at(trial.nowMillis() + SAMPLE_MILLIS, this::sample);
         }
     }

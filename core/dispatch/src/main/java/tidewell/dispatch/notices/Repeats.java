@@ -22,9 +22,6 @@ public final class Repeats {
     /** The steps of an epoch's age have the numbers below this many, and those of the wall clock the ones above. */
     private static final int STEPS = (1 << 28) - 1;
 
-    /** Above the numbers of all steps. */
-    private static final int SIZELESS = 1 << 30;
-
     private Repeats() {}
 
     /** For a node's own alarm under epoch 0. No replica marks a notice of that epoch, so the numbers of marked ones are free. */
@@ -35,11 +32,6 @@ public final class Repeats {
     /** The same, for one that was raised at this time. */
     public static int ofLookout(long wallMicros) {
         return numbered(stepAt(wallMicros), true);
-    }
-
-    /** For a copy that lacks its notice's size. Under the same number it would make a client drop the whole one. */
-    public static int ofSizeless(Notice notice) {
-        return SIZELESS | notice.getRepeat();
     }
 
     /** @param dueMillis the epoch's. Empty if it is not known, or if the epoch may yet go to another target */

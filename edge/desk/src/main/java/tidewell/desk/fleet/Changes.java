@@ -1,5 +1,7 @@
 package tidewell.desk.fleet;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Instant;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
@@ -7,8 +9,11 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import tidewell.catalog.wire.Outcome;
 
-/** What a request changed, or in a dry run would change. {@code changes} words the first hundred. */
-record Changes(boolean dryRun, long version, Map<String, Integer> counts, List<String> changes, List<String> warnings) {
+/** What a request changed, or in a dry run would change. {@code changes} words the first hundred.
+ *
+ * @param holdsFrom only of limits that come too late for their start
+ */
+record Changes(boolean dryRun, long version, Map<String, Integer> counts, List<String> changes, List<String> warnings, @Nullable Instant holdsFrom) {
     /** A dry run is there to be read through. Once it is done, a screenful is enough. */
     private static final int MAX_SHOWN_DONE = 12;
 
@@ -18,7 +23,8 @@ record Changes(boolean dryRun, long version, Map<String, Integer> counts, List<S
                 outcome.getVersion(),
                 new TreeMap<>(outcome.getCountsMap()),
                 outcome.getChangesList(),
-                outcome.getWarningsList());
+                outcome.getWarningsList(),
+ outcome.hasHoldsFromS() ? Instant.ofEpochSecond(outcome.getHoldsFromS()) : null);
     }
 
     void print(PrintWriter out) {

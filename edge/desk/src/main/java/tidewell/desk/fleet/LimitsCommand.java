@@ -40,13 +40,13 @@ public final class LimitsCommand implements Subcommand {
 
     @Command(
             description =
-                    "Loads a CSV file of area, from, until, max_up_kw, max_down_kw and reference: all of its rows, or none.")
-    void apply(
+                    "Loads a CSV file of area, from, until, max_up_kw, max_down_kw and reference: all of its rows, or none. It exits with 1 if a limit is loaded too late to hold from its start.")
+    int apply(
             @Mixin Upload upload,
             @Mixin Upload.TableFile file,
             @Option(names = "--zone", description = "For times without an offset, such as Europe/Berlin.") @Nullable
                     String zone) {
-        upload.file(ROUTE, file, zone, false);
+        return upload.file(ROUTE, file, zone, false).holdsFrom() == null ? 0 : 1;
     }
 
     @Command(description = "Lifts the limits of these areas, both ways.")

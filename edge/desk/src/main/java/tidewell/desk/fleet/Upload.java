@@ -58,10 +58,10 @@ final class Upload {
         private List<String> ignored = new ArrayList<>();
     }
 
-    void file(String route, TableFile file, @Nullable String zone, boolean move) {
+    Changes file(String route, TableFile file, @Nullable String zone, boolean move) {
         String query = (file.ignored.isEmpty() ? "" : "&ignore=" + NodeClient.encode(String.join(",", file.ignored)))
                 + (zone == null ? "" : "&zone=" + NodeClient.encode(zone));
-        send(route, query, file.path.toString(), TextFiles.readAll(file.path, FleetRow.MAX_UPLOAD_BYTES), move);
+        return send(route, query, file.path.toString(), TextFiles.readAll(file.path, FleetRow.MAX_UPLOAD_BYTES), move);
     }
 
     /**
@@ -106,7 +106,7 @@ final class Upload {
         return values;
     }
 
-    private void send(String route, String query, String source, byte[] table, boolean move) {
+    private Changes send(String route, String query, String source, byte[] table, boolean move) {
         String path = "%s?dry_run=%b&move=%b&file=%s%s".formatted(route, dryRun, move, NodeClient.encode(source), query)
                 + (oddRatings ? "&odd_ratings=true" : "");
         try (var client = node.client()) {
@@ -116,8 +116,9 @@ final class Upload {
                         .count();
                 client.waitForLogs(rows, spec.commandLine().getErr()::println);
             }
-            client.change(path, Response.CSV, table, Changes.class)
-                    .print(spec.commandLine().getOut());
+            Changes changes = client.change(path, Response.CSV, table, Changes.class);
+            changes.print(spec.commandLine().getOut());
+            return changes;
         }
     }
 }

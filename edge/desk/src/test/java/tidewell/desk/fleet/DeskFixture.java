@@ -32,6 +32,7 @@ abstract class DeskFixture {
 
     Cluster cluster;
     WebServer server;
+    int exitCode;
     volatile boolean stopped;
     volatile long stalledMillis;
     volatile boolean asked;
@@ -108,7 +109,7 @@ abstract class DeskFixture {
                     out.append("refused: ").append(problem.getMessage());
                     return 2;
                 });
-        command.execute(Stream.concat(Stream.of(words), Stream.of("--node", "127.0.0.1:" + server.port()))
+        exitCode = command.execute(Stream.concat(Stream.of(words), Stream.of("--node", "127.0.0.1:" + server.port()))
                 .toArray(String[]::new));
         return out.toString();
     }

@@ -135,8 +135,6 @@ final class Books {
     Tester tester;
 
     boolean offtakePositive;
-    /** The operator sends nothing while the desk changes its sign. */
-    boolean signIsChanging;
     /** Nor until then. */
     long silentUntilMicros;
 

@@ -19,7 +19,6 @@ final class Ears {
     private static final long RECONNECT_MILLIS = 250;
 
     /** Added to the repeat of a copy that has no size. It is still a verdict if its notice is one. */
-    private static final int SIZELESS = 1 << 30;
 
     /** A node that has just started or woken needs this long to miss the others. */
     private static final long SETTLED_MILLIS = 3_500;
@@ -127,7 +126,7 @@ final class Ears {
         double oneWatts = scale * event.path("least_kw").asDouble(0);
         double otherWatts = scale * event.path("most_kw").asDouble(0);
         return Optional.of(event)
-                .filter(_ -> event.hasNonNull("least_kw") && !books.signIsChanging)
+                .filter(_ -> event.hasNonNull("least_kw"))
                 .map(_ -> new Books.Bounds(
                         Math.min(oneWatts, otherWatts), Math.max(oneWatts, otherWatts), micros(event, "as_of")));
     }
@@ -147,7 +146,7 @@ final class Ears {
                 event.path("epoch").asLong(),
                 event.hasNonNull("seq") ? event.path("seq").asLong() : null,
                 event.path("kind").asString(),
-                event.path("repeat").asInt() % SIZELESS,
+                event.path("repeat").asInt(),
                 event.path("kw").asDouble(0),
                 event.path("cause").asString(),
                 event.path("awaiting_meters").asBoolean(),

@@ -158,7 +158,6 @@ final class FleetDesk {
             books.keepMillis.reopen(trueMicros, timeline.nowMicros());
             books.scheduledWatts.reopen(trueMicros, timeline.nowMicros());
             books.scheduleRampMillis = Books.LONGEST_RAMP_MILLIS;
-            books.signIsChanging = false;
         }
     }
 
@@ -337,24 +336,17 @@ final class FleetDesk {
         }
     }
 
-    /** A target that is on its way may be read by either sign, so the desk waits until none is of any use. */
+    /** Only a restore can take a pool back to before its first target. */
     private void changeSign(Person person) {
         Books books = town.books(town.anyPool());
-        if (books.deadlineMillis > Books.LONGEST_AWAITED_MILLIS) {
+        if (books.targets.stream().noneMatch(target -> target.acceptedMicros < timeline.nowMicros() - 2_000_000)) {
             return;
         }
-        town.troubles.add(new Spell(timeline.nowMicros(), timeline.nowMicros()));
-        books.signIsChanging = true;
-        person.sleep(books.deadlineMillis + 1_000);
-        books.offtakePositive = !books.offtakePositive;
-        boolean done = change(
-                person,
-                "changes of sign",
-                books.name,
-                "pools set " + books.name + " offtake_positive=" + books.offtakePositive,
-                "offtake_positive=" + books.offtakePositive);
-        timeline.require(done, Check.FLEET, "a change of sign was refused");
-        books.signIsChanging = false;
+        String command = "pools set " + books.name + " offtake_positive=" + !books.offtakePositive;
+        Person.Result result = person.insist(command + " --dry-run");
+        timeline.require(
+                result.refused() || !books.losses.isEmpty(), Check.FLEET, "a pool with a target would change its sign");
+        town.count("refused changes of sign");
     }
 
     private void award(Person person) {

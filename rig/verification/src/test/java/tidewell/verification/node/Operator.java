@@ -63,7 +63,7 @@ final class Operator {
     }
 
     private void sendNext() {
-        if (timeline.nowMicros() >= books.silentUntilMicros && !books.signIsChanging) {
+        if (timeline.nowMicros() >= books.silentUntilMicros) {
             books.targets.add(new Asked(books.targets.size(), signal.getAsLong(), timeline.nowMicros()));
             insist(books.targets.getLast());
             if (timeline.chance(chanceOfSilence)) {
@@ -90,7 +90,6 @@ final class Operator {
     /** A restored pool has forgotten which seqs it took, so none from before is sent again. */
     private void offer(Asked target) {
         if (target.dueMicros < books.lastLossMicros()
-                || books.signIsChanging
                 || timeline.nowMicros() - target.dueMicros > OLDEST_AGE_MICROS) {
             return;
         }

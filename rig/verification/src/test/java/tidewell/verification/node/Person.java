@@ -120,7 +120,9 @@ final class Person {
         town.onCommand.run();
         int code = line.execute(words.subList(1, words.size()).toArray(String[]::new));
         tell("got " + code + ": " + out);
-        return new Result(code == 0, code != 0 && program.lastStatus / 100 == 4, plain(out.toString()));
+        // The world holds a late limit from its loading, which is more than is confirmed.
+        boolean done = code == 0 || (code == 1 && words.getFirst().equals("limits"));
+        return new Result(done, !done && program.lastStatus / 100 == 4, plain(out.toString()));
     }
 
     private static Subcommand subcommand(String name) {
