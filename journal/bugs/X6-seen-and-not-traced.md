@@ -60,7 +60,7 @@ None of these has a fix or a test.
 | C10 | `answers`, 9004, and 8908 | Just after a restart of all, the warning for the epoch in force came up to 0.13 s late. | In 9004 the nodes had warned in time, but under an older epoch. The cores were busy. |
 | E2, B10 | 8901 | 11 periods were refused away from faults, the first just after a restart of all. | The audit itself stalled for 1.6 s. It looks like [L17](L17-refusals-after-restarts.md). |
 | C27 | `rejoin`, 9931 | One revision of 1,970 stated other power than units were told. | It seems to have been planned before a pause of 11 s. None of its commands reached a unit. |
-| C11 | 8908, and two runs by hand | `restored` did not come for 14 s with ideal units. Just after a restart or a falling award, an `unconfirmed` had three times the true size, or the wrong sign. | Nothing more. |
+| C11 | 8908, and two runs by hand | `restored` did not come for 14 s with ideal units. Just after a restart or a falling award, an `unconfirmed` had three times the true size, or the wrong sign. | The sign was not changed. See [L153](L153-a-sign-that-could-change.md) for the likely cause. |
 | E11 | `upgrade`, 9005 | A unit got a burst of over 6 commands. | Its coordinator still ran 0.4.0. |
 | C10 | 9008, 9013 | Over 10 s after `operator_silent`, power stood 3 to 4 kW past zero for 4 s, with no notice. | The last target was 1 kW. It looks like [P3](P3-stray-power.md). |
 | C19 | drill `calm`, real, 9703 | Power overshot by 11.9% with no fault. | The simulator was up to 1.2 s behind. The run's files were not kept. |
@@ -91,7 +91,7 @@ Before this release's last fixes, 5 of 300 node seeds failed, from 600000 on. Th
 | `TRUE_NOTICES` | 600240 | One alarm had two ids. | It passes since [X41](X41-two-ids-from-a-held-up-coordinator.md). That this was its cause is not shown. |
 | `SHEDS` | 1000600230 | A node that was being rested shed three stages of four, after 3 s under a backlog. | Not traced. |
 | `PAID` | 1000700010 | An owner drew 1.4 Wh, and its lower bound was 2.4. | Not traced. It came after the fix of [X24](X24-an-owners-bounds.md), whose allowance would have let it pass. |
-| `TRUE_NOTICES` | 710007, with a test forced | A node woke from a pause over a change of `offtake_positive`, and gave a notice by the former sign. | Open. A notice that is read back has the new sign, so its time does not tell a client which it has. |
+| `TRUE_NOTICES` | 710007, with a test forced | A node woke from a pause over a change of `offtake_positive`, and gave a notice by the former sign. | Fixed: [L153](L153-a-sign-that-could-change.md). |
 
 On a46c8286, 6 of 3,039 seeds of the node world failed, from 100001 on. So did 3 of 1,500 of the market's world, from 2000 on. Each replays on that commit, and only the first has a fix and a test.
 

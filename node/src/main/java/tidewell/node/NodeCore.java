@@ -223,7 +223,7 @@ public final class NodeCore implements AutoCloseable {
 
     private Stream<PoolSettings> settingsOf(String pool) {
         return Stream.concat(
-                catalog.directory().pool(pool).map(Placement::settings).stream(),
+                catalog().directory().pool(pool).map(Placement::settings).stream(),
                 pools.find(pool).flatMap(HostedPool::loggedSettings).stream());
     }
 

@@ -23,10 +23,10 @@ final class LastZeros {
     /** A command without a pace would have its unit report as often as it can. */
     private int[] paceMillis = {};
 
-    /** Takes every revision, on every replica. */
-    void committed(Allocation revision) {
+    /** Takes every revision, on every replica. A shard's holds are cut by a whole grant, however little of it was left. */
+    void committed(Allocation revision, int poolFenceMillis) {
         Setpoints commands = revision.getSetpoints();
-        int longestMillis = Commanding.LONGEST_HOLD_MILLIS - revision.getFenceMs() - SLACK_MILLIS;
+        int longestMillis = Commanding.LONGEST_HOLD_MILLIS - Math.max(revision.getFenceMs(), poolFenceMillis) - SLACK_MILLIS;
         for (int i = 0; i < commands.getSlotsCount(); i++) {
             int slot = commands.getSlots(i);
             if (commands.getWatts(i) != 0) {
@@ -39,6 +39,11 @@ final class LastZeros {
                 paceMillis[slot] = commands.getPaceMs(i);
             }
         }
+    }
+
+    /** For a successor that finds its log at rest. A whole plan would give every unit a zero, and a record of it. */
+    Plan takeOrNothing(Roster roster) {
+        return take(roster).orElseGet(() -> new Plan(Setpoints.getDefaultInstance(), 0, 0, 0));
     }
 
     /** For a leader at rest. They are given once. */

@@ -232,10 +232,13 @@ final class ShardLeader implements Leader {
             newAim = true;
         }
         Optional<Plan> plan = Optional.empty();
-        if (newEpoch || newAim || reviser.fullPlanDue()) {
+        boolean rests = !newEpoch && comesToRest(share, nowMillis) && !planner.isLoaded(nowMillis);
+        if (rests && reviser.fullPlanDue()) {
+            plan = Optional.of(lastZeros.takeOrNothing(state.roster()));
+        } else if (newEpoch || newAim || reviser.fullPlanDue()) {
             plan = Optional.of(planner.plan(nowMillis));
         } else if (correcting && !awaitsTarget(share, nowMillis)) {
-            plan = lastZeros(share, nowMillis).or(() -> planner.revise(nowMillis));
+            plan = lastZeros(share, nowMillis).or(() -> rests ? Optional.empty() : planner.revise(nowMillis));
         }
         Allocation.Builder revision = revisionOf(share.grant(), aim).setRevision(newEpoch ? 0 : last.getRevision() + 1);
         plan.ifPresent(split -> {
@@ -251,12 +254,14 @@ final class ShardLeader implements Leader {
 
     /** A pool at rest grants nothing, so a shard gives them just before. */
     private Optional<Plan> lastZeros(Held share, long nowMillis) {
+        return comesToRest(share, nowMillis) ? lastZeros.take(state.roster()) : Optional.empty();
+    }
+
+    private boolean comesToRest(Held share, long nowMillis) {
         Allocation pools = share.grant().getRevision();
         long epochAgeMillis = pools.getAgeMs() + nowMillis - share.dueMillis() - share.ageMillis();
         return state.trialStage(world.clock(), ledger) != Trials.Stage.STEERED
-                        && Rest.hasBegun(state, planner, pools, epochAgeMillis + BEFORE_REST_MILLIS, nowMillis)
-                ? lastZeros.take(state.roster())
-                : Optional.empty();
+                        && Rest.hasBegun(state, planner, pools, epochAgeMillis + BEFORE_REST_MILLIS, nowMillis);
     }
 
     /**

@@ -39,7 +39,7 @@ class RestTest {
 
         assertThat(bench.allocations())
                 .map(Allocation::getSetpoints)
-                .filteredOn(commands -> commands.getHoldMs(0) > 8_000)
+                .filteredOn(commands -> commands.getSlotsCount() > 0 && commands.getHoldMs(0) > 8_000)
                 .singleElement()
                 .satisfies(zeros -> {
                     assertThat(zeros.getSlotsList()).containsExactly(0);

@@ -1,5 +1,6 @@
 package tidewell.verification.pool;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,5 +28,33 @@ class LastZeroTest {
                     assertThat(last.getSetpointW()).isZero();
                     assertThat(last.getHoldMs()).isGreaterThan(7_000);
                 });
+    }
+
+    /** Coordinators are spread after a fault, one every 10 s. Each command leaves a record for about as long. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aSuccessorCommandsNoUnitOfAPoolAtRest(int shards) {
+        var scene = new Scene(1, Scene.POOL, shards);
+        scene.offer(scene.coordinator(), 1, 55_000);
+        scene.timeline.run(90_000);
+        List<Integer> sentAtRest = messages(scene);
+
+        for (int handover = 0; handover < 3; handover++) {
+            int next = (scene.coordinator() + 1) % 3;
+            scene.logs()
+                    .forEach(log -> log.onLoop(
+                            log.leader().orElseThrow().node, replica -> replica.tenant.replica.handOver(next)));
+            scene.timeline.run(20_000);
+            assertThat(scene.coordinator()).isEqualTo(next);
+        }
+
+        assertThat(messages(scene)).isEqualTo(sentAtRest);
+        scene.offer(scene.coordinator(), 2, 30_000);
+        scene.timeline.run(4_000);
+        assertThat(scene.watts()).isBetween(29_000L, 31_000L);
+    }
+
+    private static List<Integer> messages(Scene scene) {
+        return scene.sites.stream().map(site -> site.everSent().size()).toList();
     }
 }
