@@ -1,4 +1,4 @@
-# D150: Three tables changed an award or a name unseen
+# L154: Three tables changed an award or a name unseen
 
 Found by: a tester who loaded tables as a desk would save them.
 
