@@ -17,7 +17,7 @@ final class LogMarks {
             if (!log.getSettings().getRecordedLogsList().contains(number)
                     && Directory.hosts(log).stream()
                             .flatMap(node -> census.report(log, node).stream())
-                            .anyMatch(report -> report.getEpoch() > 0)) {
+                            .anyMatch(LogMarks::showsARecord)) {
                 mark(draft, Shards.poolOf(name), number);
             }
             if (!LogIds.wasFounded(log.getSettings(), number)) {
@@ -33,7 +33,11 @@ final class LogMarks {
     /** As far as the pool's replicas have told, though it may not be marked yet. */
     static boolean hasRecord(PoolRow pool, Census census) {
         return pool.getSettings().getRecordedLogsCount() > 0
-                || census.latest(pool).anyMatch(report -> report.getEpoch() > 0);
+                || census.latest(pool).anyMatch(LogMarks::showsARecord);
+    }
+
+    private static boolean showsARecord(ReplicaReport report) {
+        return report.getEpoch() > 0;
     }
 
     static void awaitId(Draft draft, String log) {
