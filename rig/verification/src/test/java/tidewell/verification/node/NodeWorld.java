@@ -243,15 +243,20 @@ public final class NodeWorld {
         town.pools.values().forEach(books -> books.definedMicros = Books.NEVER);
         String tables = " --pools " + boss.save("pools.csv", fleet.poolsTable()) + " --units "
                 + boss.save("units.csv", fleet.unitsTable());
-        return restore(town.pools.values(), tables, result -> result.done() || givesUpTheRest(result));
+        Path folder = archivist.folder();
+        return restore(town.pools.values(), tables, result -> result.done() || givesUpTheRest(result, folder));
     }
 
     /** A pool that is newer than the last whole backup may be in the folder without its record. The messages say what to do then. */
-    private boolean givesUpTheRest(Person.Result restore) {
+    private boolean givesUpTheRest(Person.Result withTables, Path folder) {
+        Person.Result restore = withTables.text().contains("or restore without it")
+                ? boss.ask("restore " + folder)
+                : withTables;
         List<MatchResult> failed = FAILED_POOL.matcher(restore.text()).results().toList();
         return !failed.isEmpty()
-                && failed.stream().allMatch(pool -> pool.group(2) != null)
+                && failed.stream().allMatch(pool -> pool.group(2) != null || isUnsaved(pool, restore))
                 && failed.stream()
+                        .filter(pool -> !isUnsaved(pool, restore))
                         .allMatch(pool -> givenUp.contains(pool.group(1))
                                 || (boss.ask("restore --give-up " + pool.group(1))
                                                 .done()
@@ -260,6 +265,11 @@ public final class NodeWorld {
                         .done()
                 && boss.insist("units apply --move " + town.folder.resolve("units.csv"))
                         .done();
+    }
+
+    /** Today's table then makes it anew, like a pool that the backup does not name. */
+    private static boolean isUnsaved(MatchResult failed, Person.Result restore) {
+        return restore.text().contains("FAILED pool " + failed.group(1) + ": nothing of it was saved");
     }
 
     /** The catalog and the other pools keep all that they have. The command exits with 1, since it leaves those alone. */
