@@ -1,5 +1,6 @@
 package tidewell.replication;
 
+import java.util.List;
 import static tidewell.replication.RaftTime.TICK_MILLIS;
 
 import com.google.protobuf.ByteString;
@@ -90,6 +91,7 @@ final class Engine implements RaftNodeExecutor, Transport {
     private final Loans loans;
     private @Nullable RaftGroupMembers rosterSource;
     private Roster roster = Roster.getDefaultInstance();
+    private @Nullable Position probe;
     private int heldMessages;
     private boolean replyUnwanted;
 
@@ -305,7 +307,9 @@ final class Engine implements RaftNodeExecutor, Transport {
         }
         Predicate<Integer> current =
                 member -> followers.matchIndex(member) >= Math.max(1, state.commitIndex() - CURRENT_WITHIN_ENTRIES);
-        new Membership(group.self(), roster(), wanted, presence::listens, current, this::dead)
+        probeDisksAfterADeath();
+        Predicate<Integer> writes = member -> probe != null && followers.matchIndex(member) >= probe.index();
+        new Membership(group.self(), roster(), wanted, presence::listens, current, writes, this::dead)
                 .next()
                 .ifPresent(step -> {
                     switch (step) {
@@ -316,6 +320,17 @@ final class Engine implements RaftNodeExecutor, Transport {
                         case Step.HandOver(int member) -> handOver(member);
                     }
                 });
+    }
+
+    /** In a quiet log a full disk looks sound. A removal that needs it would never commit, and nor could any other roster. */
+    private void probeDisksAfterADeath() {
+        List<Integer> voters = roster().getVotersList();
+        if (voters.size() % 2 == 0 || voters.stream().noneMatch(voter -> voter != group.self() && dead(voter))) {
+            probe = null;
+        } else if (probe == null || probe.term() != state.term()) {
+            probe = new Position(state.term(), last().index() + 1);
+            node.replicate(Codec.NEW_TERM);
+        }
     }
 
     private boolean dead(int member) {

@@ -13,6 +13,7 @@ import tidewell.replication.format.Roster;
  *
  * @param alive the node was heard just now
  * @param current the node holds the log, or all but its last moments
+ * @param writes the node's disk has taken an entry since a voter died
  * @param dead its process is gone, or it has long been silent
  */
 record Membership(
@@ -21,6 +22,7 @@ record Membership(
         Lineup wanted,
         Predicate<Integer> alive,
         Predicate<Integer> current,
+        Predicate<Integer> writes,
         Predicate<Integer> dead) {
     sealed interface Step {
         record Change(List<Integer> members, List<Integer> voters) implements Step {}
@@ -107,7 +109,7 @@ record Membership(
         List<Integer> voters = roster.getVotersList();
         long others = voters.stream()
                 .filter(node -> node != self)
-                .filter(alive.and(current).and(dead.negate()))
+                .filter(alive.and(current).and(writes).and(dead.negate()))
                 .count();
         if (voters.size() % 2 == 0 || others < voters.size() / 2) {
             return Optional.empty();

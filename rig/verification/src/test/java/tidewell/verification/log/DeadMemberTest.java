@@ -197,4 +197,19 @@ class DeadMemberTest {
 
         stage.commit(1);
     }
+
+    /** In a quiet log the full disk still has every entry, and could never commit the removal. */
+    @Test
+    void aDeadMemberKeepsItsVoteBesideAFullDisk() {
+        var stage = new Stage(3);
+        stage.cluster.volume(2).full(true);
+        stage.time.run(10_000);
+        stage.cluster.crash(1);
+        stage.time.run(4_000);
+        stage.cluster.start(1);
+
+        stage.commit(3);
+        stage.cluster.volume(2).full(false);
+        stage.assertWell();
+    }
 }

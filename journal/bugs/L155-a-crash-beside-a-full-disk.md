@@ -1,0 +1,13 @@
+# L155: A crash beside a full disk stopped quiet pools and the catalog
+
+Found by: a stress test of 0.7.0. The catalog stopped in 11 runs of 14.
+
+**Showed.** One disk of three was full. A second node was killed, and came back 4 s later with its sound disk. Pools at rest took no target, and the catalog no change, until the disk had room.
+
+**Cause.** The leader takes a dead member's vote if another voter is within four entries of its log. In a quiet log a full disk is. The removal then needed that disk to commit, and no other roster could follow it.
+
+**Rule.** At a death the leader logs an empty entry. It removes the member only once enough of the others have stored that.
+
+**Cost.** One entry in each log of a dead node, and a tick before its vote goes. A disk that fills after that still makes [L13f](L13f-two-full-disks.md)'s wait.
+
+**Test.** `DeadMemberTest.aDeadMemberKeepsItsVoteBesideAFullDisk`.
