@@ -1,7 +1,5 @@
 package tidewell.node;
 
-import tidewell.protocol.log.PoolSettings;
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -10,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.Directory;
 import tidewell.catalog.NodeAddress;
@@ -59,6 +58,7 @@ import tidewell.node.runtime.Tally;
 import tidewell.node.runtime.TaskFailures;
 import tidewell.protocol.Background;
 import tidewell.protocol.Loop;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.settlement.Archive;
 import tidewell.web.Router;
 import tidewell.web.identity.Credentials;

@@ -1,6 +1,5 @@
 package tidewell.catalog;
 
-import tidewell.protocol.Reverts;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,6 +15,7 @@ import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.UnitRow;
 import tidewell.input.TextFiles;
 import tidewell.protocol.AreaLimits;
+import tidewell.protocol.Reverts;
 import tidewell.protocol.log.AreaLimit;
 import tidewell.protocol.log.AreaLimit.Side;
 import tidewell.protocol.log.Unit;

@@ -1,15 +1,16 @@
 package tidewell.catalog;
 
-import java.util.function.Predicate;
-import java.util.TreeSet;
-import java.util.SortedMap;
-import java.util.Objects;
-import java.util.Map;
 import static java.util.stream.Collectors.groupingBy;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import tidewell.catalog.wire.ScheduleEdit;
 

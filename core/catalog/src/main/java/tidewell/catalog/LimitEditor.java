@@ -1,13 +1,11 @@
 package tidewell.catalog;
 
-import tidewell.protocol.log.Steps;
-import java.util.stream.Stream;
-import java.time.Instant;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import tidewell.catalog.wire.LimitEdit;
 import tidewell.catalog.wire.LimitEdits;
 import tidewell.catalog.wire.PoolRow;
@@ -24,6 +23,7 @@ import tidewell.input.Numbers;
 import tidewell.input.TextFiles;
 import tidewell.protocol.AreaLimits;
 import tidewell.protocol.log.AreaLimit;
+import tidewell.protocol.log.Steps;
 
 /** Loads and withdraws the grid's limits. */
 public final class LimitEditor {

@@ -76,11 +76,15 @@ final class LoadedBids {
             if (blocks.isEmpty()
                     || blocks.getLast().getUntilS() != quarter
                     || !names.equals(byQuarter.get(quarter - Award.QUARTER_SECONDS))) {
-                blocks.add(BidBlock.newBuilder().setColumn(column).setFromS(quarter).addAllNames(names));
+                blocks.add(BidBlock.newBuilder()
+                        .setColumn(column)
+                        .setFromS(quarter)
+                        .addAllNames(names));
             }
             blocks.getLast().setUntilS(quarter + Award.QUARTER_SECONDS);
         });
-        Bids.refuseTooMany(blocks.stream().mapToInt(BidBlock.Builder::getNamesCount).sum(), column);
+        Bids.refuseTooMany(
+                blocks.stream().mapToInt(BidBlock.Builder::getNamesCount).sum(), column);
         return blocks.stream().map(BidBlock.Builder::build).toList();
     }
 }

@@ -1,13 +1,12 @@
 package tidewell.catalog;
 
-import tidewell.catalog.wire.BidBlock;
-import java.util.ArrayList;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summarizingLong;
 import static java.util.stream.Collectors.toList;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -22,6 +21,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import tidewell.catalog.wire.BidBlock;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.ScheduleEdit;
 import tidewell.catalog.wire.ScheduleEdits;

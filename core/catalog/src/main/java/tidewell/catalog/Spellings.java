@@ -1,15 +1,15 @@
 package tidewell.catalog;
 
-import tidewell.catalog.wire.UnitRow;
-import tidewell.catalog.wire.UnitEdit;
-import tidewell.protocol.log.Unit;
-import java.util.List;
-import tidewell.input.TextFiles;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
+import tidewell.catalog.wire.UnitEdit;
+import tidewell.catalog.wire.UnitRow;
 import tidewell.input.Names;
+import tidewell.input.TextFiles;
+import tidewell.protocol.log.Unit;
 
 /**
  * Finds the names in one column of a request that are a new spelling of another name. Spellings that the catalog holds

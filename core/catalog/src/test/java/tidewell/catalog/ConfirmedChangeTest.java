@@ -1,6 +1,5 @@
 package tidewell.catalog;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.DatedChange;
 import tidewell.catalog.wire.NodeRow;

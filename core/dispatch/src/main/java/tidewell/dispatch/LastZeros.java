@@ -26,7 +26,8 @@ final class LastZeros {
     /** Takes every revision, on every replica. A shard's holds are cut by a whole grant, however little of it was left. */
     void committed(Allocation revision, int poolFenceMillis) {
         Setpoints commands = revision.getSetpoints();
-        int longestMillis = Commanding.LONGEST_HOLD_MILLIS - Math.max(revision.getFenceMs(), poolFenceMillis) - SLACK_MILLIS;
+        int longestMillis =
+                Commanding.LONGEST_HOLD_MILLIS - Math.max(revision.getFenceMs(), poolFenceMillis) - SLACK_MILLIS;
         for (int i = 0; i < commands.getSlotsCount(); i++) {
             int slot = commands.getSlots(i);
             if (commands.getWatts(i) != 0) {

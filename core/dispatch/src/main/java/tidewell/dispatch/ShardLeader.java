@@ -261,7 +261,7 @@ final class ShardLeader implements Leader {
         Allocation pools = share.grant().getRevision();
         long epochAgeMillis = pools.getAgeMs() + nowMillis - share.dueMillis() - share.ageMillis();
         return state.trialStage(world.clock(), ledger) != Trials.Stage.STEERED
-                        && Rest.hasBegun(state, planner, pools, epochAgeMillis + BEFORE_REST_MILLIS, nowMillis);
+                && Rest.hasBegun(state, planner, pools, epochAgeMillis + BEFORE_REST_MILLIS, nowMillis);
     }
 
     /**

@@ -1,6 +1,5 @@
 package tidewell.replication;
 
-import java.util.List;
 import static tidewell.replication.RaftTime.TICK_MILLIS;
 
 import com.google.protobuf.ByteString;
@@ -22,6 +21,7 @@ import io.microraft.report.RaftGroupMembers;
 import io.microraft.transport.Transport;
 import java.time.ZoneOffset;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;

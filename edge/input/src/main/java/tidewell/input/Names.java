@@ -1,14 +1,14 @@
 package tidewell.input;
 
-import java.util.stream.Stream;
-import java.util.List;
-import java.math.RoundingMode;
-import java.math.MathContext;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.text.Normalizer;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The rules for the names of pools, units, makers and owners. */
 public final class Names {

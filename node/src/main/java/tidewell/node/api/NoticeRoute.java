@@ -1,14 +1,12 @@
 package tidewell.node.api;
 
-import tidewell.protocol.log.PoolSettings;
-import java.util.stream.Stream;
-import java.util.Comparator;
 import static tidewell.node.api.EventStreams.write;
 
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -17,8 +15,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tidewell.catalog.Placement;
 import tidewell.dispatch.notices.Repeats;
 import tidewell.input.Words;
 import tidewell.node.pool.Bulletin;
@@ -26,6 +24,7 @@ import tidewell.node.pool.NoticeBoard;
 import tidewell.node.pool.NoticeBoard.Posted;
 import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.web.Access;
 import tidewell.web.Json;
 import tidewell.web.Request;
@@ -133,8 +132,8 @@ public final class NoticeRoute {
                             || !NoticeKinds.isGoodNews(posted.notice().getKind()))) {
                 write(
                         out,
-                        "id: " + source.idPrefix() + posted.number() + "\ndata: " + Json.MAPPER.writeValueAsString(event(posted))
-                                + "\n\n");
+                        "id: " + source.idPrefix() + posted.number() + "\ndata: "
+                                + Json.MAPPER.writeValueAsString(event(posted)) + "\n\n");
             }
         }
         return news.getLast().number();

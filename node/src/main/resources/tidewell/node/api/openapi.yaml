@@ -566,7 +566,7 @@ paths:
       summary: Enrols or changes units, all or none
       description: >-
         The columns are unit, pool, maker, link, discharge_kw, charge_kw and capacity_kwh, and optionally
-        owner, standing, meter_lag_ms, meter_error_pct and command_gap_ms.
+        owner, standing, meter_lag_ms, meter_error_pct, command_gap_ms, revert_ms and command_delay_ms.
       parameters:
         - $ref: "#/components/parameters/dryRun"
         - $ref: "#/components/parameters/ticket"
@@ -1744,6 +1744,7 @@ components:
         band_floor_pct: {type: number}
         offtake_positive: {type: boolean}
         limit_to_award: {type: boolean}
+        unfenced_kw: {type: number}
         keep_target_ms: {type: integer}
         ramp_down_ms: {type: integer}
         schedule_ramp_ms: {type: integer}
@@ -1775,6 +1776,8 @@ components:
         superseded: {type: boolean, description: "It has since been enrolled in another slot."}
         meter_lag_ms: {type: integer}
         command_gap_ms: {type: integer}
+        revert_ms: {type: [integer, string], description: "The inverter's own timer, or the word never. Its agent may state a longer one."}
+        command_delay_ms: {type: integer}
         meter_error_pct: {type: number, description: "The most that its meter is off, or 0 if that is not known."}
         former_owner: {type: string, description: "Who is paid until owner_from."}
         owner_from: {type: string, description: "Only while a change of owner is still to come."}

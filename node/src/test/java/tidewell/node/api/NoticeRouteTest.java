@@ -1,6 +1,5 @@
 package tidewell.node.api;
 
-import tidewell.protocol.log.PoolSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
@@ -13,19 +12,14 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import tidewell.catalog.Placement;
 import tidewell.node.pool.NoticeBoard;
-import tidewell.protocol.Layout;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.testkit.VirtualTime;
 import tidewell.web.Router;
 import tidewell.web.WebServer;
@@ -101,8 +95,7 @@ class NoticeRouteTest {
             throws Exception {
         Router router = routers.computeIfAbsent(board, _ -> {
             var its = new Router();
-            new NoticeRoute(board, _ -> settings.stream(), new EventStreams(() -> false), () -> true)
-                    .mount(its);
+            new NoticeRoute(board, _ -> settings.stream(), new EventStreams(() -> false), () -> true).mount(its);
             return its;
         });
         try (var server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)

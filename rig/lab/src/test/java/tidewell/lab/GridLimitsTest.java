@@ -18,7 +18,6 @@ import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
 import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
-import tidewell.testkit.ExpectedToFail;
 
 /** No area's true power passes its limit by over 3% for longer than a deadline. */
 class GridLimitsTest {

@@ -1,11 +1,11 @@
 package tidewell.lab;
 
-import tidewell.protocol.AreaLimits;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import tidewell.checker.AreaJudge;
+import tidewell.protocol.AreaLimits;
 import tidewell.protocol.log.AreaLimit;
 import tidewell.protocol.log.Steps;
 import tidewell.protocol.log.Unit;

@@ -193,7 +193,12 @@ public final class CatalogApi {
         var edits = Sheets.pools(sheet(request, MAX_POOLS_BYTES));
         long leap = request.queryLong("leap", 0);
         checkLeap(leap);
-        return change(request, question().setPools(edits.setLeap(leap).setFromFile(isFile(request)).setOverBackup(request.flag("over_backup"))));
+        return change(
+                request,
+                question()
+                        .setPools(edits.setLeap(leap)
+                                .setFromFile(isFile(request))
+                                .setOverBackup(request.flag("over_backup"))));
     }
 
     static void checkLeap(long leap) {

@@ -1,19 +1,25 @@
 package tidewell.desk.fleet;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Instant;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tidewell.catalog.wire.Outcome;
 
 /** What a request changed, or in a dry run would change. {@code changes} words the first hundred.
  *
  * @param holdsFrom only of limits that come too late for their start
  */
-record Changes(boolean dryRun, long version, Map<String, Integer> counts, List<String> changes, List<String> warnings, @Nullable Instant holdsFrom) {
+record Changes(
+        boolean dryRun,
+        long version,
+        Map<String, Integer> counts,
+        List<String> changes,
+        List<String> warnings,
+        @Nullable Instant holdsFrom) {
     /** A dry run is there to be read through. Once it is done, a screenful is enough. */
     private static final int MAX_SHOWN_DONE = 12;
 
@@ -24,7 +30,7 @@ record Changes(boolean dryRun, long version, Map<String, Integer> counts, List<S
                 new TreeMap<>(outcome.getCountsMap()),
                 outcome.getChangesList(),
                 outcome.getWarningsList(),
- outcome.hasHoldsFromS() ? Instant.ofEpochSecond(outcome.getHoldsFromS()) : null);
+                outcome.hasHoldsFromS() ? Instant.ofEpochSecond(outcome.getHoldsFromS()) : null);
     }
 
     void print(PrintWriter out) {

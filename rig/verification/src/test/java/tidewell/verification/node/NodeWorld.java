@@ -249,9 +249,8 @@ public final class NodeWorld {
 
     /** A pool that is newer than the last whole backup may be in the folder without its record. The messages say what to do then. */
     private boolean givesUpTheRest(Person.Result withTables, Path folder) {
-        Person.Result restore = withTables.text().contains("or restore without it")
-                ? boss.ask("restore " + folder)
-                : withTables;
+        Person.Result restore =
+                withTables.text().contains("or restore without it") ? boss.ask("restore " + folder) : withTables;
         List<MatchResult> failed = FAILED_POOL.matcher(restore.text()).results().toList();
         return !failed.isEmpty()
                 && failed.stream().allMatch(pool -> pool.group(2) != null || isUnsaved(pool, restore))

@@ -89,8 +89,7 @@ final class Operator {
 
     /** A restored pool has forgotten which seqs it took, so none from before is sent again. */
     private void offer(Asked target) {
-        if (target.dueMicros < books.lastLossMicros()
-                || timeline.nowMicros() - target.dueMicros > OLDEST_AGE_MICROS) {
+        if (target.dueMicros < books.lastLossMicros() || timeline.nowMicros() - target.dueMicros > OLDEST_AGE_MICROS) {
             return;
         }
         int node = town.nodes.any();
