@@ -8,6 +8,6 @@ Found by: a stress test of 0.7.0. The catalog stopped in 11 runs of 14.
 
 **Rule.** At a death the leader logs an empty entry. It removes the member only once enough of the others have stored that.
 
-**Cost.** One entry in each log of a dead node, and a tick before its vote goes. A disk that fills after that still makes [L13f](L13f-two-full-disks.md)'s wait.
+**Cost.** One entry in each log of a dead node, and one more commit before its vote goes. A disk that fills after that still makes [L13f](L13f-two-full-disks.md)'s wait.
 
 **Test.** `DeadMemberTest.aDeadMemberKeepsItsVoteBesideAFullDisk`.

@@ -92,6 +92,7 @@ final class Engine implements RaftNodeExecutor, Transport {
     private @Nullable RaftGroupMembers rosterSource;
     private Roster roster = Roster.getDefaultInstance();
     private @Nullable Position probe;
+    private Lineup lastWanted = Lineup.of(List.of());
     private int heldMessages;
     private boolean replyUnwanted;
 
@@ -302,6 +303,7 @@ final class Engine implements RaftNodeExecutor, Transport {
     }
 
     void reconcile(Lineup wanted) {
+        lastWanted = wanted;
         if (!mayChangeRoster()) {
             return;
         }
@@ -329,7 +331,13 @@ final class Engine implements RaftNodeExecutor, Transport {
             probe = null;
         } else if (probe == null || probe.term() != state.term()) {
             probe = new Position(state.term(), last().index() + 1);
-            node.replicate(Codec.NEW_TERM);
+            node.replicate(Codec.NEW_TERM).thenRun(() -> loop.execute(this::reconcileAgain));
+        }
+    }
+
+    private void reconcileAgain() {
+        if (leads()) {
+            reconcile(lastWanted);
         }
     }
 
