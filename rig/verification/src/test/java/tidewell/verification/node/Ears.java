@@ -18,8 +18,6 @@ import tools.jackson.databind.JsonNode;
 final class Ears {
     private static final long RECONNECT_MILLIS = 250;
 
-    /** Added to the repeat of a copy that has no size. It is still a verdict if its notice is one. */
-
     /** A node that has just started or woken needs this long to miss the others. */
     private static final long SETTLED_MILLIS = 3_500;
 
