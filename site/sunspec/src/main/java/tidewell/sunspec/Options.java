@@ -8,6 +8,7 @@ package tidewell.sunspec;
  * @param hasCommandGap its maker limits how often WSet may change, so only a new setpoint changes it
  * @param exportWatts the most that its site may give the grid, or infinity
  * @param importWatts the most that it may take
+ * @param noSurplusLoads nothing in the house, such as a heater or a car's charger, follows the power at the site meter
  */
 record Options(
         long settleMillis,
@@ -15,9 +16,24 @@ record Options(
         boolean hasCommandGap,
         Control control,
         double exportWatts,
-        double importWatts) {
+        double importWatts,
+        boolean noSurplusLoads) {
+    Options(
+            long settleMillis,
+            boolean setpointHasSun,
+            boolean hasCommandGap,
+            Control control,
+            double exportWatts,
+            double importWatts) {
+        this(settleMillis, setpointHasSun, hasCommandGap, control, exportWatts, importWatts, false);
+    }
+
     Options(long settleMillis, boolean setpointHasSun, boolean hasCommandGap, Control control) {
         this(settleMillis, setpointHasSun, hasCommandGap, control, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
+    }
+
+    Options withNoSurplusLoads() {
+        return new Options(settleMillis, setpointHasSun, hasCommandGap, control, exportWatts, importWatts, true);
     }
 
     /** What moves its battery while it has no setpoint. No register or meter shows that under one. */

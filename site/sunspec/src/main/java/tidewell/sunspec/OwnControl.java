@@ -37,7 +37,8 @@ final class OwnControl {
     private final Median latest = new Median(3);
     private final Median atRest = new Median(Delivery.BASELINE_READINGS);
     private final Median steeredAtRest = new Median(Delivery.BASELINE_READINGS);
-    private final Surplus surplus = new Surplus();
+    private final HouseUnderLoad underLoad = new HouseUnderLoad();
+    private final boolean mayHaveSurplusLoads;
     private final Standing register = new Standing();
     /** The steered power that was read or asked for, as far back as the meter may lag. */
     private final Deque<Seen> lately = new ArrayDeque<>();
@@ -62,6 +63,7 @@ final class OwnControl {
 
     OwnControl(Options options, Word word) {
         this.word = word;
+        mayHaveSurplusLoads = !options.noSurplusLoads();
         windowMillis = options.settleMillis() + Delivery.FRESH_MILLIS;
         trial = new MeterTrial(windowMillis);
         habit = new Habit(options.settleMillis());
@@ -138,6 +140,10 @@ final class OwnControl {
             newestRest = new Rest(watts, meterWatts);
             double usualWatts = steeredAtRest.with(watts).orElse(watts);
             usualRest = Double.isNaN(restMeterWatts) ? usualRest : new Rest(usualWatts, restMeterWatts);
+            // That needs no sign, which only the first load will show.
+            if (Math.abs(restMeterWatts) <= slackWatts) {
+                underLoad.hasDrawn(usualWatts);
+            }
         }
         if (signBefore != trial.importSign() || Double.isNaN(lastingHouseWatts)) {
             lastingHouseWatts = usualRest.houseWatts(trial.importSign());
@@ -150,12 +156,10 @@ final class OwnControl {
     }
 
     /** After {@link #steered}. */
-    void watchTheSurplus(int setpointWatts, boolean resting, long nowMillis) {
-        if (resting || !followsItsHouse()) {
-            surplus.rested(lastingHouseWatts, nowMillis);
-        } else {
-            surplus.loaded(
-                    lastingHouseWatts, steeredWatts + importWatts(), setpointWatts, slackWatts, stepWatts(), nowMillis);
+    void watchTheHouse(int setpointWatts, boolean resting) {
+        underLoad.loaded(setpointWatts);
+        if (trial.importSign() != 0 && !Double.isNaN(lastingHouseWatts + meterWatts)) {
+            underLoad.see(lastingHouseWatts, steeredWatts + importWatts(), resting);
         }
     }
 
@@ -266,9 +270,7 @@ final class OwnControl {
 
     /** The steered power of one that does. */
     double followingWatts() {
-        return houseWatts
-                - surplus.takenWatts()
-                - trial.importSign() * habit.zero().watts();
+        return houseWatts - trial.importSign() * habit.zero().watts();
     }
 
     /** The part of that which may still be one wrong reading. */
@@ -286,9 +288,10 @@ final class OwnControl {
         if (word.is(Control.NONE)) {
             return 0;
         }
-        double zeroWatts = habit.follows() ? habit.zero().doubtWatts() + surplus.doubtWatts() : 0;
+        double heaterWatts = mayHaveSurplusLoads ? underLoad.doubtWatts() : 0;
+        double followingWatts = habit.follows() ? habit.zero().doubtWatts() + heaterWatts : 0;
         return isSure()
-                ? unseenWatts(baselineWatts, importWatts() + deliveredWatts) + zeroWatts
+                ? unseenWatts(baselineWatts, importWatts() + deliveredWatts) + followingWatts
                 : Double.POSITIVE_INFINITY;
     }
 
@@ -302,11 +305,9 @@ final class OwnControl {
                 : Double.POSITIVE_INFINITY;
     }
 
-    /** The house has gone where the inverter was never seen, or may have answered the load, so a rest must show what it does there. */
+    /** The house has gone where the inverter was never seen, so a rest must show what it does there. */
     boolean hasOutdated(double baselineWatts, double deliveredWatts) {
-        return surplus.needsARest()
-                || (isMetered()
-                        && unseenWatts(baselineWatts, houseWatts - steeredWatts + deliveredWatts) > stepWatts());
+        return isMetered() && unseenWatts(baselineWatts, houseWatts - steeredWatts + deliveredWatts) > stepWatts();
     }
 
     private double unseenWatts(double baselineWatts, double wouldImportWatts) {
@@ -317,6 +318,9 @@ final class OwnControl {
 
     /** Why its baseline cannot be borne out, for the log. */
     Optional<String> lack() {
+        if (isSure() && followsItsHouse() && mayHaveSurplusLoads && underLoad.lastingWatts() > stepWatts()) {
+            return Optional.of("its house has moved under load, as a heater on surplus would (see --no-surplus-loads)");
+        }
         if (!word.is(Control.STEADY) || isBelieved()) {
             return word.lack();
         }

@@ -132,6 +132,15 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
                             + " or unknown, which proves no target. That is the default, but with no site meter you must choose.")
     private String ownControl = "unknown";
 
+    // Lets a battery that follows a busy house prove targets, and cuts its doubt from about its whole energy to 5%. Off
+    // by default, since no meter tells such a load from a kettle. Set it once the site has been looked over. See
+    // journal/bugs/S32-a-heater-on-surplus.md.
+    @Option(
+            names = "--no-surplus-loads",
+            description =
+                    "No heater, heat pump, car charger or second battery at the site follows the power at its meter.")
+    private boolean noSurplusLoads;
+
     @Spec
     private CommandSpec spec;
 
@@ -201,7 +210,8 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
         }
         var options = new Options(
                 settleMillis, !wsetWithoutSun, commandGapMillis > 0, control(), 1_000 * exportKw, 1_000 * importKw);
-        return new SunSpecInverter(bus, meterBus, options, clockMillis, this::complain);
+        return new SunSpecInverter(
+                bus, meterBus, noSurplusLoads ? options.withNoSurplusLoads() : options, clockMillis, this::complain);
     }
 
     private Options.Control control() {

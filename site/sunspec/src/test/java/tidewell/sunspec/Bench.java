@@ -24,7 +24,7 @@ final class Bench {
     /** The modelled register has no noise, so the battery is now and then asked for this much less. */
     static final int NUDGE_WATTS = 25;
 
-    static final Options STEADY = new Options(5_000, true, false, Options.Control.STEADY);
+    static final Options STEADY = new Options(5_000, true, false, Options.Control.STEADY).withNoSurplusLoads();
 
     final ModelledInverter device;
     final SunSpecInverter inverter;

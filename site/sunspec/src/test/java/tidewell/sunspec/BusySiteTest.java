@@ -40,16 +40,27 @@ class BusySiteTest {
         "shaves peaks, true, 20"
     })
     void theTruthIsWithinADoubtThatIsLimited(String kind, boolean metered, int mostPercent) {
+        assertThat(doubtPercent(kind, metered, Bench.STEADY)).isLessThan(mostPercent);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"follows, 90", "idle, 5", "by the clock, 5", "takes the surplus, 20", "shaves peaks, 20"})
+    void andAlsoWhereAHeaterMayFollowTheMeter(String kind, int mostPercent) {
+        assertThat(doubtPercent(kind, true, new Options(5_000, true, false, Options.Control.STEADY)))
+                .isLessThan(mostPercent);
+    }
+
+    private static double doubtPercent(String kind, boolean metered, Options options) {
         double doubtJoules = 0;
         double trueJoules = 0;
         for (int seed = 1; seed <= SEEDS; seed++) {
             var device = new ModelledInverter();
-            Bench bench = play(device, site(device, kind, metered), new Random(seed), false);
+            Bench bench = play(device, site(device, kind, metered), options, new Random(seed), false);
             bench.assertTruthWithinDoubt(0);
             doubtJoules += bench.doubtJoules();
             trueJoules += Math.abs(device.trueJoules);
         }
-        assertThat(100 * doubtJoules / trueJoules).isLessThan(mostPercent);
+        return 100 * doubtJoules / trueJoules;
     }
 
     @ParameterizedTest
@@ -64,7 +75,7 @@ class BusySiteTest {
     void soIsAReportDuringAStepOfTheBatteryASecondAfterTheHouses(String kind, boolean metered) {
         for (int seed = 1; seed <= SEEDS; seed++) {
             var device = new ModelledInverter();
-            play(device, site(device, kind, metered), new Random(seed), true);
+            play(device, site(device, kind, metered), Bench.STEADY, new Random(seed), true);
         }
     }
 
@@ -74,9 +85,10 @@ class BusySiteTest {
         return site;
     }
 
-    private static Bench play(ModelledInverter device, ModelledSite site, Random random, boolean duringSteps) {
+    private static Bench play(
+            ModelledInverter device, ModelledSite site, Options options, Random random, boolean duringSteps) {
         device.meter = watts -> watts + random.nextInt(-4, 5);
-        var bench = Bench.ready(Bench.steady(device));
+        var bench = Bench.ready(new Bench(device, null, options));
         int watts = 1_500;
         long shownMillis = 0;
         for (int step = 0; step < 1_200; step++) {

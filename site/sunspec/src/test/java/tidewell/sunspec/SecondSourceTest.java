@@ -213,7 +213,11 @@ class SecondSourceTest {
         device.setpointHasSun = setpointHasSun;
         var site = new ModelledSite(device);
         Bench bench = taught(
-                new Bench(device, null, new Options(5_000, setpointHasSun, false, Options.Control.STEADY)), site);
+                new Bench(
+                        device,
+                        null,
+                        new Options(5_000, setpointHasSun, false, Options.Control.STEADY).withNoSurplusLoads()),
+                site);
         bench.keep(1_000, 10_000);
         device.sunWatts = 500;
         bench.keep(1_000, 30_000);
