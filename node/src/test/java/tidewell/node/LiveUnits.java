@@ -99,6 +99,11 @@ final class LiveUnits {
         stop();
     }
 
+    /** Nothing comes or goes meanwhile, and the agents run on. */
+    void cutOff(boolean isCutOff) {
+        silent = isCutOff;
+    }
+
     synchronized boolean anyDelivers() {
         return sites.values().stream().anyMatch(site -> site.watts != 0);
     }

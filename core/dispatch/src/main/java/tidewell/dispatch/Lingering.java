@@ -21,11 +21,13 @@ public final class Lingering {
 
         Optional<Lack> after(PoolStatus bare, int sign, long nowMillis) {
             Optional<Lack> now = bare.lack(sign);
-            if (weight(now) >= weight(held)
-                    || weight(bare.lackOf(sign, 1 + CLEAR_SHARE)) < weight(held)
-                    || nowMillis - seenMillis > LACK_MILLIS) {
+            Optional<Lack> near = bare.lackOf(sign, 1 + CLEAR_SHARE);
+            if (weight(now) >= weight(held) || weight(near) < weight(held) || nowMillis - seenMillis > LACK_MILLIS) {
                 held = now;
                 seenMillis = nowMillis;
+            } else if (weight(near) == weight(held)) {
+                // What it lacked may be ample by now, and something else be at the edge.
+                held = near;
             }
             return held;
         }

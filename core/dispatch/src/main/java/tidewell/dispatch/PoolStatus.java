@@ -128,13 +128,26 @@ public record PoolStatus(
         return (sign > 0 ? lingering.up() : lingering.down()).or(() -> lackOf(sign, 1));
     }
 
+    /** What it takes not to lack this: the largest award that is too near to trade for, and for power also the target. */
+    public long neededWatts(int sign, Lack lack) {
+        return lack == Lack.POWER ? orTheTarget(sign, awardAheadWatts(sign)) : awardAheadWatts(sign);
+    }
+
+    private long awardAheadWatts(int sign) {
+        Award ahead = Award.most(settings, wallSeconds, wallSeconds + Figures.COVER_MINUTES * 60L);
+        return sign > 0 ? ahead.upWatts() : ahead.downWatts();
+    }
+
+    private long orTheTarget(int sign, long awardWatts) {
+        return operatorSilent ? awardWatts : Math.max(awardWatts, sign * targetWatts);
+    }
+
     /** By the figures of now, if it owed so many times as much. */
     Optional<Lack> lackOf(int sign, double times) {
-        Award ahead = Award.most(settings, wallSeconds, wallSeconds + Figures.COVER_MINUTES * 60L);
-        long awardWatts = Math.round(times * (double) (sign > 0 ? ahead.upWatts() : ahead.downWatts()));
+        long aheadWatts = awardAheadWatts(sign);
+        long awardWatts = Math.round(times * (double) aheadWatts);
         Figures.Direction way = sign > 0 ? figures.up() : figures.down();
-        if (way.firmWatts()
-                < Math.max(awardWatts, operatorSilent ? 0 : Math.round(times * (double) (sign * targetWatts)))) {
+        if (way.firmWatts() < Math.round(times * (double) orTheTarget(sign, aheadWatts))) {
             return Optional.of(Lack.POWER);
         }
         if (way.inTimeWatts() + way.untestedWatts() < awardWatts) {

@@ -124,6 +124,18 @@ class ConditionTest {
         assertThat(shown.apply(162)).as("with room to spare").containsExactly(Condition.NORMAL);
     }
 
+    @Test
+    void whatLingersIsWhatIsAtTheEdgeNow() {
+        var lingering = new Lingering();
+        long soldWatts = ALWAYS.getSoldW();
+        up = way(soldWatts - 1, soldWatts - 1, 2 * soldWatts);
+        assertThat(lingering.after(status(ALWAYS, 0), 0).up()).contains(Lack.POWER);
+
+        up = way(2 * soldWatts, soldWatts + 1, 2 * soldWatts);
+
+        assertThat(lingering.after(status(ALWAYS, 1), 1_000).up()).contains(Lack.CHARGE);
+    }
+
     private static Figures.Direction way(long firmWatts, long lastingWatts, long inTimeWatts) {
         return new Figures.Direction(firmWatts, firmWatts, 0, lastingWatts, inTimeWatts, 0, 0, 0);
     }

@@ -49,6 +49,24 @@ class OneAlarmForEachEpisodeTest {
     }
 
     @Test
+    void itsCauseStandsForAWhileAndItsAmountIsOfThePresent() {
+        bench.run(4_000);
+        lapse(new Outlook.Shortfall(30_000, "the units lack the power"), 1_000);
+        assertThat(alarm(1).orElseThrow().getWatts()).isEqualTo(30_000);
+
+        lapse(OFF_TRACK, 1_000);
+        assertThat(alarm(1).orElseThrow())
+                .returns(Alarm.Cause.SHORT, Alarm::getCause)
+                .returns(9_000L, Alarm::getWatts);
+
+        lapse(ScriptedPlanner.ON_TRACK, 1_000);
+        assertThat(alarm(1).orElseThrow())
+                .returns(Alarm.Cause.SHORT, Alarm::getCause)
+                .returns(0L, Alarm::getWatts)
+                .returns("over by the estimate, and was: some units may have tripped", Alarm::getDetail);
+    }
+
+    @Test
     void aPoolThatIsAskedForFarMoreThanItSoldIsShortAndNotDark() {
         bench.answer(0, 1_000, 10 * Bench.POOL.getSoldW());
         bench.nodes.forEach(node -> node.planner.dark = true);

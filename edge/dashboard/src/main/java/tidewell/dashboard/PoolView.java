@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.Condition;
 import tidewell.dispatch.Lack;
+import tidewell.dispatch.PoolStatus;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.planner.Figures;
 import tidewell.protocol.Orders;
@@ -41,8 +42,13 @@ public record PoolView(
         @Nullable OrderView order,
         List<Sample> history) {
 
-    /** What is sold one way now, and what the pool lacks to cover it, if anything. */
-    public record Cover(long soldWatts, @Nullable Lack lack) {}
+    /** What is sold one way now, what the pool lacks to cover it, if anything, and how much of that it needs. */
+    public record Cover(long soldWatts, @Nullable Lack lack, long neededWatts) {
+        static Cover of(PoolStatus status, int sign, long soldWatts) {
+            Lack lack = status.lack(sign).orElse(null);
+            return new Cover(soldWatts, lack, lack == null ? 0 : status.neededWatts(sign, lack));
+        }
+    }
 
     /** Delivery is metered, and held power is what silent units are expected still to deliver. */
     public record Sample(long ageMs, long targetWatts, long bandWatts, long deliveredWatts, long heldWatts) {}
@@ -72,8 +78,8 @@ public record PoolView(
                 status.ready(),
                 status.epoch(),
                 status.conditions().iterator().next(),
-                new Cover(status.award().upWatts(), status.lack(1).orElse(null)),
-                new Cover(status.award().downWatts(), status.lack(-1).orElse(null)),
+                Cover.of(status, 1, status.award().upWatts()),
+                Cover.of(status, -1, status.award().downWatts()),
                 status.settings().getSoldW(),
                 status.standingWatts(),
                 status.scheduledWatts(),

@@ -23,10 +23,10 @@ const CONDITIONS = {
 };
 /** @type {Record<string, {words: string, figure: keyof Direction}>} */
 const LACKS = {
-  POWER: { words: "Without its largest maker it has only", figure: "firm_watts" },
-  SPEED: { words: "By the deadline it reaches only", figure: "in_time_watts" },
-  UNTESTED: { words: "Idle units may be asleep. The rest reach only", figure: "in_time_watts" },
-  CHARGE: { words: "For 45 minutes it can hold only", figure: "lasting_watts" },
+  POWER: { words: "Without its largest maker it has", figure: "firm_watts" },
+  SPEED: { words: "By the deadline it reaches", figure: "in_time_watts" },
+  UNTESTED: { words: "Idle units may be asleep. The rest reach", figure: "in_time_watts" },
+  CHARGE: { words: "For 45 minutes it can hold", figure: "lasting_watts" },
 };
 /** @type {Record<string, string>} */
 const ALARMS = { DARK: "Dark", REFUSING: "Targets refused", SHORT: "Short", AT_RISK: "At risk", NO_COORDINATOR: "No coordinator" };
@@ -64,12 +64,12 @@ export function order(pool) {
 }
 
 /**
- * A sum of meters, with a question mark if it may lack power.
+ * A sum of meters, with a question mark if it may be off.
  * @param {string} figure
  * @param {PoolView[]} views those that it is the sum of
  */
 export function metered(figure, views) {
-  return views.every((view) => view.quality === "good") ? figure : el("span", `${figure}?`, { title: "Some units' power may be missing from this" });
+  return views.every((view) => view.quality === "good") ? figure : el("span", `${figure}?`, { title: "Some units' readings are missing or late, so this may be off" });
 }
 
 /**
@@ -107,9 +107,14 @@ export function reason(pool) {
     return amountAndCause(view.figures.uncovered_watts, "this much would be late after the worst single loss");
   }
   if (!view || !["uncovered", "untested"].includes(pool.condition)) return "";
-  const way = view.up.lack ? "up" : "down";
+  const way = view.up.lack && (view.up.lack === "UNTESTED") === (pool.condition === "untested") ? "up" : "down";
   const lack = LACKS[view[way].lack ?? ""];
-  return lack ? el("small", `${lack.words} ${power(view.figures[way][lack.figure])} ${way}ward`) : "";
+  if (!lack) return "";
+  const [has, needs] = [view.figures[way][lack.figure], view[way].needed_watts];
+  const amount = `${power(has, needs)} ${way}ward`;
+  return el("small", has < needs
+    ? `${lack.words} only ${amount}, and it needs ${power(needs)}`
+    : `${lack.words} ${amount}, against the ${power(needs)} that it needs. Its cover fell short within the last minute`);
 }
 
 export function legend() {

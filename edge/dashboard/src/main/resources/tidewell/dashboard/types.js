@@ -7,7 +7,7 @@
 /** @typedef {{pool: string, epoch: number, kind: string, awaiting_meters: boolean, watts: number, cause: string, age_ms: number}} Notice */
 /** @typedef {{severity: string, cause: string, detail: string, watts: number}} Alarm */
 /** @typedef {{kind: string, by: string, reason: string, until_ms: number}} Order */
-/** @typedef {{sold_watts: number, lack?: string}} Cover */
+/** @typedef {{sold_watts: number, lack?: string, needed_watts: number}} Cover */
 /** @typedef {{name: string, condition: string, view?: PoolView}} Pool */
 /** @typedef {{served_by: number, pools: Pool[], nodes: ClusterNode[], notices: Notice[]}} Overview */
 

@@ -74,6 +74,12 @@ final class FakeCluster implements Site {
         return new Seen(seen(pool, 0, 1, true, 0).status().with(troubles), 0);
     }
 
+    /** It is untested upward, and lacks charge downward. */
+    static Seen lackingBothWays(String pool) {
+        var troubles = new Lingering.Troubles(Optional.of(Lack.UNTESTED), Optional.empty(), false);
+        return new Seen(seen(pool, 0, 1, false, 0).status().with(troubles), 0);
+    }
+
     static Seen spendingReserve(String pool) {
         return seen(pool, 0, 1, true, 0, 1_500_000, 1_480_000, Optional.empty(), false, 640_000);
     }

@@ -3,12 +3,10 @@ package tidewell.dashboard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static tidewell.dashboard.FakeCluster.notice;
 import static tidewell.dashboard.FakeCluster.seen;
 import static tidewell.dashboard.FakeCluster.troubled;
 
-import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -16,20 +14,17 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.dispatch.Lack;
 import tidewell.protocol.Clock;
 import tidewell.protocol.log.Notice.Kind;
+import tidewell.testkit.Browser;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
 import tidewell.web.Response;
@@ -406,6 +401,24 @@ class PageTest {
     }
 
     @Test
+    void aReasonGivesWhatIsNeededAndSaysOnlyOfNoMoreThanThat() throws Exception {
+        cluster.replicas.add(FakeCluster.lately("b", Lack.SPEED));
+        assertThat(page("/", 3))
+                .contains("By the deadline it reaches 3.90 MW upward, against the 2.00 MW that it needs")
+                .doesNotContain("only 3.90");
+
+        cluster.replicas.set(1, FakeCluster.lackingBothWays("b"));
+        assertThat(page("/", 3)).contains("it can hold only 1.00 MW downward, and it needs 2.00 MW");
+    }
+
+    @Test
+    void deliveryThatMayBeOffIsMarkedAndSaysThatItMayBeLate() throws Exception {
+        cluster.replicas.set(0, new Site.Seen(seen("a", 0, 1, true, 0).status().outdated(), 0));
+
+        assertThat(page("/", 3)).contains("missing or late, so this may be off\">1.48 MW?");
+    }
+
+    @Test
     void aSilentUnitsPageSaysSo() throws Exception {
         assertThat(page("/#/unit/%3Cb%3Eu1", 3)).contains("<dt>Trouble</dt><dd>Silent");
         assertThat(page("/#/unit/u2", 3)).contains("<dt>Trouble</dt><dd>None");
@@ -442,42 +455,7 @@ class PageTest {
         return "http://localhost:" + server.port() + path;
     }
 
-    /** The document after this long on the browser's virtual clock, which waits for the network. */
     private String page(String path, int seconds) throws Exception {
-        Optional<Path> chromium = Stream.of(
-                        System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1))
-                .map(directory -> Path.of(directory, "chromium"))
-                .filter(Files::isExecutable)
-                .findFirst();
-        assumeTrue(chromium.isPresent(), "chromium is not on the PATH");
-        List<String> command = new ArrayList<>(List.of(
-                chromium.orElseThrow().toString(),
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--user-data-dir=" + Files.createTempDirectory(folder, "profile"),
-                "--virtual-time-budget=" + seconds * 1000,
-                "--dump-dom",
-                address(path)));
-        if (System.getProperty("user.name").equals("root")) {
-            command.add("--no-sandbox");
-        }
-        Path document = folder.resolve("page.html");
-        Process browser = new ProcessBuilder(command)
-                .redirectOutput(document.toFile())
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
-        try {
-            assertThat(browser.waitFor(2, TimeUnit.MINUTES))
-                    .as("the browser finished")
-                    .isTrue();
-        } finally {
-            browser.destroyForcibly();
-        }
-        return Files.readString(document).replace(" class=\"\"", "");
+        return Browser.page(address(path), seconds, folder);
     }
 }

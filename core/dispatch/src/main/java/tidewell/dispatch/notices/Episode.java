@@ -2,8 +2,10 @@ package tidewell.dispatch.notices;
 
 import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.protocol.Clock;
@@ -19,7 +21,11 @@ public final class Episode {
     /** Longer than a deadline, in which a reason that lasts is given again. */
     public static final int CALM_MILLIS = 6_000;
 
+    /** Long enough for every node's stream to tell an amount that was found only once. */
+    private static final int AMOUNT_STANDS_MILLIS = 700;
+
     private static final int IDS_REMEMBERED = 16;
+    private static final String PASSED = "over by the estimate, and was: ";
 
     private final Clock clock;
     private final SequencedSet<Long> shownIds = new LinkedHashSet<>();
@@ -75,6 +81,7 @@ public final class Episode {
                 || raisedMillis - causedMillis >= CALM_MILLIS) {
             reason.setId(before.get().getId()).setStartUs(before.get().getStartUs());
         } else {
+            restate(reason.getWatts(), _ -> reason.getDetail());
             return;
         }
         boolean known = before.isPresent() && before.equals(Optional.ofNullable(settled));
@@ -89,7 +96,26 @@ public final class Episode {
     public synchronized void calm() {
         if (clock.nowMillis() - raisedMillis >= CALM_MILLIS) {
             end();
+        } else if (clock.nowMillis() - raisedMillis >= AMOUNT_STANDS_MILLIS) {
+            restate(0, detail -> detail.startsWith(PASSED) ? detail : PASSED + detail);
         }
+    }
+
+    /** A cause stands for a while after its reason. What is missing, and why, are of the present, and of the present target. */
+    private void restate(long watts, UnaryOperator<String> detail) {
+        proposedOpen()
+                .filter(alarm ->
+                        alarm.getCause() != Alarm.Cause.REFUSING && alarm.getCause() != Alarm.Cause.NO_COORDINATOR)
+                .ifPresent(alarm -> {
+                    boolean known = Objects.equals(alarm, settled);
+                    newest = alarm.toBuilder()
+                            .setWatts(watts)
+                            .setDetail(detail.apply(alarm.getDetail()))
+                            .build();
+                    if (known) {
+                        settle();
+                    }
+                });
     }
 
     /** A majority has had the coordinator's words up to this time. */

@@ -183,7 +183,7 @@ public final class SentCommands {
                     expectAnew(confirmed, link.latencySeconds());
                 } else {
                     lostStamp = stamp(i);
-                    link.commandLost();
+                    link.commandLost(get(i, SENT));
                 }
             }
             double lateSeconds = atSeconds + link.latencySeconds() / 4 - get(i, START);
