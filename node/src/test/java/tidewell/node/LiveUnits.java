@@ -57,7 +57,12 @@ final class LiveUnits {
         }
 
         @Override
-        public double deliveredJoules() {
+        public int revertMillis() {
+return 0;
+}
+
+@Override
+public double deliveredJoules() {
             return joules + watts * (nowMillis() - steeredMillis) / 1e3;
         }
 

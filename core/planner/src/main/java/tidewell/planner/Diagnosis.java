@@ -43,6 +43,9 @@ final class Diagnosis {
             if (unit.identity.hasWrapped(listenedSeconds)) {
                 return Trouble.CLOCK_WENT_BACK;
             }
+            if (unit.kept != null && unit.kept.mayGoOn(listenedSeconds, listenedSeconds)) {
+                return Trouble.SETPOINT_KEPT;
+            }
             if (unit.unasked.mayGoOnUnread()) {
                 return Trouble.METER_WRONG;
             }
@@ -65,6 +68,9 @@ final class Diagnosis {
         }
         if (unit.response.leastGain() > NAMED_GAIN) {
             return Trouble.METER_HIGH;
+        }
+        if (unit.kept != null && !unit.isSetAside() && unit.kept.unfencedWatts(1) + unit.kept.unfencedWatts(-1) == 0) {
+            return Trouble.NEVER_REVERTS;
         }
         return unit.charge.isStuck() ? Trouble.CHARGE_STALE : null;
     }

@@ -79,6 +79,8 @@ public record Figures(
     public enum Trouble {
         /** It takes no receipt, and will refuse commands once it is full. It is first, since the status has a finding for it. */
         RECORDS_PILE_UP,
+        /** It is silent, and its inverter may still follow the last setpoint. */
+        SETPOINT_KEPT,
         /** Two devices report under its name. Neither gets load. */
         NAME_SHARED,
         /** Its clock started again under the same boot id, so no command to it could be fenced. It gets none. */
@@ -99,6 +101,8 @@ public record Figures(
         UNTESTED,
         /** The meter shows more than was asked. The excess does not count as proof of a target. */
         METER_HIGH,
+        /** Its inverter has no timer, and the pool's unfenced power leaves it no load. */
+        NEVER_REVERTS,
         /** Its charge readings do not follow its meter, so its charge is reckoned instead. */
         CHARGE_STALE,
         /** Its reports have stopped. */

@@ -8,10 +8,23 @@ package tidewell.planner;
  * @param ownWatts what steered units are read to give whatever they are told, with its sign. The forecast has that die away
  *     after each report
  */
-public record Stray(long upWatts, long downWatts, long drawWatts, long ownWatts) {
-    public static final Stray NONE = new Stray(0, 0, 0, 0);
+public record Stray(long upWatts, long downWatts, long drawWatts, long ownWatts, Kept kept) {
+    public static final Stray NONE = new Stray(0, 0, 0, 0, Kept.NONE);
 
     static final String CAUSE = "units with missing or unexplained readings may give power that was not asked for";
+
+    /**
+     * What the inverters of unseen units may keep after their holds, whether or not it is counted on. Both are positive.
+     *
+     * @param longestMillis how long a setpoint on any unit may outlast its hold, if its agent dies
+     */
+    public record Kept(long upWatts, long downWatts, long longestMillis) {
+        public static final Kept NONE = new Kept(0, 0, 0);
+
+        Kept plus(Kept other) {
+            return new Kept(upWatts + other.upWatts, downWatts + other.downWatts, Math.max(longestMillis, other.longestMillis));
+        }
+    }
 
     /** The furthest that power may stay from zero, with its sign, whatever the units are told. */
     double lastingWatts() {
@@ -23,6 +36,7 @@ public record Stray(long upWatts, long downWatts, long drawWatts, long ownWatts)
                 upWatts + other.upWatts,
                 downWatts + other.downWatts,
                 drawWatts + other.drawWatts,
-                ownWatts + other.ownWatts);
+                ownWatts + other.ownWatts,
+kept.plus(other.kept));
     }
 }

@@ -61,6 +61,14 @@ final class FleetColumns {
             case "capacity_kwh" -> told.put(name, thousandths(value, FleetRow.MAX_CAPACITY_KWH));
             case METER_LAG -> told.put(name, (int) value.whole(0, FleetRow.MAX_METER_LAG_MILLIS));
             case "command_gap_ms" -> told.put(name, (int) value.whole(0, FleetRow.MAX_COMMAND_GAP_MILLIS));
+            case RevertTimes.REVERT ->
+                told.put(
+                        name,
+                        value.text().equalsIgnoreCase(RevertTimes.NEVER_WORD)
+                                ? RevertTimes.NEVER
+                                : (int) value.whole(0, RevertTimes.MAX_REVERT_MILLIS));
+            case RevertTimes.COMMAND_DELAY ->
+                told.put(name, (int) value.whole(0, RevertTimes.MAX_COMMAND_DELAY_MILLIS));
             case FleetRow.METER_ERROR ->
                 told.put(name, FleetRow.permille(value.number(0, FleetRow.MAX_METER_ERROR_PCT)));
             default -> {
@@ -70,7 +78,7 @@ final class FleetColumns {
                         .orElseThrow(() -> value.error(TextFiles.quote(name)
                                 + " is not a column of numbers in a fleet. Use any of: " + String.join(", ", names())
                                 + "."));
-                physical.put(column, value.number(column.min, column.max));
+                physical.put(column, column.read(value));
             }
         }
     }

@@ -41,7 +41,7 @@ public final class FleetTable {
                 if (hasAreas) {
                     table.text(unit.nameplate().area());
                 }
-                physical.forEach(column -> table.number(column.of(unit)));
+                physical.forEach(column -> column.write(unit, table));
                 table.endRow();
             }
         }

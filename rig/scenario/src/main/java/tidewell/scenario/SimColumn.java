@@ -4,8 +4,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import tidewell.input.FleetRow;
+import tidewell.input.RevertTimes;
 import tidewell.input.Table;
+import tidewell.input.TableWriter;
 import tidewell.input.TextFiles;
+import tidewell.input.Yaml;
 
 /** The columns of a fleet table that only the simulator may read, each with its range and its default. */
 public enum SimColumn {
@@ -32,7 +35,10 @@ public enum SimColumn {
     WAKE_MS(0, 3_600_000, 0),
     COUNTER_MS(0, 3_600_000, 0),
     COUNTER_LAG_MS(0, 600_000, 0),
-    COUNTER_STEP_WH(0, 1e6, 0);
+    COUNTER_STEP_WH(0, 1e6, 0),
+    REVERT_MS(0, RevertTimes.MAX_REVERT_MILLIS, 0),
+    COMMAND_DELAY_MS(0, RevertTimes.MAX_COMMAND_DELAY_MILLIS, 0),
+    STATES_REVERT(0, 1, 1);
 
     static final List<String> HEADERS =
             Arrays.stream(values()).map(SimColumn::header).toList();
@@ -58,7 +64,23 @@ public enum SimColumn {
     }
 
     double read(Table row) {
-        return row.number(header, min, max, fallback);
+        return isNever(row.text(header, "")) ? Double.POSITIVE_INFINITY : row.number(header, min, max, fallback);
+    }
+
+    double read(Yaml value) {
+        return isNever(value.text()) ? Double.POSITIVE_INFINITY : value.number(min, max);
+    }
+
+    private boolean isNever(String text) {
+        return this == REVERT_MS && text.equalsIgnoreCase(RevertTimes.NEVER_WORD);
+    }
+
+    void write(SimUnit unit, TableWriter table) {
+        if (of(unit) == Double.POSITIVE_INFINITY) {
+            table.text(RevertTimes.NEVER_WORD);
+        } else {
+            table.number(of(unit));
+        }
     }
 
     double of(SimUnit unit) {
@@ -87,6 +109,9 @@ public enum SimColumn {
             case COUNTER_MS -> unit.hardware().counter().refreshMillis();
             case COUNTER_LAG_MS -> unit.hardware().counter().lagMillis();
             case COUNTER_STEP_WH -> unit.hardware().counter().stepWattHours();
+            case REVERT_MS -> unit.hardware().revert().timerMillis();
+            case COMMAND_DELAY_MS -> unit.hardware().revert().commandDelayMillis();
+            case STATES_REVERT -> unit.hardware().revert().stated() ? 1 : 0;
         };
     }
 

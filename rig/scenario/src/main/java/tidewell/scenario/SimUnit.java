@@ -70,7 +70,11 @@ public record SimUnit(
                 new Hardware.Counter(
                         values.applyAsDouble(SimColumn.COUNTER_MS),
                         values.applyAsDouble(SimColumn.COUNTER_LAG_MS),
-                        values.applyAsDouble(SimColumn.COUNTER_STEP_WH)));
+                        values.applyAsDouble(SimColumn.COUNTER_STEP_WH)),
+                new Hardware.Revert(
+                        values.applyAsDouble(SimColumn.REVERT_MS),
+                        values.applyAsDouble(SimColumn.COMMAND_DELAY_MS),
+                        values.applyAsDouble(SimColumn.STATES_REVERT) > 0));
         return new SimUnit(
                 nameplate,
                 values.applyAsDouble(SimColumn.SOC_PCT),

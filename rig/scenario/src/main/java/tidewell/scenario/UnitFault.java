@@ -42,6 +42,9 @@ public sealed interface UnitFault {
     /** The units lose power, and reboot with what they had saved. */
     record Trip() implements UnitFault {}
 
+    /** The agents die, and start again with what they had saved. Their inverters go on until their own timers end. */
+    record AgentDies() implements UnitFault {}
+
     /** The inverters stop and forget their setpoints. Their agents run on, and see it after so long. */
     record InverterTrip(@Default("0.3") @Range double seenAfterSeconds) implements UnitFault {}
 

@@ -2,11 +2,12 @@ package tidewell.simulator;
 
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import tidewell.scenario.Hardware;
 import tidewell.scenario.SimUnit;
 
 /**
  * The physics of one unit. Delivery is true power less the baseline. It is solved exactly between steps, with the
- * limits held for each step, so callers step at least every 100 ms. Like a stock inverter it has no timeout of its own.
+ * limits held for each step, so callers step at least every 100 ms. Its own timer, if it has one, counts from the last write.
  */
 final class Battery {
     private static final double EFFICIENCY = 0.95;
@@ -29,6 +30,11 @@ final class Battery {
     private final PowerStage stage;
     private final @Nullable Reversal reversal;
 
+    private final Hardware.Revert revert;
+    private final RandomGenerator random;
+    private long writtenMicros = Long.MIN_VALUE;
+    private long revertsMicros = Long.MAX_VALUE;
+
     private Condition condition = Condition.HEALTHY;
     private long nowMicros;
     private int setpointWatts;
@@ -49,6 +55,8 @@ final class Battery {
         stepWatts = unit.hardware().stepWatts();
         setpointStepWatts = (int) unit.hardware().setpointStepWatts();
         path = new SetpointPath(unit, startMicros, random);
+        revert = unit.hardware().revert();
+        this.random = random;
         stage = new PowerStage(unit, nameplateWatts());
         reversal = unit.hardware().reverseMillis() > 0
                 ? new Reversal(unit.hardware().reverseMillis())
@@ -60,12 +68,35 @@ final class Battery {
     }
 
     void steer(int watts) {
+        steer(watts, 0);
+    }
+
+    /** A delayed write takes from half of the longest delay to all of it, and passes no other. */
+    void steer(int watts, long holdMillis) {
         if (!condition.inverterOff) {
-            path.add(watts - watts % setpointStepWatts, nowMicros);
+            double delayMillis =
+                    revert.commandDelayMillis() > 0 ? random.nextDouble(0.5, 1) * revert.commandDelayMillis() : 0;
+            writtenMicros = Math.max(writtenMicros, nowMicros + Math.round(delayMillis * Timeline.MILLISECOND));
+            path.add(watts - watts % setpointStepWatts, writtenMicros);
+            boolean timed = watts != 0 && revert.timerMillis() > 0 && Double.isFinite(revert.timerMillis());
+            revertsMicros = timed
+                    ? writtenMicros + Math.round(Math.max((double) holdMillis, revert.timerMillis()) * Timeline.MILLISECOND)
+                    : Long.MAX_VALUE;
+        }
+    }
+
+    /** Its agent has died under a hold that ends at this time. */
+    void orphan(long holdEndsMicros) {
+        if (revert.timerMillis() == 0 && holdEndsMicros != Long.MAX_VALUE) {
+            revertsMicros = Math.max(writtenMicros, holdEndsMicros);
         }
     }
 
     void advanceTo(long micros) {
+        if (revertsMicros <= micros) {
+            path.add(0, revertsMicros);
+            revertsMicros = Long.MAX_VALUE;
+        }
         while (path.nextMicros() <= micros) {
             step(path.nextMicros());
             setpointWatts = path.take();
@@ -77,6 +108,7 @@ final class Battery {
         condition = next;
         if (next.inverterOff) {
             path.cutPower();
+            revertsMicros = Long.MAX_VALUE;
             setpointWatts = 0;
         }
         applyLimits();

@@ -11,7 +11,9 @@ final class Condition {
 
     private final List<UnitFault> faults;
 
+    /** The agent does not run. */
     boolean tripped;
+
     boolean inverterOff;
     boolean disconnected;
     boolean speaks = true;
@@ -65,6 +67,10 @@ final class Condition {
             case UnitFault.Trip _ -> {
                 tripped = inverterOff = true;
                 powerShare = 0;
+                cut(UnitFault.Direction.BOTH);
+            }
+            case UnitFault.AgentDies _ -> {
+                tripped = true;
                 cut(UnitFault.Direction.BOTH);
             }
             case UnitFault.InverterTrip _ -> {

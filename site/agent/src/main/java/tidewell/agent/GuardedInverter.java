@@ -90,7 +90,7 @@ final class GuardedInverter {
         }
     }
 
-    /** A report with the inverter's readings, or with none. */
+    /** A report with the inverter's readings, or with none, and with its times. */
     Report.Builder read() {
         var report = Report.newBuilder();
         try {
@@ -100,6 +100,6 @@ final class GuardedInverter {
             report.clear();
         }
         read = report.hasDeliveredW();
-        return report;
+        return report.setRevertMs(inverter.revertMillis()).setCommandDelayMs(inverter.commandDelayMillis());
     }
 }

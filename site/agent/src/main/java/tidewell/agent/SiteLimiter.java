@@ -149,6 +149,16 @@ public final class SiteLimiter implements Inverter {
     }
 
     @Override
+    public int revertMillis() {
+        return inverter.revertMillis();
+    }
+
+    @Override
+    public int commandDelayMillis() {
+        return inverter.commandDelayMillis();
+    }
+
+    @Override
     public double deliveredJoules() {
         return inverter.deliveredJoules();
     }

@@ -30,6 +30,9 @@ public final class Aggregates {
                 .setStrayDownW(aggregate.stray().downWatts())
                 .setDrawW(aggregate.stray().drawWatts())
                 .setOwnW(aggregate.stray().ownWatts())
+                .setKeptMs(aggregate.stray().kept().longestMillis())
+.setKeptUpW(aggregate.stray().kept().upWatts())
+.setKeptDownW(aggregate.stray().kept().downWatts())
                 .setWantedFenceMs(aggregate.wantedFenceMillis());
         sums.setProofFromMs(proof.startMillis()).setProofReadMs(proof.readMillis());
         for (float value : proof.toFloats()) {
@@ -82,7 +85,7 @@ public final class Aggregates {
     }
 
     static Stray strayIn(Sums sums) {
-        return new Stray(sums.getStrayUpW(), sums.getStrayDownW(), sums.getDrawW(), sums.getOwnW());
+        return new Stray(sums.getStrayUpW(), sums.getStrayDownW(), sums.getDrawW(), sums.getOwnW(), new Stray.Kept(sums.getKeptUpW(), sums.getKeptDownW(), sums.getKeptMs()));
     }
 
     private static Aggregate.Side read(Sums.Side side) {

@@ -261,7 +261,12 @@ final class ShardView {
 
     ShareSplit.Offer offer(int sign) {
         return new ShareSplit.Offer(
-                number, sign < 0 ? downWeight : upWeight, Math.max(0, side(sign).getAvailableW()));
+                number, sign < 0 ? downWeight : upWeight, Math.max(keptWatts(sign), side(sign).getAvailableW()));
+    }
+
+    /** What its unseen units may go on giving in the direction of the sign, whatever its share. */
+    long keptWatts(int sign) {
+        return sign < 0 ? sums.getKeptDownW() : sums.getKeptUpW();
     }
 
     /** What its units will still deliver then, if it has sent nothing since its last news. */
@@ -356,10 +361,10 @@ final class ShardView {
                 Aggregates.strayIn(sums));
     }
 
-    /** On this replica's clock. A lost shard proves nothing new, until it has had no grant for so long that it is at rest. */
+    /** On this replica's clock. A lost shard proves nothing new, until it has had no grant for so long that it is at rest. Only its own sums say how long that takes. */
     Proof proof(boolean lost, long nowMillis) {
-        long restMillis = Math.max(grantedMillis + AT_REST_AFTER_MILLIS, nowMillis - PROVED_MILLIS);
-        if (lost && nowMillis > restMillis) {
+        long restMillis = Math.max(grantedMillis + AT_REST_AFTER_MILLIS + sums.getKeptMs(), nowMillis - PROVED_MILLIS);
+        if (lost && summedMillis != NEVER && nowMillis > restMillis) {
             double[] unheardWatts = new double[(int) ((nowMillis - restMillis) / Proof.TICK_MILLIS) + 1];
             Arrays.fill(unheardWatts, (double)
                     Math.max(Aggregates.ratedWatts(sums.getUp()), Aggregates.ratedWatts(sums.getDown())));

@@ -9,6 +9,11 @@ import java.util.Map;
 final class ShareSplit {
     /** What a shard can do in the direction that is asked. Both are positive or 0. */
     record Offer(int shard, double weight, double mostWatts) {
+        /** Once it has been given so much. */
+        Offer beyond(long watts) {
+            return new Offer(shard, weight, mostWatts - (double) watts);
+        }
+
         private double fullAt() {
             return weight == 0 ? Double.POSITIVE_INFINITY : mostWatts / weight;
         }

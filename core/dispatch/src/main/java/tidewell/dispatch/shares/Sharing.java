@@ -64,12 +64,21 @@ final class Sharing {
                 .forEach(ShardView::restartRamp);
         var shares = new HashMap<>(runningDown(nowMillis));
         long restWatts = restWatts(targetWatts, shares);
-        int sign = Long.signum(restWatts);
-        shares.putAll(ShareSplit.of(
-                restWatts,
-                inTouch(epoch, nowMillis).stream().map(view -> view.offer(sign)).toList()));
+        shares.putAll(divide(restWatts, inTouch(epoch, nowMillis)));
         wattsByShard = shares;
         drawnMillis = nowMillis;
+    }
+
+    /** What a shard's inverters may keep is its share to begin with, since no lower one would take that power off. */
+    private static Map<Integer, Long> divide(long watts, List<ShardView> shards) {
+        int sign = Long.signum(watts);
+        long keptWatts = shards.stream().mapToLong(view -> view.keptWatts(sign)).sum();
+        double counted = Math.min(1, Math.abs((double) watts) / (double) Math.max(1, keptWatts));
+        Map<Integer, Long> shares = ShareSplit.of(
+                watts - sign * Math.min(Math.abs(watts), keptWatts),
+                shards.stream().map(view -> view.offer(sign).beyond(view.keptWatts(sign))).toList());
+        shards.forEach(view -> shares.merge(view.number, Math.round(sign * counted * (double) view.keptWatts(sign)), Long::sum));
+        return shares;
     }
 
     /** What the lost shards leave to the others. Their power may end at any time, so no load is set against it. */
@@ -104,7 +113,11 @@ final class Sharing {
         int sign = Long.signum(targetWatts);
         double excessWatts = 0;
         double roomWatts = 0;
+        double keptBeyondWatts = 0;
+        double sheddableWatts = 0;
         for (ShardView view : shards) {
+            keptBeyondWatts += Math.max(0, view.keptWatts(sign) - Math.abs(wattsOf(view)));
+            sheddableWatts += Math.max(0, Math.abs(wattsOf(view)) - view.keptWatts(sign));
             double overWatts = sign * wattsOf(view) - view.offer(sign).mostWatts();
             excessWatts += Math.max(0, overWatts);
             roomWatts += Math.max(0, -overWatts);
@@ -112,7 +125,7 @@ final class Sharing {
         long unplacedWatts =
                 restWatts - shards.stream().mapToLong(this::wattsOf).sum();
         double misplacedWatts =
-                Math.min(excessWatts, roomWatts) + Math.min(loadWatts(shards, 1), loadWatts(shards, -1));
+                Math.min(excessWatts, roomWatts) + Math.min(keptBeyondWatts, sheddableWatts) + Math.min(loadWatts(shards, 1), loadWatts(shards, -1));
         boolean stepDue = nowMillis >= drawnMillis + SHIFT_STEP_MILLIS
                 && shards.stream().anyMatch(view -> view.isGivingUp() && wattsOf(view) != 0);
         // However small a share is, it would keep its units loaded after the ramp.

@@ -1,5 +1,6 @@
 package tidewell.planner.control;
 
+import tidewell.planner.estimate.KeptLoad;
 import tidewell.planner.estimate.Response;
 import tidewell.planner.estimate.TrackedUnit;
 
@@ -69,10 +70,20 @@ final class Claim {
                 : nowSeconds
                         - response.deadSeconds()
                         - Math.max(reportSeconds, unit.commands.allEndedSeconds(unit.link.fenceSeconds()));
-        possibleWatts = fallingSeconds <= 0
-                ? highestWatts
-                : Response.approach(
-                        highestWatts, 0, fallingSeconds, response.tauSeconds(), response.rampWattsPerSecond());
+        possibleWatts = Math.max(fallen(highestWatts, fallingSeconds), keptWatts(sign, nowSeconds));
+    }
+
+    private double fallen(double watts, double seconds) {
+        return seconds <= 0
+                ? watts
+                : Response.approach(watts, 0, seconds, unit.response.tauSeconds(), unit.response.rampWattsPerSecond());
+    }
+
+    private double keptWatts(int sign, double nowSeconds) {
+        KeptLoad kept = unit.kept;
+        return kept == null || (steered && !unit.unasked.mayGoOnUnread())
+                ? 0
+                : fallen(gain * kept.watts(sign), nowSeconds - unit.response.deadSeconds() - kept.untilSeconds());
     }
 
     static double mostWatts(TrackedUnit unit, int sign) {

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import tidewell.planner.estimate.Fetch;
+import tidewell.planner.estimate.KeptLoads;
 import tidewell.planner.estimate.Makers;
 import tidewell.planner.estimate.Tails;
 import tidewell.planner.estimate.TrackedUnit;
@@ -167,6 +168,8 @@ public final class UnitTable {
     /** The proof's rows, which change whenever these do. */
     public final Tails tails;
 
+    public final KeptLoads kept;
+
     private final List<TrackedUnit> units;
     private final Makers makers;
     private final RowWriter writer = new RowWriter(this);
@@ -190,6 +193,7 @@ public final class UnitTable {
         this.makers = makers;
         fetch = new Fetch(units);
         tails = new Tails(units, fetch);
+        kept = new KeptLoads(units, this::outdate);
         placing = new Placing(this, makers);
         Arrays.setAll(flagged, _ -> new BitSet());
     }

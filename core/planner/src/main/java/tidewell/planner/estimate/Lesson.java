@@ -50,6 +50,14 @@ public final class Lesson {
         return reading ? takenSeconds + afterSeconds : seconds;
     }
 
+    int whole(int value) {
+        if (reading) {
+            return bytes.getInt();
+        }
+        bytes.putInt(value);
+        return value;
+    }
+
     /** One beyond a byte's range is read as the nearest within it. */
     int count(int value) {
         if (reading) {

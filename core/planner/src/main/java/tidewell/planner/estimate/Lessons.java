@@ -42,7 +42,7 @@ public final class Lessons {
         return piece.size() >= Integer.BYTES && piece.asReadOnlyByteBuffer().getInt() == VERSION;
     }
 
-    public static ByteString of(List<TrackedUnit> units, Consumer<Lesson> pool, double nowSeconds) {
+    public static ByteString of(List<TrackedUnit> units, KeptLoads kept, Consumer<Lesson> pool, double nowSeconds) {
         List<Integer> firstOfKinds = firstOfKinds(units);
         int values = units.size() * Response.LESSON_VALUES + firstOfKinds.size() * Kind.LESSON_VALUES;
         var bytes = ByteBuffer.allocate(
@@ -57,9 +57,16 @@ public final class Lessons {
 
         var lesson = Lesson.into(bytes, nowSeconds);
         write(bytes, lesson, pool);
-        units.forEach(unit -> write(bytes, lesson, unit::recall));
+        units.forEach(unit -> write(bytes, lesson, subject(unit, kept)));
         firstOfKinds.forEach(first -> write(bytes, lesson, units.get(first).kind::recall));
         return ByteString.copyFrom(bytes.flip());
+    }
+
+    private static Consumer<Lesson> subject(TrackedUnit unit, KeptLoads kept) {
+        return lesson -> {
+            unit.recall(lesson);
+            kept.recall(unit, lesson);
+        };
     }
 
     private static void write(ByteBuffer bytes, Lesson lesson, Consumer<Lesson> subject) {
@@ -81,7 +88,7 @@ public final class Lessons {
      * @param units those that they are of, or the first of those
      * @param blank whether the planner has yet to hear any unit
      */
-    public void teach(List<TrackedUnit> units, Consumer<Lesson> pool, boolean blank, double takenSeconds) {
+    public void teach(List<TrackedUnit> units, KeptLoads kept, Consumer<Lesson> pool, boolean blank, double takenSeconds) {
         // A unit may have changed its kind since.
         var kinds = new Kind[kindCount];
         for (int i = 0; i < kindCount; i++) {
@@ -108,7 +115,7 @@ public final class Lessons {
         var lesson = Lesson.from(bytes, takenSeconds);
         read(lesson, blank, pool);
         for (TrackedUnit unit : units) {
-            read(lesson, !unit.link.everHeard(), unit::recall);
+            read(lesson, !unit.link.everHeard(), subject(unit, kept));
         }
         for (int i = units.size(); i < unitCount; i++) {
             read(lesson, false, _ -> {});

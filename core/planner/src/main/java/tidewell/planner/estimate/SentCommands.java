@@ -60,6 +60,9 @@ public final class SentCommands {
     /** When the last load that was really sent has surely ended. No report can move this. */
     private double loadedUntilSeconds = Double.NEGATIVE_INFINITY;
 
+    /** A setpoint may take this much longer to reach the inverter than its agent. */
+    private float delaySeconds;
+
     private float gapSeconds;
     private double gapEndsSeconds = Double.NEGATIVE_INFINITY;
 
@@ -82,6 +85,20 @@ public final class SentCommands {
     /** What is enrolled. Reports may show a longer one. */
     void gap(double seconds) {
         gapSeconds = (float) seconds;
+    }
+
+    void delay(double seconds) {
+        delaySeconds = (float) seconds;
+    }
+
+    /** The list is full, and may have lost a command that has yet to reach the inverter. */
+    boolean mayLackLateOrders() {
+        return delaySeconds > 0 && count >= MAX_ORDERS - 1;
+    }
+
+    /** Whether a delayed setpoint may have changed between two readings, at a time that nothing shows. */
+    boolean mayChangeUndated(double fromSeconds, double toSeconds) {
+        return delaySeconds > 0 && Double.isNaN(steadyWatts(fromSeconds - delaySeconds, toSeconds));
     }
 
     /** The unit may have been sent a command that will never come through {@link #sent}. */
@@ -289,7 +306,7 @@ public final class SentCommands {
 
     /** Forgets the commands that were replaced before this time. */
     void forgetBefore(double seconds) {
-        while (confirmed > 1 && get(1, START) < seconds) {
+        while (confirmed > 1 && get(1, START) + delaySeconds < seconds) {
             remove(0);
         }
         if (rows.length > nearRows.length && count <= USUAL_ORDERS / 2) {
@@ -419,8 +436,8 @@ public final class SentCommands {
     public double furthestWatts(int sign, double sinceSeconds) {
         double furthest = 0;
         for (int i = 0; i < count; i++) {
-            boolean replaced = i + 1 < confirmed && get(i + 1, START) < sinceSeconds;
-            if (!replaced && get(i, END) > sinceSeconds) {
+            boolean replaced = i + 1 < confirmed && get(i + 1, START) + delaySeconds < sinceSeconds;
+            if (!replaced && get(i, END) + delaySeconds > sinceSeconds) {
                 furthest = Math.max(furthest, sign * get(i, WATTS));
             }
         }

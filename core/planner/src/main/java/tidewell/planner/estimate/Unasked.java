@@ -71,7 +71,7 @@ public final class Unasked {
         unread = true;
         resting = false;
         double atSeconds = unit.link.reportSeconds();
-        if (!report.getEndsHolds()) {
+        if (!report.getEndsHolds() || unit.kept != null) {
             double sinceSeconds = unit.delivery.seconds() - unit.response.deadSeconds();
             allow(unit.delivery.watts());
             allow(unit.commands.furthestWatts(1, sinceSeconds));
@@ -261,6 +261,10 @@ public final class Unasked {
         return resting ? restVariance : 0;
     }
 
+    Custody custody() {
+        return custody;
+    }
+
     /** Says whether that changes what it may give. */
     public boolean passTo(Custody next) {
         boolean changes = next != custody && isInDoubt();
@@ -271,6 +275,7 @@ public final class Unasked {
     /** Of those that leave, a suspended unit differs from a retired one only by what the log has kept of it. */
     private boolean isCounted() {
         return !unit.isRetired()
+                || custody == Custody.ARRIVING
                 || (custody == Custody.LEAVING && isInDoubt() && (unit.isHandedOver() || logged != null));
     }
 
@@ -302,7 +307,7 @@ public final class Unasked {
         boolean shows = !unread && unit.meter.health() == Meter.Health.SOUND && unit.isAnswering(listenedSeconds);
         double slackWatts = 1 + LOGGED_SLACK * unit.nameplateWatts;
         boolean mayBeNoise = !unread && mostWatts - leastWatts <= slackWatts + unit.register.stepWatts();
-        if (!isInDoubt() || shows || mayBeNoise || !(isCounted() || custody == Custody.ARRIVING)) {
+        if (!isInDoubt() || shows || mayBeNoise || !isCounted()) {
             return null;
         }
         boolean stands = logged != null

@@ -8,7 +8,7 @@ import tidewell.planner.estimate.TrackedUnit;
 
 /**
  * The furthest that one unit's power may have gone since a report, whichever commands it obeyed, beyond what it may give
- * unasked. Unlike that, this ends with its holds. Scratch space.
+ * unasked. Unlike that, this ends with its holds, or its inverter's timer. Scratch space.
  */
 final class Envelope {
 
@@ -20,6 +20,8 @@ final class Envelope {
     private double upWatts;
     private double downWatts;
     private double furthestWatts;
+    private double startSeconds;
+    private double orderedSeconds;
     private double endSeconds;
     private double tauSeconds;
     private double rampWattsPerSecond;
@@ -44,6 +46,28 @@ final class Envelope {
             downWatts = Math.max(
                     -Math.min(unit.watts(), unit.delivery.leastWatts()), unit.commands.furthestWatts(-1, sinceSeconds));
         }
+        if (unit.kept != null && fromSeconds < unit.kept.untilSeconds()) {
+            upWatts = Math.max(upWatts, unit.kept.watts(1));
+            downWatts = Math.max(downWatts, unit.kept.watts(-1));
+        }
+        bound(unit, fromSeconds, orderedUntilSeconds);
+    }
+
+    /** Goes on to what its inverter may keep after that, and says whether there is any. */
+    boolean goOnToKept(TrackedUnit unit) {
+        if (unit.kept == null || unit.kept.untilSeconds() <= orderedSeconds) {
+            return false;
+        }
+        upWatts = unit.kept.watts(1);
+        downWatts = unit.kept.watts(-1);
+        bound(unit, endSeconds, unit.kept.untilSeconds());
+        return true;
+    }
+
+    private void bound(TrackedUnit unit, double fromSeconds, double orderedUntilSeconds) {
+        Response response = unit.response;
+        startSeconds = fromSeconds;
+        orderedSeconds = Math.max(fromSeconds, orderedUntilSeconds);
         upWatts = Math.max(0, upWatts - unit.unasked.lastingWatts(1));
         downWatts = Math.max(0, downWatts - unit.unasked.lastingWatts(-1));
         furthestWatts = Math.max(upWatts, downWatts);
@@ -75,6 +99,10 @@ final class Envelope {
 
     double mostWatts() {
         return upWatts;
+    }
+
+    double startSeconds() {
+        return startSeconds;
     }
 
     /** Until this time the bounds hold in full. */

@@ -150,7 +150,7 @@ public final class KnownCommands {
     }
 
     /** Commands that are unknown here may have left up to this time. */
-    double missedSeconds() {
+    public double missedSeconds() {
         return missedSeconds;
     }
 }

@@ -91,7 +91,12 @@ public final class Battery implements Inverter {
     }
 
     @Override
-    public double deliveredJoules() {
+    public int revertMillis() {
+return 0;
+}
+
+@Override
+public double deliveredJoules() {
         requireLink();
         return joulesSoFar();
     }

@@ -512,7 +512,12 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
     }
 
     @Override
-    public double deliveredJoules() {
+    public int revertMillis() {
+return 0;
+}
+
+@Override
+public double deliveredJoules() {
         return 0;
     }
 

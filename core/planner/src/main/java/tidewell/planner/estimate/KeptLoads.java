@@ -1,0 +1,256 @@
+package tidewell.planner.estimate;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import tidewell.protocol.ReportRow;
+import tidewell.protocol.Reverts;
+import tidewell.protocol.Shards;
+import tidewell.protocol.log.KeptSetpoint;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Shard;
+
+/** A planner's units whose setpoints can outlive their agents. It gives each its {@link KeptLoad}, and what it may be sent. */
+public final class KeptLoads {
+    /** A unit that has been silent this long is sent nothing more. After as long again no command to it can be applied. */
+    private static final double LOST_SECONDS = CommandDelays.WIDEST_FENCE_MILLIS / 1e3;
+
+    /** A shard may learn that its heir has taken over before the pool does, and then counts the units for so much longer. */
+    private static final double OVERLAP_SECONDS = 5;
+
+    private final List<TrackedUnit> units;
+    private final IntConsumer changed;
+    private final BitSet slots = new BitSet();
+    private final BitSet lost = new BitSet();
+
+    private double unfencedWatts;
+    private int inheritedSlots;
+    private double overlapSeconds;
+
+    private double firstSeconds = Double.POSITIVE_INFINITY;
+    private double nowSeconds = Double.NEGATIVE_INFINITY;
+    private double missedSeconds = Double.POSITIVE_INFINITY;
+    private double longestSeconds;
+
+    /** @param changed is given the slot of each unit whose usable power changes */
+    public KeptLoads(List<TrackedUnit> units, IntConsumer changed) {
+        this.units = units;
+        this.changed = changed;
+    }
+
+    /** A log has the part of the pool's unfenced power that it has of the slots. A test's units share it with the rest. */
+    public void settings(PoolSettings settings) {
+        Shard own = Shards.slotsOf(settings);
+        double share = 1.0 / own.getModulus()
+                - Shards.heirsOf(settings).stream()
+                        .filter(Shards::isClosed)
+                        .mapToDouble(heir -> 1.0 / heir.getModulus())
+                        .sum();
+        unfencedWatts = Math.floor(Math.max(0, share) * (double) settings.getUnfencedW());
+        overlapSeconds = settings.hasShard() ? OVERLAP_SECONDS : 0;
+        inheritedSlots = own.getStage() == Shard.Stage.OWNING ? 0 : Shards.slotsAmong(own, own.getInheritedSlots());
+    }
+
+    /** Comes after each change of what is enrolled. */
+    public void enrolled(TrackedUnit unit) {
+        boolean isNew = unit.kept == null;
+        lengthen(unit, 0, 0);
+        if (isNew && unit.kept != null && unit.slot < inheritedSlots) {
+            unit.kept.awaitsHeritage();
+        }
+    }
+
+    /** Only a reading that is believed lets a time become shorter, since the last load is then known. */
+    public void heard(TrackedUnit unit, ReportRow report, boolean rebooted) {
+        if (unit.kept == null && (report.getRevertMs() | report.getCommandDelayMs()) == 0) {
+            return;
+        }
+        nowSeconds = Math.max(nowSeconds, unit.link.heardSeconds());
+        KeptLoad kept = lengthen(unit, report.getRevertMs(), report.getCommandDelayMs());
+        if (kept == null) {
+            return;
+        }
+        kept.date(nowSeconds);
+        if (rebooted) {
+            kept.lostOrders();
+        }
+        if (unit.delivery.isSure() && !unit.unasked.mayGoOnUnread() && unit.meter.health() == Meter.Health.SOUND) {
+            kept.read();
+            kept.state(
+                    Reverts.longer(unit.revertMillis(), report.getRevertMs()),
+                    Reverts.longer(unit.commandDelayMillis(), report.getCommandDelayMs()));
+        }
+        if (kept.outlastSeconds() == 0) {
+            unit.kept = null;
+            slots.clear(unit.slot);
+            lost.clear(unit.slot);
+            changed.accept(unit.slot);
+        }
+    }
+
+    /** What the log has of a unit. */
+    void logged(TrackedUnit unit, @Nullable KeptSetpoint row) {
+        if (row != null && !unit.link.everHeard()) {
+            lengthen(unit, row.getRevertMs(), row.getCommandDelayMs());
+        }
+        if (unit.kept != null) {
+            unit.kept.logged(row);
+        }
+    }
+
+    /** A unit's part of a lesson. */
+    void recall(TrackedUnit unit, Lesson lesson) {
+        if (lesson.flag(unit.kept != null)) {
+            boolean wanted = unit.kept != null || unit.unasked.custody() == Custody.ARRIVING;
+            (wanted ? of(unit) : new KeptLoad(unit, this)).recall(lesson);
+        }
+    }
+
+    private @Nullable KeptLoad lengthen(TrackedUnit unit, int revertMillis, int commandDelayMillis) {
+        int revert = Reverts.longer(unit.revertMillis(), revertMillis);
+        int commandDelay = Reverts.longer(unit.commandDelayMillis(), commandDelayMillis);
+        if ((revert | commandDelay) != 0) {
+            KeptLoad kept = of(unit);
+            kept.state(
+                    Reverts.longer(revert, kept.revertMillis()), Reverts.longer(commandDelay, kept.commandDelayMillis()));
+        }
+        return unit.kept;
+    }
+
+    private KeptLoad of(TrackedUnit unit) {
+        if (unit.kept == null) {
+            unit.kept = new KeptLoad(unit, this);
+            slots.set(unit.slot);
+            changed.accept(unit.slot);
+        }
+        return unit.kept;
+    }
+
+    /**
+     * Comes before each question to the planner.
+     *
+     * @param unknownSeconds commands that are unknown here may have left up to this time
+     */
+    public void advance(double atSeconds, double listenedSeconds, double unknownSeconds) {
+        firstSeconds = Math.min(firstSeconds, atSeconds);
+        nowSeconds = Math.max(nowSeconds, atSeconds);
+        missedSeconds = Math.min(unknownSeconds, nowSeconds);
+        longestSeconds = 0;
+        boolean anyUnfenced = false;
+        for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+            TrackedUnit unit = units.get(slot);
+            KeptLoad kept = of(unit);
+            kept.date(nowSeconds);
+            lost.set(slot, silentSeconds(unit, listenedSeconds) > LOST_SECONDS);
+            boolean changes = unit.isAnswering(listenedSeconds) && kept.allowAsLogged();
+            if (!kept.isUnfenced()) {
+                changes |= kept.allowUnfenced(1, Double.POSITIVE_INFINITY);
+                changes |= kept.allowUnfenced(-1, Double.POSITIVE_INFINITY);
+            }
+            if (changes) {
+                changed.accept(slot);
+            }
+            anyUnfenced |= kept.isUnfenced();
+            longestSeconds = Math.max(longestSeconds, kept.isInUse(nowSeconds) ? kept.outlastSeconds() : 0);
+        }
+        if (anyUnfenced) {
+            divideUnfenced(1, listenedSeconds);
+            divideUnfenced(-1, listenedSeconds);
+        }
+    }
+
+    /**
+     * Whole units get the unfenced power, by their slots, since small loads on all would be under their inverters' minimums.
+     * A part grows only into room that no other unit may still be using.
+     */
+    private void divideUnfenced(int sign, double listenedSeconds) {
+        double freeWatts = unfencedWatts;
+        double roomWatts = unfencedWatts;
+        for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+            TrackedUnit unit = units.get(slot);
+            KeptLoad kept = of(unit);
+            double usedWatts = kept.isUnfenced() && kept.isCounted() ? kept.setpointWatts(sign) : 0;
+            freeWatts -= usedWatts;
+            roomWatts -= isSteerable(unit, listenedSeconds) ? 0 : usedWatts;
+        }
+        for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+            TrackedUnit unit = units.get(slot);
+            KeptLoad kept = of(unit);
+            if (kept.isUnfenced()) {
+                double allowedWatts = kept.setpointWatts(sign);
+                if (isSteerable(unit, listenedSeconds)) {
+                    double fairWatts = Math.clamp(roomWatts, 0, unit.ratingWatts(sign));
+                    double addedWatts = Math.clamp(fairWatts - allowedWatts, 0, Math.max(0, freeWatts));
+                    allowedWatts = Math.min(fairWatts, allowedWatts + addedWatts);
+                    roomWatts -= fairWatts;
+                    freeWatts -= addedWatts;
+                }
+                if (kept.allowUnfenced(sign, Math.floor(allowedWatts))) {
+                    changed.accept(slot);
+                }
+            }
+        }
+    }
+
+    private static boolean isSteerable(TrackedUnit unit, double listenedSeconds) {
+        return unit.isAnswering(listenedSeconds) && !unit.isSetAside();
+    }
+
+    private double silentSeconds(TrackedUnit unit, double listenedSeconds) {
+        return listenedSeconds - Math.max(firstSeconds, unit.link.heardSeconds() + unit.link.patienceSeconds());
+    }
+
+    /** Whether the log should allow it a load. That ends only once no command to it can be on its way. */
+    boolean mayBeLoaded(TrackedUnit unit, double listenedSeconds) {
+        return unit.isActive()
+                && (unfencedWatts > 0 || !of(unit).isUnfenced())
+                && silentSeconds(unit, listenedSeconds) <= 2 * LOST_SECONDS;
+    }
+
+    /** Whether it has been silent for too long to be sent a setpoint that nothing may end. */
+    public boolean isLost(int slot) {
+        return lost.get(slot);
+    }
+
+    /** The longest that a setpoint on any unit may outlast its hold. */
+    public double longestSeconds() {
+        return longestSeconds;
+    }
+
+    public boolean isEmpty() {
+        return slots.isEmpty();
+    }
+
+    public boolean has(int slot) {
+        return slots.get(slot);
+    }
+
+    /** Passes on each unit that has a {@link TrackedUnit#kept}. */
+    public void forEach(Consumer<TrackedUnit> action) {
+        for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+            action.accept(units.get(slot));
+        }
+    }
+
+    /** What those that no reading shows may still give in the direction of the sign. */
+    public double unseenWatts(int sign, double listenedSeconds) {
+        return slots.stream()
+                .mapToObj(slot -> of(units.get(slot)))
+                .mapToDouble(kept -> kept.mayGoOn(nowSeconds, listenedSeconds) ? kept.watts(sign) : 0)
+                .sum();
+    }
+
+    double overlapSeconds() {
+        return overlapSeconds;
+    }
+
+    double nowSeconds() {
+        return nowSeconds;
+    }
+
+    double missedSeconds() {
+        return missedSeconds;
+    }
+}
