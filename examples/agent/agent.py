@@ -32,6 +32,7 @@ HELLO_PERIOD_S, TICK_S, LOST_AFTER_S, BROKER_HELLO_PERIOD_S = 1.0, 0.02, 5.0, 60
 RETRY_SAVE_MS, LINGER_S, COUNT_PERIOD_MS, NOTE_AFTER_MS, FALL_MS = 500, 3.0, 250, 400, 10_000
 MAX_HOLD_MS, MAX_RECORDS_PER_REPORT, MAX_RECORDS_KEPT = 10_000, 64, 65_536
 NOTE_WAIT_S = 0.02
+NEVER = 2**32 - 1
 LOOK_PERIOD_MS, OUT_OF_TURN_PERIOD_MS, LEAST_LOSS_W = 100, 1_000, 200
 
 
@@ -58,12 +59,17 @@ def going_on(what: str) -> Iterator[None]:
 class Battery:
     """A stand-in that is always half full, and delivers its setpoint at once. Any call may raise, and none may hang."""
 
+    # How long the inverter keeps a setpoint if this process dies, and the longest that a write takes to reach it.
+    # Set both from the maker's data sheet and a test. No timer is assumed.
+    revert_ms, command_delay_ms = NEVER, 0
+
     def __init__(self, limit_w: int) -> None:
         self.limit_w, self.watts, self.joules, self.since_ms = limit_w, 0, 0.0, clock_ms()
 
     def steer(self, setpoint_w: int) -> None:
         self.joules, self.since_ms = self.delivered_joules(), clock_ms()
         self.watts = max(-self.limit_w, min(setpoint_w, self.limit_w))
+        self.revert_ms = 0  # only because the stand-in dies with this process
 
     def delivered_joules(self) -> float:
         return self.joules + self.watts * (clock_ms() - self.since_ms) / 1000
@@ -653,6 +659,7 @@ class Agent:
             setpoint_w=self.setpoint_w, hold_left_ms=(self.hold_ends_ms or now_ms) - now_ms,
             period_ms=self.turns_per_report * LEAST_PERIOD_MS, least_period_ms=LEAST_PERIOD_MS,
             gap_left_ms=max(0, self.gap_ends_ms - now_ms),
+            revert_ms=self.battery.revert_ms, command_delay_ms=self.battery.command_delay_ms,
             open_record=self.meter.so_far(now_ms) if self.meter.stamp else None, records_held=len(self.journal.records),
             records=itertools.islice(self.journal.records.values(), MAX_RECORDS_PER_REPORT))
         report.MergeFrom(self.readings(now_ms))
@@ -885,13 +892,19 @@ def hand_in(journal: Journal, options: argparse.Namespace) -> None:
         unit.agent.journal.rewrite()
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def pool_name(text: str) -> str:
+    if not re.fullmatch(r"[\w.-]+", text, re.ASCII):
+        raise argparse.ArgumentTypeError(f"{text!r} is no pool's name")
+    return text
+
+
+def arguments(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
     way = parser.add_mutually_exclusive_group(required=True)
     way.add_argument("--nodes", type=lambda text: text.split(","), default=[],
                      help="host:port of any nodes, with commas between")
     way.add_argument("--broker", help="host:port of a broker that is bridged to the nodes")
-    parser.add_argument("--pool", required=True)
+    parser.add_argument("--pool", required=True, type=pool_name)
     parser.add_argument("--unit", required=True)
     parser.add_argument("--journal", required=True, type=Path, help="a file that survives reboots")
     parser.add_argument("--limit-w", type=int, default=5_000)
@@ -902,11 +915,10 @@ def main() -> None:
     # Encrypts the link, and proves who the unit is. Off by default, since it needs a folder from `tidewell pki`. Turn
     # it on whenever the nodes have `tls`, which cost them about a fifth more CPU. See journal/decisions/identities.md.
     parser.add_argument("--tls", type=Path, help="the unit's folder from `tidewell pki`")
-    parser.add_argument("--trip", type=Path, help="as for `tidewell conformance`: this file trips the stand-in")
-    options = parser.parse_args()
-    if not re.fullmatch(r"[\w.-]+", options.pool, re.ASCII):
-        parser.error(f"{options.pool!r} is no pool's name")
-    battery = Trippable(options.limit_w, options.trip) if options.trip else Battery(options.limit_w)
+    return parser
+
+
+def serve(battery: Battery, options: argparse.Namespace) -> None:
     unit = Unit(Agent(battery, options.journal, options.command_gap_ms, options.pool), options)
     unit.read_certificates(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))  # it does not start with wrong files
     for journal in unit.agent.journal.owed():
@@ -921,6 +933,13 @@ def main() -> None:
             unit.tick()
     finally:
         unit.leave()
+
+
+def main() -> None:
+    parser = arguments(__doc__)
+    parser.add_argument("--trip", type=Path, help="as for `tidewell conformance`: this file trips the stand-in")
+    options = parser.parse_args()
+    serve(Trippable(options.limit_w, options.trip) if options.trip else Battery(options.limit_w), options)
 
 
 if __name__ == "__main__":

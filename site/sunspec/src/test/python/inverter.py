@@ -1,8 +1,9 @@
-"""inverter.py [percent|124]: a 5 kW SunSpec battery inverter on pymodbus's server. It prints the port that it took.
+"""inverter.py [percent|124|stuck]: a 5 kW SunSpec battery inverter on pymodbus's server. It prints the port that it took.
 
 Its owner draws 300 W. Its meter is in tens of watts, and its setpoint in tenths. With `percent` it has no WSet.
 With `124` it has the older models, and any request restarts its timer.
 It is tripped while the file exists that the variable TRIP names.
+With `stuck` its timer never releases it. Its true delivery is kept in the file that POWER names.
 The unit identifier 2 is the meter at the grid connection, with model 213 and the import positive.
 """
 import asyncio
@@ -17,6 +18,7 @@ from pymodbus.server.async_io import ModbusTcpServer
 BASE, ABSENT, SIGNED_ABSENT, BASELINE_W, RATED_W = 40_000, 0xFFFF, 0x8000, 300, 5_000
 IN_PERCENT = sys.argv[1:] == ["percent"]
 OLDER = sys.argv[1:] == ["124"]
+STUCK = sys.argv[1:] == ["stuck"]
 
 # For each model: its length, and its registers by their offset from the model's id.
 MODELS: dict[int, tuple[int, dict[int, int]]] = {
@@ -67,7 +69,7 @@ def read(address: int, count: int) -> list[int]:
 
 
 def follow_setpoint() -> float:
-    if time.monotonic() >= reverts_at_s:
+    if time.monotonic() >= reverts_at_s and not STUCK:
         store(starts[704] + 22, [control(30)])
     asked_w = control(24, 2) / 10 if control(23) == 1 else control(28) / 10_000 * RATED_W
     return asked_w if control(22) == 1 else BASELINE_W
@@ -94,6 +96,10 @@ async def main() -> None:
         await asyncio.sleep(0.05)
         tripped = os.path.exists(os.environ.get("TRIP", ""))
         given_w = 0 if tripped else keep_in_window() if OLDER else follow_setpoint()
+        if power := os.environ.get("POWER"):
+            with open(power + ".new", "w") as file:
+                print(round(given_w - BASELINE_W), file=file)
+            os.replace(power + ".new", power)
         if OLDER:
             store(starts[103] + 38, [7 if tripped else 4])
         else:

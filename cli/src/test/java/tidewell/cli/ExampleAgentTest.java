@@ -8,11 +8,15 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import tidewell.simulator.conformance.ConformanceCommand;
+import tidewell.testkit.TestPorts;
 
 class ExampleAgentTest {
     private static final String PYTHON = "/usr/bin/python3";
@@ -35,9 +39,27 @@ class ExampleAgentTest {
 
     @Test
     void theExampleFailsSafe() throws IOException, InterruptedException {
-        var tests = new ProcessBuilder(PYTHON, "-B", "../examples/agent/test_agent.py").redirectErrorStream(true);
+        assertPasses(new ProcessBuilder(PYTHON, "-B", "../examples/agent/test_agent.py"));
+    }
+
+    @Test
+    void aKilledBridgeGivesNoFalseMet() throws IOException, InterruptedException {
+        var command = new ArrayList<>(List.of(PYTHON, "-B", "../examples/agent/test_bridge.py", folder.toString()));
+        IntStream.range(0, 9).forEach(_ -> command.add(Integer.toString(TestPorts.claim())));
+        command.addAll(List.of(
+                "--",
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@" + Path.of("../jvm.options").toAbsolutePath(),
+                "-Xmx512m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+        assertPasses(new ProcessBuilder(command));
+    }
+
+    private void assertPasses(ProcessBuilder tests) throws IOException, InterruptedException {
         tests.environment().put("PYTHONPATH", folder.toString());
-        Process running = tests.start();
+        Process running = tests.redirectErrorStream(true).start();
         String output = running.inputReader().readAllAsString();
         assertThat(running.waitFor()).as(output).isZero();
     }

@@ -21,6 +21,7 @@ class SunSpecAgentTest {
                         "sh", "-c", "exec /usr/bin/python3 ../site/sunspec/src/test/python/inverter.py " + kind)
                 .redirectError(ProcessBuilder.Redirect.DISCARD);
         server.environment().put("TRIP", trip.toString());
+        server.environment().put("POWER", folder.resolve("power").toString());
         Process inverter = server.start();
         try {
             String port = inverter.inputReader().readLine();
@@ -30,6 +31,7 @@ class SunSpecAgentTest {
                     .setOut(new PrintWriter(output))
                     .execute(
                             "--trip=" + trip,
+"--power=" + folder.resolve("power"),
                             "--",
                             Path.of(System.getProperty("java.home"), "bin", "java")
                                     .toString(),
@@ -45,7 +47,7 @@ class SunSpecAgentTest {
                             "--pool=p01",
                             "--unit=garage",
                             "--journal={dir}/journal");
-            assertThat(output.toString()).containsPattern("All \\d+ rules kept").contains("kept      trip");
+            assertThat(output.toString()).containsPattern("All \\d+ rules kept").contains("kept      trip", "kept      revert");
             assertThat(status).isZero();
         } finally {
             inverter.destroy();

@@ -12,6 +12,7 @@ const LARGEST_PAGE_UNITS = 10_000;
 /** @type {Record<string, string>} */
 const TROUBLES = {
   records_pile_up: "Takes no receipts, so records pile up",
+  setpoint_kept: "Silent, and may still follow its last setpoint",
   name_shared: "Two devices use this name",
   clock_went_back: "Its clock went back",
   meter_stuck: "Meter stuck",
@@ -22,6 +23,7 @@ const TROUBLES = {
   reports_wrong: "Reports cannot be true",
   reports_late: "Reports come too late",
   meter_high: "Meter reads high",
+  never_reverts: "Has no timer, and no unfenced power is left for it",
   charge_stale: "Charge reading is stale",
   silent: "Silent",
   never_heard: "Never heard",

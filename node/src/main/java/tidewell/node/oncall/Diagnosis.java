@@ -165,21 +165,41 @@ final class Diagnosis {
                     view.pool()));
         }
         checkReceipts(view);
+        checkTimers(view);
+    }
+
+    /** The first unit that has this trouble, in words. */
+    private static Optional<String> unitsWith(Figures.Trouble trouble, PoolView view) {
+        List<String> units = view.suspects().stream()
+                .filter(suspect -> suspect.trouble().equals(Words.of(trouble)))
+                .map(PoolView.Suspect::unit)
+                .toList();
+        return units.stream().findFirst().map(first -> "unit " + first + (units.size() > 1 ? " and others" : ""));
+    }
+
+    private void checkTimers(PoolView view) {
+        unitsWith(Figures.Trouble.SETPOINT_KEPT, view)
+                .filter(_ -> view.alarm() != null)
+                .ifPresent(units -> found.add(Finding.warning(
+                        "a setpoint may have outlived its agent on " + units,
+                        "`tidewell troubles` lists them. Start their agents again. If revert_ms is never, only that ends"
+                                + " the doubt, or releasing the inverter by hand and retiring the unit.",
+                        view.pool())));
+        unitsWith(Figures.Trouble.NEVER_REVERTS, view)
+                .ifPresent(units -> found.add(Finding.warning(
+                        "no load is given to " + units + ", whose revert_ms is never: it could outlive the agent",
+                        "`tidewell troubles` lists them. Set each inverter's timer and state it, or allow such load"
+                                + " with `tidewell pools set " + view.pool() + " unfenced_kw=KW`.",
+                        view.pool())));
     }
 
     private void checkReceipts(PoolView view) {
-        List<String> units = view.suspects().stream()
-                .filter(suspect -> suspect.trouble().equals(Words.of(Figures.Trouble.RECORDS_PILE_UP)))
-                .map(PoolView.Suspect::unit)
-                .toList();
-        if (!units.isEmpty()) {
-            found.add(Finding.warning(
-                    "records pile up on unit " + units.getFirst() + (units.size() > 1 ? " and others" : "")
+        unitsWith(Figures.Trouble.RECORDS_PILE_UP, view).ifPresent(units -> found.add(Finding.warning(
+                    "records pile up on " + units
                             + ", though the oldest are stored. A unit that is full refuses commands",
                     "`tidewell troubles` lists them. Behind a bridge after a restore, upgrade agents of 0.5.0 or earlier,"
                             + " and keep their journals. Otherwise see that receipts reach them.",
-                    view.pool()));
-        }
+                    view.pool())));
     }
 
     private static Finding finding(AlarmView alarm) {

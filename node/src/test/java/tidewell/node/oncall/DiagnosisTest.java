@@ -132,6 +132,12 @@ class DiagnosisTest {
     }
 
     @Test
+    void aUnitThatNeverRevertsIsNamedWithTheSettingThatLoadsIt() {
+        view.put("suspects", List.of(new PoolView.Suspect("u7", "never_reverts")));
+        assertThat(screen(0, 1, 2)).contains("no load is given to unit u7", "unfenced_kw");
+    }
+
+    @Test
     void silentMakersDoNotPushADeadNodeOffTheScreen() {
         view.put(
                 "makers",

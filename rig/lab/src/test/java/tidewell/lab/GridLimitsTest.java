@@ -53,6 +53,18 @@ class GridLimitsTest {
         assertThat(run.tally().misses()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void aSetpointThatOutlivesItsAgentStillCounts(int limitSecond) {
+        String keys = "columns: {sim_revert_ms: 60000}, events: [{at_s: 65, do: agent_dies, units: {share: 0.5}}]";
+        var limits = new Limits(10, 2, 0.1, -2, limitSecond, Integer.MAX_VALUE);
+        var limited = new LimitedRun(pool(140, keys), limits);
+
+        limited.run();
+
+        assertThat(limited.longestExcessMillis()).isZero();
+    }
+
     @Test
     void thePoolsOfAScenarioKeepAnAreasLimitTogether() {
         Scenario scenario = Recipe.parse("""

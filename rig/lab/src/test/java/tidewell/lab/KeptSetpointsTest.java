@@ -59,6 +59,15 @@ class KeptSetpointsTest {
     }
 
     @Test
+    void soDoesTheLoadOfAnInverterThatItsAgentHasLost() {
+        Hearing run = run(MINUTE, "{at_s: 30, do: inverter_lost, units: {maker: m1}}");
+
+        assertTrueAndNeverDouble(run);
+        assertThat(IntStream.range(18, 42)).allMatch(target -> hasAlarm(run, target) && !isMet(run, target));
+        assertThat(IntStream.range(60, 85)).allMatch(target -> isMet(run, target));
+    }
+
+    @Test
     void withNoTimerItCountsUntilTheUnitIsReadAgain() {
         Hearing run = run(NEVER, "{at_s: 30, do: agent_dies, units: {maker: m1}, for_s: 110}");
 

@@ -13,6 +13,13 @@ record Startup(SunSpecInverter inverter, LongSupplier clockMillis, Pause pause) 
         void pass(long millis) throws InterruptedException;
     }
 
+    /** The timer is tried once the device is known to be fit, and its baseline is then taken anew. */
+    void awaitFit(long settleMillis) throws IOException, InterruptedException {
+        awaitBaseline(settleMillis);
+        inverter.tryTimer(pause);
+        awaitBaseline(settleMillis);
+    }
+
     /** Fails with the reason for which the device cannot be used. */
     void awaitBaseline(long settleMillis) throws IOException, InterruptedException {
         long wellMillis = clockMillis.getAsLong();

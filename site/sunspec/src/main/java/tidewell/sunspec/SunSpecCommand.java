@@ -168,7 +168,7 @@ public final class SunSpecCommand implements Subcommand, Callable<Integer> {
         var caller = new NodeLinks.Caller(pool, unit, tls == null ? null : follow(tls));
         SunSpecInverter inverter = inverter();
         try {
-            new Startup(inverter, clockMillis, Thread::sleep).awaitBaseline(settleMillis);
+            new Startup(inverter, clockMillis, Thread::sleep).awaitFit(settleMillis);
         } catch (IOException unfit) {
             throw new InputException("the inverter at " + server + " cannot be used: " + unfit.getMessage(), unfit);
         }

@@ -2,12 +2,14 @@ package tidewell.sunspec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.protocol.Reverts;
 import tidewell.protocol.unit.DeliveryRecord;
 
 /** A setpoint lasts for its hold, and no longer, whatever becomes of the agent. */
@@ -18,6 +20,29 @@ class SetpointEndsTest {
         device.pass(10_000);
         device.pass(20);
         assertThat(device.steered()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 1", "true, 10", "false, 1"})
+    void aTimerIsStatedOnlyOnceItHasEndedATrialSetpoint(boolean releases, int shortestSeconds) throws Exception {
+        device.timerReleases = releases;
+        device.keptSeconds = seconds -> seconds > 0 && seconds < shortestSeconds ? 60 : seconds;
+        var bench = Bench.ready(device);
+        assertThat(bench.report.getRevertMs()).isEqualTo(Reverts.NEVER);
+
+        bench.inverter.tryTimer(millis -> {
+            for (long passed = 0; passed < millis; passed += 20) {
+                device.pass(20);
+                assertThat(device.batteryWatts).isEqualTo(device.ownWatts);
+            }
+        });
+        bench.pass(8_000);
+
+        assertThat(device.steered()).isFalse();
+        assertThat(bench.report.getRevertMs()).isEqualTo(releases ? 12_500 : Reverts.NEVER);
+        assertThat(bench.warnings.toString().contains("unfenced_kw")).isEqualTo(!releases);
+        bench.keep(2_000, 20_000);
+        assertThat(device.batteryWatts).isCloseTo(2_000 + device.ownWatts, within(200));
     }
 
     @Test

@@ -35,12 +35,19 @@ final class Allotment {
      */
     private final double errorWatts;
 
+    private double keptSeconds;
+
     /** For so many active units, with these ratings. */
     Allotment(AreaLimit.Side side, int units, double ratedWatts) {
         this.ratedWatts = ratedWatts;
         limit = side.getLimit();
         share = side.getPart() * Math.min(1, ratedWatts / (double) Math.max(1, side.getRatedW()));
         errorWatts = Tuning.PRUDENT_MIN_WATTS * Math.sqrt(share * units);
+    }
+
+    /** A setpoint may outlast its hold by so much, and each limit is kept that much earlier. */
+    void outlastedBy(double seconds) {
+        keptSeconds = seconds;
     }
 
     /** It is infinite if there is no limit. */
@@ -53,7 +60,7 @@ final class Allotment {
     double leastWatts(double fromSecond, double forSeconds) {
         double watts = Double.POSITIVE_INFINITY;
         double toSecond = fromSecond + forSeconds + AHEAD_SECONDS;
-        for (int step = firstStep(fromSecond); beginsBy(step, toSecond + RESTING_SECONDS); step++) {
+        for (int step = firstStep(fromSecond); beginsBy(step, toSecond + RESTING_SECONDS + keptSeconds); step++) {
             watts = dueSecond(step) <= toSecond ? Math.min(watts, watts(step)) : watts;
         }
         return watts;
@@ -62,7 +69,7 @@ final class Allotment {
     /** The most load that may stay on. It comes down to a new limit as a ramp. */
     double bearableWatts(double second) {
         double watts = Double.POSITIVE_INFINITY;
-        for (int step = firstStep(second); beginsBy(step, second + AHEAD_SECONDS + RESTING_SECONDS); step++) {
+        for (int step = firstStep(second); beginsBy(step, second + AHEAD_SECONDS + RESTING_SECONDS + keptSeconds); step++) {
             double leftShare = Math.max(0, dueSecond(step) - EARLY_SECONDS - second) / SHEDDING_SECONDS;
             watts = Math.min(watts, watts(step) + leftShare * Math.max(0, ratedWatts - watts(step)));
         }
@@ -70,7 +77,7 @@ final class Allotment {
     }
 
     private double dueSecond(int step) {
-        return (double) limit.getFromS(step) - (watts(step) <= errorWatts ? RESTING_SECONDS : 0);
+        return (double) limit.getFromS(step) - keptSeconds - (watts(step) <= errorWatts ? RESTING_SECONDS : 0);
     }
 
     private int firstStep(double second) {

@@ -179,6 +179,7 @@ public final class Areas {
                 add(limit.getArea(), -1, limit.getDown(), units);
             }
         }
+        areas.forEach(area -> area.allotment.outlastedBy(table.kept.longestTimerSeconds(area.name)));
         return areas;
     }
 

@@ -81,7 +81,7 @@ final class Claim {
 
     private double keptWatts(int sign, double nowSeconds) {
         KeptLoad kept = unit.kept;
-        return kept == null || (steered && !unit.unasked.mayGoOnUnread())
+        return kept == null || (steered && !kept.isUnread())
                 ? 0
                 : fallen(gain * kept.watts(sign), nowSeconds - unit.response.deadSeconds() - kept.untilSeconds());
     }

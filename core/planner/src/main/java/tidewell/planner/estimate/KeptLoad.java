@@ -32,6 +32,8 @@ public final class KeptLoad {
     private float downWatts;
     private double holdsEndSeconds = Double.NEGATIVE_INFINITY;
 
+    private float readWatts;
+
     /** No command that left before this time can show later than its last reading. */
     private double readPastSeconds = Double.NEGATIVE_INFINITY;
 
@@ -59,6 +61,7 @@ public final class KeptLoad {
         this.all = all;
         this.unit = unit;
         takeOrders();
+        readWatts = (float) unit.delivery.watts();
         holdsEndSeconds = unit.commands.allEndedSeconds(0);
     }
 
@@ -97,6 +100,11 @@ public final class KeptLoad {
         return revertMillis == Reverts.NEVER;
     }
 
+    /** Whether a load that no reading shows is known to end. A {@code revert_ms} of 0 may only rest on the agent. */
+    boolean hasTimer(boolean endsHolds) {
+        return !isUnfenced() && (revertMillis != 0 || endsHolds);
+    }
+
     void commanded(int setpointWatts, double holdSeconds, double atSeconds) {
         if (setpointWatts != 0) {
             upWatts = Math.max(upWatts, (float) setpointWatts);
@@ -118,6 +126,7 @@ public final class KeptLoad {
             steeredElsewhere = untaught = false;
             takeOrders();
         }
+        readWatts = (float) unit.delivery.watts();
     }
 
     private void takeOrders() {
@@ -164,8 +173,7 @@ public final class KeptLoad {
 
     /** The most that it may give in the direction of the sign, from its last reading until {@link #untilSeconds}. */
     public double watts(int sign) {
-        double readWatts = sign > 0 ? unit.delivery.mostWatts() : -unit.delivery.leastWatts();
-        return isCounted() ? Math.max(setpointWatts(sign), readWatts) : 0;
+        return isCounted() ? Math.max(setpointWatts(sign), sign * readWatts) : 0;
     }
 
     /** When its inverter is expected to give up the last load, if the agent has died. */
@@ -199,9 +207,15 @@ public final class KeptLoad {
 
     /** No reading shows what it gives, and it may still have a load. */
     public boolean mayGoOn(double nowSeconds, double listenedSeconds) {
-        return (!unit.isAnswering(listenedSeconds) || unit.unasked.mayGoOnUnread())
-                && nowSeconds < untilSeconds()
-                && watts(1) + watts(-1) > 0;
+        return (!unit.isAnswering(listenedSeconds) || isUnread()) && mayHaveALoad(nowSeconds);
+    }
+
+    public boolean isUnread() {
+        return unit.unasked.isUnread();
+    }
+
+    private boolean mayHaveALoad(double nowSeconds) {
+        return nowSeconds < untilSeconds() && watts(1) + watts(-1) > 0;
     }
 
     /** The furthest setpoint that it may be sent in the direction of the sign. */
@@ -285,7 +299,7 @@ public final class KeptLoad {
     /** Whether the log allows it a load, or it may have one. */
     boolean isInUse(double nowSeconds) {
         return isCounted()
-                && ((logged != null && logged.getLoadable()) || (nowSeconds < untilSeconds() && watts(1) + watts(-1) > 0));
+                && ((logged != null && logged.getLoadable()) || mayHaveALoad(nowSeconds));
     }
 
     /** An heir has nothing else to go by, since its log begins empty. */

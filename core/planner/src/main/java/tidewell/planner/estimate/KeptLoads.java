@@ -1,7 +1,9 @@
 package tidewell.planner.estimate;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ public final class KeptLoads {
     private final IntConsumer changed;
     private final BitSet slots = new BitSet();
     private final BitSet lost = new BitSet();
+
+    /** By area, of the units that have a timer. */
+    private final Map<String, Double> longestTimerSeconds = new HashMap<>();
 
     private double unfencedWatts;
     private int inheritedSlots;
@@ -76,7 +81,7 @@ public final class KeptLoads {
         if (rebooted) {
             kept.lostOrders();
         }
-        if (unit.delivery.isSure() && !unit.unasked.mayGoOnUnread() && unit.meter.health() == Meter.Health.SOUND) {
+        if (unit.delivery.isSure() && unit.unasked.isRead() && unit.meter.health() == Meter.Health.SOUND) {
             kept.read();
             kept.state(
                     Reverts.longer(unit.revertMillis(), report.getRevertMs()),
@@ -138,6 +143,7 @@ public final class KeptLoads {
         nowSeconds = Math.max(nowSeconds, atSeconds);
         missedSeconds = Math.min(unknownSeconds, nowSeconds);
         longestSeconds = 0;
+        longestTimerSeconds.clear();
         boolean anyUnfenced = false;
         for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
             TrackedUnit unit = units.get(slot);
@@ -151,6 +157,9 @@ public final class KeptLoads {
             }
             if (changes) {
                 changed.accept(slot);
+            }
+            if (!kept.isUnfenced() && unit.isActive() && kept.outlastSeconds() > longestTimerSeconds(unit.area())) {
+                longestTimerSeconds.put(unit.area(), kept.outlastSeconds());
             }
             anyUnfenced |= kept.isUnfenced();
             longestSeconds = Math.max(longestSeconds, kept.isInUse(nowSeconds) ? kept.outlastSeconds() : 0);
@@ -217,6 +226,12 @@ public final class KeptLoads {
     /** The longest that a setpoint on any unit may outlast its hold. */
     public double longestSeconds() {
         return longestSeconds;
+    }
+
+    /** The same among an area's units that have a timer. */
+    public double longestTimerSeconds(String area) {
+        Double seconds = longestTimerSeconds.get(area);
+        return seconds == null ? 0 : seconds;
     }
 
     public boolean isEmpty() {

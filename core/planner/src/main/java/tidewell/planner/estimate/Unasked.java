@@ -71,7 +71,7 @@ public final class Unasked {
         unread = true;
         resting = false;
         double atSeconds = unit.link.reportSeconds();
-        if (!report.getEndsHolds() || unit.kept != null) {
+        if (!(unit.kept == null ? report.getEndsHolds() : unit.kept.hasTimer(report.getEndsHolds()))) {
             double sinceSeconds = unit.delivery.seconds() - unit.response.deadSeconds();
             allow(unit.delivery.watts());
             allow(unit.commands.furthestWatts(1, sinceSeconds));
@@ -236,6 +236,15 @@ public final class Unasked {
     /** Its last report had no reading, and nothing has shown the end of its load. */
     public boolean mayGoOnUnread() {
         return unread && isAstray();
+    }
+
+    boolean isRead() {
+        return !unread;
+    }
+
+    /** Its reports have no reading, and not just for once. */
+    boolean isUnread() {
+        return unread && (isAstray() || unit.meter.health() != Meter.Health.SOUND);
     }
 
     /** Its last reading showed a load that no command explains. */

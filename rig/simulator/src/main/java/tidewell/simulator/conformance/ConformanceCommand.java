@@ -69,6 +69,15 @@ public final class ConformanceCommand implements Subcommand, Callable<Integer> {
             description = "The test makes this file, and your bench keeps the inverter tripped while it exists.")
     private @Nullable Path tripFile;
 
+    // Tests the rule `revert`, on which each `met` beside a silent unit rests. Off by default, since only a meter on the
+    // bench outlives the agent. Turn it on for any agent that is not its inverter's firmware. See
+    // journal/decisions/kept-setpoints.md.
+    @Option(
+            names = "--power",
+            paramLabel = "FILE",
+            description = "Your bench keeps the inverter's true delivery in this file, as a number of watts.")
+    private @Nullable Path powerFile;
+
     @Option(names = "--only", split = ",", paramLabel = "RULE", description = "Test just these rules.")
     private List<String> only = List.of();
 
@@ -83,7 +92,7 @@ public final class ConformanceCommand implements Subcommand, Callable<Integer> {
             Subject subject = program == null
                     ? new Device(new BufferedReader(new InputStreamReader(System.in, UTF_8)), out)
                     : program;
-            subject = tripFile == null ? subject : new TrippedByFile(subject, tripFile);
+            subject = new Bench(subject, tripFile, powerFile);
             var probe = new Probe(ports, ports.listen(host, port), subject, watts);
             verdicts = Examination.run(probe, rules, verdict -> {
                 out.printf("%-9s %-13s %s%n", Words.of(verdict.result()), verdict.rule(), verdict.detail());

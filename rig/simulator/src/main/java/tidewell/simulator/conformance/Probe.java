@@ -77,6 +77,11 @@ final class Probe {
     /** Returns the first report of the new boot. */
     Report reboot() throws InterruptedException {
         subject.powerOff();
+        return bootAgain();
+    }
+
+    /** The same, once it is off. */
+    Report bootAgain() throws InterruptedException {
         ports.cut();
         ports.mend();
         Report first = boot().orElseThrow(() -> Finding.broken("it did not report again after a power cut"));

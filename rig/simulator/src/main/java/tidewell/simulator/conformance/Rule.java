@@ -33,6 +33,7 @@ record Rule(String name, String statement, Test test) {
             new Rule("receipts", "forgets just the records that a receipt covers", RecordRules::receipts),
             new Rule("backlog", "sends a backlog oldest first, 64 records at a time", RecordRules::backlog),
             new Rule("reboot", "keeps only its token and closed records through a power cut", RecordRules::reboot),
+            new Rule("revert", "leaves no setpoint for longer than it states, if it dies", RevertRule::revert),
             new Rule("slots-version", "says which Welcome gave its slot", LinkRules::slotsVersion),
             new Rule("welcome", "follows its bucket to other holders", LinkRules::welcome));
 

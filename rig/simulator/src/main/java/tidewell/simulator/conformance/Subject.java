@@ -1,5 +1,7 @@
 package tidewell.simulator.conformance;
 
+import java.util.OptionalDouble;
+
 /** The agent under test, as something that can be switched on and off. */
 interface Subject {
     /** Starts it, with the host:port of the node to say Hello to. */
@@ -11,6 +13,11 @@ interface Subject {
     /** Stops its inverter and not the agent, or lets the inverter run again. */
     default void trip(boolean tripped) {
         throw Finding.skipped("nothing can trip its inverter: see --trip");
+    }
+
+    /** What its inverter delivers, if a meter shows that without the agent. */
+    default OptionalDouble trueWatts() {
+        return OptionalDouble.empty();
     }
 
     /** How long it may take from being switched on to its first report. */

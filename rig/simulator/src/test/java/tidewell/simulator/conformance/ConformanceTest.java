@@ -115,6 +115,7 @@ class ConformanceTest {
                     report.removeRecords(0);
                 }
             }),
+            new Flaw("revert", "kept a setpoint for longer", unit -> unit.outlivedByItsSetpoint = true),
             new Flaw("reboot", "boot id is the same", ConformanceTest::hideNewBootId),
             new Flaw("reboot", "lost a closed record", unit -> unit.keepsJournal = false),
             new Flaw(

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -44,12 +45,13 @@ final class JavaUnit implements Subject, Inverter {
     boolean keepsJournal = true;
     boolean needsLinkToEndHold;
     boolean tellsLosses = true;
+    boolean outlivedByItsSetpoint;
 
     private final Path journal;
     private final Map<String, Mqtt5AsyncClient> links = new HashMap<>();
     private final StandbyLinks<Mqtt5AsyncClient> standby = new StandbyLinks<>();
     private @Nullable ScheduledExecutorService thread;
-    private int watts;
+    private volatile int watts;
     private double joules;
     private long steeredMillis;
     private volatile boolean tripped;
@@ -95,9 +97,22 @@ final class JavaUnit implements Subject, Inverter {
         if (thread != null) {
             thread.close();
         }
+        if (!outlivedByItsSetpoint) {
+            steer(0);
+        }
         links.values()
                 .forEach(link -> link.disconnect().exceptionally(_ -> null).join());
         links.clear();
+    }
+
+    @Override
+    public OptionalDouble trueWatts() {
+        return OptionalDouble.of(watts);
+    }
+
+    @Override
+    public int revertMillis() {
+        return 0;
     }
 
     @Override
