@@ -31,7 +31,7 @@ class SunSpecAgentTest {
                     .setOut(new PrintWriter(output))
                     .execute(
                             "--trip=" + trip,
-"--power=" + folder.resolve("power"),
+                            "--power=" + folder.resolve("power"),
                             "--",
                             Path.of(System.getProperty("java.home"), "bin", "java")
                                     .toString(),
@@ -47,7 +47,9 @@ class SunSpecAgentTest {
                             "--pool=p01",
                             "--unit=garage",
                             "--journal={dir}/journal");
-            assertThat(output.toString()).containsPattern("All \\d+ rules kept").contains("kept      trip", "kept      revert");
+            assertThat(output.toString())
+                    .containsPattern("All \\d+ rules kept")
+                    .contains("kept      trip", "kept      revert");
             assertThat(status).isZero();
         } finally {
             inverter.destroy();

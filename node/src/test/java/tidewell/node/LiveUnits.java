@@ -58,11 +58,11 @@ final class LiveUnits {
 
         @Override
         public int revertMillis() {
-return 0;
-}
+            return 0;
+        }
 
-@Override
-public double deliveredJoules() {
+        @Override
+        public double deliveredJoules() {
             return joules + watts * (nowMillis() - steeredMillis) / 1e3;
         }
 

@@ -1,6 +1,7 @@
 package tidewell.planner;
 
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * A pool as the dispatcher believes it to be. Delivery and baseline are sums over answering units, and delivery is of
@@ -51,6 +52,23 @@ public record Figures(
             Direction down,
             List<Maker> makers) {
         this(units, answering, deliveredWatts, baselineWatts, heldWatts, up, down, makers, List.of(), 0, 0, 0);
+    }
+
+    /** With what the inverters of unseen units may keep. That works against the power which is promised the other way. */
+    Figures beside(long keptUpWatts, long keptDownWatts) {
+        return new Figures(
+                units,
+                answering,
+                deliveredWatts,
+                baselineWatts,
+                heldWatts,
+                up.less(keptDownWatts),
+                down.less(keptUpWatts),
+                makers,
+                suspects,
+                uncoveredWatts,
+                unread,
+                unreadWatts + Math.max(keptUpWatts, keptDownWatts));
     }
 
     /** How many units' readings delivery is the sum of. */
@@ -132,6 +150,21 @@ public record Figures(
             long sellableFourHoursWatts,
             long untestedWatts,
             Withheld withheld) {
+        private Direction less(long opposedWatts) {
+            LongUnaryOperator less = watts -> Math.max(Math.min(0, watts), watts - opposedWatts);
+            return new Direction(
+                    usableWatts,
+                    less.applyAsLong(firmWatts),
+                    less.applyAsLong(reserveWatts),
+                    less.applyAsLong(lastingWatts),
+                    less.applyAsLong(inTimeWatts),
+                    energyWattHours,
+                    less.applyAsLong(sellableQuarterHourWatts),
+                    less.applyAsLong(sellableFourHoursWatts),
+                    untestedWatts,
+                    withheld);
+        }
+
         /** With no untested units, and no limit. */
         public Direction(
                 long usableWatts,

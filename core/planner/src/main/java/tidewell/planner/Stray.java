@@ -22,7 +22,8 @@ public record Stray(long upWatts, long downWatts, long drawWatts, long ownWatts,
         public static final Kept NONE = new Kept(0, 0, 0);
 
         Kept plus(Kept other) {
-            return new Kept(upWatts + other.upWatts, downWatts + other.downWatts, Math.max(longestMillis, other.longestMillis));
+            return new Kept(
+                    upWatts + other.upWatts, downWatts + other.downWatts, Math.max(longestMillis, other.longestMillis));
         }
     }
 
@@ -37,6 +38,6 @@ public record Stray(long upWatts, long downWatts, long drawWatts, long ownWatts,
                 downWatts + other.downWatts,
                 drawWatts + other.drawWatts,
                 ownWatts + other.ownWatts,
-kept.plus(other.kept));
+                kept.plus(other.kept));
     }
 }

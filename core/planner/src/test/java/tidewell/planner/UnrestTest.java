@@ -86,7 +86,16 @@ class UnrestTest {
     void powerThatTheForecastKeepsTooCountsOnce() {
         var side = new Aggregate.Side(0, 0, 0, 0, 0, 0, 0);
         var sums = new Aggregate(
-                side, side, 0, List.of(2_000L, 1_900L), List.of(), 0, 0, 0, 0, new Stray(0, 0, 0, STUCK_WATTS, Stray.Kept.NONE));
+                side,
+                side,
+                0,
+                List.of(2_000L, 1_900L),
+                List.of(),
+                0,
+                0,
+                0,
+                0,
+                new Stray(0, 0, 0, STUCK_WATTS, Stray.Kept.NONE));
 
         assertThat(new Unrest()
                         .outlook(Pools.defaults("p", 160_000), 100_000, 0, sums)

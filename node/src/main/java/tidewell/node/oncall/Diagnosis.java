@@ -194,12 +194,13 @@ final class Diagnosis {
     }
 
     private void checkReceipts(PoolView view) {
-        unitsWith(Figures.Trouble.RECORDS_PILE_UP, view).ifPresent(units -> found.add(Finding.warning(
-                    "records pile up on " + units
-                            + ", though the oldest are stored. A unit that is full refuses commands",
-                    "`tidewell troubles` lists them. Behind a bridge after a restore, upgrade agents of 0.5.0 or earlier,"
-                            + " and keep their journals. Otherwise see that receipts reach them.",
-                    view.pool())));
+        unitsWith(Figures.Trouble.RECORDS_PILE_UP, view)
+                .ifPresent(units -> found.add(Finding.warning(
+                        "records pile up on " + units
+                                + ", though the oldest are stored. A unit that is full refuses commands",
+                        "`tidewell troubles` lists them. Behind a bridge after a restore, upgrade agents of 0.5.0 or earlier,"
+                                + " and keep their journals. Otherwise see that receipts reach them.",
+                        view.pool())));
     }
 
     private static Finding finding(AlarmView alarm) {

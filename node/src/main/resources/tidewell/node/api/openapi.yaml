@@ -1631,8 +1631,8 @@ components:
         unit: {type: string}
         trouble:
           type: string
-          enum: [records_pile_up, name_shared, clock_went_back, reports_wrong, meter_stuck, meter_wrong, not_following, commands_lost,
-            reports_late, untested, meter_high, charge_stale, silent, never_heard]
+          enum: [records_pile_up, setpoint_kept, name_shared, clock_went_back, reports_wrong, meter_stuck, meter_wrong, not_following, commands_lost,
+            reports_late, untested, meter_high, never_reverts, charge_stale, silent, never_heard]
     Troubles:
       type: object
       required: [counts, units]

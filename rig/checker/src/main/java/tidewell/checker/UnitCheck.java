@@ -143,10 +143,11 @@ final class UnitCheck {
 
     private boolean mayHaveRebooted(double sinceMicros, double untilMicros) {
         return drill.scenario.unitEvents().stream()
-                .anyMatch(event -> (event.fault() instanceof UnitFault.Trip || event.fault() instanceof UnitFault.AgentDies)
-                        && event.units().covers(history.unit().nameplate())
-                        && sinceMicros <= drill.clock(event.atSeconds() + EventCheck.SLACK_SECONDS)
-                        && untilMicros >= drill.clock(drill.endSeconds(event) - EventCheck.SLACK_SECONDS));
+                .anyMatch(event ->
+                        (event.fault() instanceof UnitFault.Trip || event.fault() instanceof UnitFault.AgentDies)
+                                && event.units().covers(history.unit().nameplate())
+                                && sinceMicros <= drill.clock(event.atSeconds() + EventCheck.SLACK_SECONDS)
+                                && untilMicros >= drill.clock(drill.endSeconds(event) - EventCheck.SLACK_SECONDS));
     }
 
     private void checkDelay(Revision revision, Command command) {

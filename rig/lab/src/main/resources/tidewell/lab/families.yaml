@@ -139,6 +139,18 @@ unasked-power:
     - {at_s: 12, do: late_charge, units: {share: 0.5}, delay_s: 60}
     - {at_s: 30, do: inverter_lost, units: {share: 0.05, draw: 1}, for_s: 20}
     - {at_s: 64, do: own_power, units: {share: 0.03, draw: 2}, to_pct: -80, for_s: 16}
+kept-setpoints:
+  columns: {sim_revert_ms: 30000}
+  activations: [{from_s: 20, to_s: 60, level: 0.8}]
+  events:
+    - {at_s: 41, do: agent_dies, units: {share: 0.15}, for_s: 60}
+    - {at_s: 52, do: kill, node: 0, for_s: 6}
+kept-in-an-outage:
+  columns: {sim_revert_ms: 12500}
+  activations: [{from_s: 35, to_s: 85, level: 1}]
+  events: [{at_s: 41, do: silence, units: {maker: m1}, for_s: 30}]
+kept-behind-an-api:
+  columns: {sim_revert_ms: 60000, sim_command_delay_ms: 700}
 stalls-up:
   activations: [{from_s: 10, to_s: 120, level: 0.8}]
   events:

@@ -1,7 +1,10 @@
 package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -11,20 +14,21 @@ import tidewell.planner.Figures;
 import tidewell.planner.Planner;
 import tidewell.protocol.log.Notice;
 
-/** The agents of one maker die at 30 s, and their inverters keep the last setpoints. */
+/** Some agents die at 30 s, and their inverters keep the last setpoints. */
 class KeptSetpointsTest {
     private static final String MINUTE = "sim_revert_ms: 60000";
     private static final String NEVER = "sim_revert_ms: never";
-    private static final String DEATH = "{at_s: 30, do: agent_dies, units: {maker: m1}}";
+    private static final String DEATH = "{at_s: 30, do: agent_dies, units: {share: 0.15}}";
 
     private static PoolCase pool(String columns, String events, DoubleUnaryOperator shareAt) {
-        String keys = "units: 200, duration_s: 180, drops_per_h: 0, columns: {%s}, events: [%s]";
-        return Hearing.withTargets(Hearing.pool(keys.formatted(columns, events)), shareAt);
+        String keys = "units: 200, duration_s: 180, drops_per_h: 0, columns: {%s}, events: [%s]".formatted(columns, events);
+        return Hearing.withTargets(Hearing.pool(keys), shareAt);
     }
 
     private static Hearing hearing(PoolCase pool, double unfencedShare) {
         long unfencedWatts = Math.round(unfencedShare * (double) pool.pool().soldWatts());
-        return new Hearing(pool, pool.settings().toBuilder().setUnfencedW(unfencedWatts).build(), Planner::create);
+        return new Hearing(
+                pool, pool.settings().toBuilder().setUnfencedW(unfencedWatts).build(), Planner::create);
     }
 
     private static Hearing run(String columns, String events) {
@@ -37,7 +41,9 @@ class KeptSetpointsTest {
 
     private static boolean hasAlarm(Hearing run, int target) {
         return run.told.stream()
-                .anyMatch(told -> told.target() == target && told.isWarning() && !told.notice().getAwaitingMeters());
+                .anyMatch(told -> told.target() == target
+                        && told.isWarning()
+                        && !told.notice().getAwaitingMeters());
     }
 
     private static void assertTrueAndNeverDouble(Hearing run) {
@@ -60,7 +66,7 @@ class KeptSetpointsTest {
 
     @Test
     void soDoesTheLoadOfAnInverterThatItsAgentHasLost() {
-        Hearing run = run(MINUTE, "{at_s: 30, do: inverter_lost, units: {maker: m1}}");
+        Hearing run = run(MINUTE, "{at_s: 30, do: inverter_lost, units: {share: 0.15}}");
 
         assertTrueAndNeverDouble(run);
         assertThat(IntStream.range(18, 42)).allMatch(target -> hasAlarm(run, target) && !isMet(run, target));
@@ -69,7 +75,7 @@ class KeptSetpointsTest {
 
     @Test
     void withNoTimerItCountsUntilTheUnitIsReadAgain() {
-        Hearing run = run(NEVER, "{at_s: 30, do: agent_dies, units: {maker: m1}, for_s: 110}");
+        Hearing run = run(NEVER, "{at_s: 30, do: agent_dies, units: {share: 0.15}, for_s: 110}");
 
         assertTrueAndNeverDouble(run);
         assertThat(IntStream.range(18, 66)).allMatch(target -> hasAlarm(run, target) && !isMet(run, target));
@@ -97,7 +103,8 @@ class KeptSetpointsTest {
     @ValueSource(ints = {5, 20, 40})
     void soDoTheShardsOfASplit(int splitSeconds) {
         for (String columns : new String[] {MINUTE, NEVER}) {
-            Hearing run = hearing(pool(columns, DEATH, _ -> 0.6).with(Sharding.of(2, 3, splitSeconds)), 10).run();
+            Hearing run = hearing(pool(columns, DEATH, _ -> 0.6).with(Sharding.of(2, 3, splitSeconds)), 10)
+                    .run();
 
             assertTrueAndNeverDouble(run);
             assertThat(isMet(run, 84)).isEqualTo(columns.equals(MINUTE));
@@ -106,15 +113,45 @@ class KeptSetpointsTest {
 
     @Test
     void aLoadThatMayHaveEndedIsNeverCancelled() {
-        Hearing run = hearing(pool(MINUTE, "{at_s: 30, do: silence, units: {maker: m1}}", at -> at < 40 ? 0.6 : 0), 0).run();
+        Hearing run = hearing(pool(MINUTE, "{at_s: 30, do: silence, units: {share: 0.15}}", at -> at < 40 ? 0.6 : 0), 0)
+                .run();
 
         assertThat(run.kw(50_000, 178_000)).allMatch(kw -> Math.abs(kw) < 2 * run.bandKw(30));
         assertThat(IntStream.range(24, 42)).allMatch(target -> hasAlarm(run, target) && !isMet(run, target));
     }
 
+    private static Figures figuresAt(int seconds, String columns) {
+        Hearing run = hearing(pool(columns, DEATH, _ -> 0.6), 0);
+        List<Figures> figures = new ArrayList<>();
+        run.at(
+                seconds * 1_000L,
+                () -> figures.add(
+                        run.trial.coordinator().replica.status().orElseThrow().figures()));
+        run.run();
+        return figures.getFirst();
+    }
+
+    @Test
+    void itCountsAgainstFirmPowerTheOtherWayAndItsUnitsAreNamed() {
+        Figures kept = figuresAt(60, MINUTE);
+        Figures ended = figuresAt(60, "");
+
+        assertThat(kept.heldWatts()).isGreaterThan(50_000);
+        assertThat(kept.unreadWatts()).isGreaterThanOrEqualTo(kept.heldWatts());
+        assertThat(ended.down().firmWatts() - kept.down().firmWatts())
+                .isCloseTo(kept.heldWatts(), withinPercentage(15));
+        assertThat(kept.suspects().getFirst().trouble()).isEqualTo(Figures.Trouble.SETPOINT_KEPT);
+    }
+
     @Test
     void theSilenceOfIdleUnitsCostsNothing() {
-        Hearing run = hearing(pool(NEVER, DEATH + ", {at_s: 60, do: kill, node: [0, 1, 2], for_s: 3}", at -> at < 40 ? 0 : 0.3), 10).run();
+        Hearing run = hearing(
+                        pool(
+                                NEVER,
+                                DEATH + ", {at_s: 60, do: kill, node: [0, 1, 2], for_s: 3}",
+                                at -> at < 40 ? 0 : 0.3),
+                        10)
+                .run();
 
         assertThat(run.falseMet()).isEmpty();
         assertThat(IntStream.range(45, 85)).allMatch(target -> isMet(run, target));
@@ -123,9 +160,16 @@ class KeptSetpointsTest {
     @Test
     void unitsWithNoTimerGetNoLoadByDefaultAndAreNamed() {
         Hearing run = hearing(pool(NEVER, "", _ -> 0.6), 0);
-        run.at(100_000, () -> assertThat(run.trial.coordinator().replica.status().orElseThrow().figures())
-                .matches(figures -> figures.up().usableWatts() == 0)
-                .matches(figures -> figures.suspects().getFirst().trouble() == Figures.Trouble.NEVER_REVERTS));
+        run.at(
+                100_000,
+                () -> assertThat(run.trial
+                                .coordinator()
+                                .replica
+                                .status()
+                                .orElseThrow()
+                                .figures())
+                        .matches(figures -> figures.up().usableWatts() == 0)
+                        .matches(figures -> figures.suspects().getFirst().trouble() == Figures.Trouble.NEVER_REVERTS));
         run.run();
 
         assertThat(run.kw(0, 180_000)).allMatch(kw -> kw == 0);
@@ -136,7 +180,8 @@ class KeptSetpointsTest {
     @ValueSource(ints = {-1, 50})
     void theirLoadStaysWithinTheUnfencedPowerWhoeverDies(int splitSeconds) {
         PoolCase pool = pool(NEVER, DEATH, _ -> 0.9);
-        Hearing run = hearing(splitSeconds < 0 ? pool : pool.with(Sharding.of(2, 3, splitSeconds)), 0.3).run();
+        Hearing run = hearing(splitSeconds < 0 ? pool : pool.with(Sharding.of(2, 3, splitSeconds)), 0.3)
+                .run();
         double unfencedKw = (double) run.settings.getUnfencedW() / 1e3;
 
         assertThat(run.kw(0, 200_000).max().orElseThrow()).isLessThan(1.02 * unfencedKw);
@@ -146,8 +191,8 @@ class KeptSetpointsTest {
     @ParameterizedTest
     @ValueSource(ints = {700, 3_000, 20_000})
     void delayedCommandsProveNothingFalse(int delayMillis) {
-        String keys = "units: 200, duration_s: 120, hardware: real, columns: {sim_command_delay_ms: %d}, events: [%s]";
-        Hearing run = Hearing.of(keys.formatted(delayMillis, DEATH)).run();
+        String keys = "units: 200, duration_s: 120, hardware: real, columns: {sim_command_delay_ms: %d}, events: [%s]".formatted(delayMillis, DEATH);
+        Hearing run = Hearing.of(keys).run();
 
         assertThat(run.falseMet()).isEmpty();
         assertThat(run.recording.claims.falseOnes(run.recording.samples)).isZero();

@@ -16,7 +16,8 @@ public record Hardware(
         double wakeMillis,
         Counter counter,
         Revert revert) {
-    public static final Hardware IDEAL = new Hardware(500, 0, 0, 1, 1, 0, 0, 0, 1, 1, 0, 0, Counter.PROMPT, Revert.WITH_HOLD);
+    public static final Hardware IDEAL =
+            new Hardware(500, 0, 0, 1, 1, 0, 0, 0, 1, 1, 0, 0, Counter.PROMPT, Revert.WITH_HOLD);
 
     /** The energy counter. A step of 0 is none. */
     public record Counter(double refreshMillis, double lagMillis, double stepWattHours) {

@@ -82,7 +82,21 @@ final class RealHardware {
 
     private SimUnit commercial(SimUnit unit) {
         var motion = new Motion(random.nextInt(100, 501), random.nextInt(100, 401), random.nextInt(80, 201), 0);
-        var hardware = new Hardware(500, 0, 0, 1, meterGain(1, 0.002), 100, 0, 0, 1, 1, 0, 0, Hardware.Counter.PROMPT, Hardware.Revert.WITH_HOLD);
+        var hardware = new Hardware(
+                500,
+                0,
+                0,
+                1,
+                meterGain(1, 0.002),
+                100,
+                0,
+                0,
+                1,
+                1,
+                0,
+                0,
+                Hardware.Counter.PROMPT,
+                Hardware.Revert.WITH_HOLD);
         return fitted(unit, unit.nameplate(), motion, unit.houseKw(), hardware);
     }
 
@@ -107,7 +121,8 @@ final class RealHardware {
                 1,
                 limits.reverseMillis,
                 limits.wakeMillis,
-                Hardware.Counter.PROMPT, Hardware.Revert.WITH_HOLD);
+                Hardware.Counter.PROMPT,
+                Hardware.Revert.WITH_HOLD);
         FleetRow row = unit.nameplate();
         var told = new FleetRow(
                 row.unit(),

@@ -80,7 +80,8 @@ final class Battery {
             path.add(watts - watts % setpointStepWatts, writtenMicros);
             boolean timed = watts != 0 && revert.timerMillis() > 0 && Double.isFinite(revert.timerMillis());
             revertsMicros = timed
-                    ? writtenMicros + Math.round(Math.max((double) holdMillis, revert.timerMillis()) * Timeline.MILLISECOND)
+                    ? writtenMicros
+                            + Math.round(Math.max((double) holdMillis, revert.timerMillis()) * Timeline.MILLISECOND)
                     : Long.MAX_VALUE;
         }
     }

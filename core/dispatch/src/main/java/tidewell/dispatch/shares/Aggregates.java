@@ -31,8 +31,8 @@ public final class Aggregates {
                 .setDrawW(aggregate.stray().drawWatts())
                 .setOwnW(aggregate.stray().ownWatts())
                 .setKeptMs(aggregate.stray().kept().longestMillis())
-.setKeptUpW(aggregate.stray().kept().upWatts())
-.setKeptDownW(aggregate.stray().kept().downWatts())
+                .setKeptUpW(aggregate.stray().kept().upWatts())
+                .setKeptDownW(aggregate.stray().kept().downWatts())
                 .setWantedFenceMs(aggregate.wantedFenceMillis());
         sums.setProofFromMs(proof.startMillis()).setProofReadMs(proof.readMillis());
         for (float value : proof.toFloats()) {
@@ -85,7 +85,12 @@ public final class Aggregates {
     }
 
     static Stray strayIn(Sums sums) {
-        return new Stray(sums.getStrayUpW(), sums.getStrayDownW(), sums.getDrawW(), sums.getOwnW(), new Stray.Kept(sums.getKeptUpW(), sums.getKeptDownW(), sums.getKeptMs()));
+        return new Stray(
+                sums.getStrayUpW(),
+                sums.getStrayDownW(),
+                sums.getDrawW(),
+                sums.getOwnW(),
+                new Stray.Kept(sums.getKeptUpW(), sums.getKeptDownW(), sums.getKeptMs()));
     }
 
     private static Aggregate.Side read(Sums.Side side) {

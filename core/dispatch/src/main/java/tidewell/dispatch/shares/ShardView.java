@@ -261,7 +261,9 @@ final class ShardView {
 
     ShareSplit.Offer offer(int sign) {
         return new ShareSplit.Offer(
-                number, sign < 0 ? downWeight : upWeight, Math.max(keptWatts(sign), side(sign).getAvailableW()));
+                number,
+                sign < 0 ? downWeight : upWeight,
+                Math.max(keptWatts(sign), side(sign).getAvailableW()));
     }
 
     /** What its unseen units may go on giving in the direction of the sign, whatever its share. */

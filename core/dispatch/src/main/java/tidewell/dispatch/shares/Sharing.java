@@ -76,8 +76,11 @@ final class Sharing {
         double counted = Math.min(1, Math.abs((double) watts) / (double) Math.max(1, keptWatts));
         Map<Integer, Long> shares = ShareSplit.of(
                 watts - sign * Math.min(Math.abs(watts), keptWatts),
-                shards.stream().map(view -> view.offer(sign).beyond(view.keptWatts(sign))).toList());
-        shards.forEach(view -> shares.merge(view.number, Math.round(sign * counted * (double) view.keptWatts(sign)), Long::sum));
+                shards.stream()
+                        .map(view -> view.offer(sign).beyond(view.keptWatts(sign)))
+                        .toList());
+        shards.forEach(view ->
+                shares.merge(view.number, Math.round(sign * counted * (double) view.keptWatts(sign)), Long::sum));
         return shares;
     }
 
@@ -124,8 +127,9 @@ final class Sharing {
         }
         long unplacedWatts =
                 restWatts - shards.stream().mapToLong(this::wattsOf).sum();
-        double misplacedWatts =
-                Math.min(excessWatts, roomWatts) + Math.min(keptBeyondWatts, sheddableWatts) + Math.min(loadWatts(shards, 1), loadWatts(shards, -1));
+        double misplacedWatts = Math.min(excessWatts, roomWatts)
+                + Math.min(keptBeyondWatts, sheddableWatts)
+                + Math.min(loadWatts(shards, 1), loadWatts(shards, -1));
         boolean stepDue = nowMillis >= drawnMillis + SHIFT_STEP_MILLIS
                 && shards.stream().anyMatch(view -> view.isGivingUp() && wattsOf(view) != 0);
         // However small a share is, it would keep its units loaded after the ramp.

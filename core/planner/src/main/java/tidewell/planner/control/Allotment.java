@@ -69,7 +69,9 @@ final class Allotment {
     /** The most load that may stay on. It comes down to a new limit as a ramp. */
     double bearableWatts(double second) {
         double watts = Double.POSITIVE_INFINITY;
-        for (int step = firstStep(second); beginsBy(step, second + AHEAD_SECONDS + RESTING_SECONDS + keptSeconds); step++) {
+        for (int step = firstStep(second);
+                beginsBy(step, second + AHEAD_SECONDS + RESTING_SECONDS + keptSeconds);
+                step++) {
             double leftShare = Math.max(0, dueSecond(step) - EARLY_SECONDS - second) / SHEDDING_SECONDS;
             watts = Math.min(watts, watts(step) + leftShare * Math.max(0, ratedWatts - watts(step)));
         }

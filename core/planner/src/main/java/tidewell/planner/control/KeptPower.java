@@ -48,10 +48,16 @@ final class KeptPower {
     }
 
     private void add(
-            TrackedUnit unit, KeptLoad kept, double watts, double nowSeconds, double listenedSeconds, Forecast doubtful) {
+            TrackedUnit unit,
+            KeptLoad kept,
+            double watts,
+            double nowSeconds,
+            double listenedSeconds,
+            Forecast doubtful) {
         // Until then the forecast has the unit under its hold.
         SentCommands sent = unit.commands;
-        int last = sent.lastAppliedBefore(unit.isAnswering(listenedSeconds) ? Double.POSITIVE_INFINITY : unit.cutSeconds);
+        int last =
+                sent.lastAppliedBefore(unit.isAnswering(listenedSeconds) ? Double.POSITIVE_INFINITY : unit.cutSeconds);
         double fromSeconds = sent.watts(last) * watts > 0 ? sent.endSeconds(last) : unit.link.reportSeconds();
         fromSeconds = Math.max(fromSeconds, nowSeconds - SETTLED_SECONDS);
         if (watts != 0 && fromSeconds < kept.endSeconds()) {
@@ -69,11 +75,14 @@ final class KeptPower {
     }
 
     private double unseenWatts(int sign) {
-        return unseen.isEmpty() ? 0 : unseen.stream().mapToDouble(each -> each.kept.watts(sign)).sum();
+        return unseen.isEmpty()
+                ? 0
+                : unseen.stream().mapToDouble(each -> each.kept.watts(sign)).sum();
     }
 
     Stray.Kept sums() {
-        return new Stray.Kept(Math.round(unseenWatts(1)), Math.round(unseenWatts(-1)), Math.round(table.kept.longestSeconds() * 1e3));
+        return new Stray.Kept(
+                Math.round(unseenWatts(1)), Math.round(unseenWatts(-1)), Math.round(table.kept.longestSeconds() * 1e3));
     }
 
     /** The setpoints that are counted on, when a plan that is made now takes effect. */

@@ -43,7 +43,10 @@ final class Outreach {
             boolean inBudget = survey.nowSeconds() >= UnitLink.sparesFromSeconds(unit.link.paidUntilSeconds(), 2);
             if (survey.absentees.mayHear(unit.slot) && inBudget && !unit.isRetired()) {
                 presumption.of(unit, survey.nowSeconds());
-                if (asking && unit.kept == null && presumption.heldWatts() == 0 && !survey.absentees.isAnswering(unit.slot)) {
+                if (asking
+                        && unit.kept == null
+                        && presumption.heldWatts() == 0
+                        && !survey.absentees.isAnswering(unit.slot)) {
                     askBlind(
                             unit,
                             sign * shares[survey.table.lagClass(unit.slot)] * unit.usableWatts(sign),

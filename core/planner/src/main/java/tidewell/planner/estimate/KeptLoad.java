@@ -182,7 +182,8 @@ public final class KeptLoad {
     }
 
     private double lastHoldEndSeconds() {
-        double unknownSeconds = Math.max(all.missedSeconds(), steeredElsewhere ? unlistedSeconds : Double.NEGATIVE_INFINITY);
+        double unknownSeconds =
+                Math.max(all.missedSeconds(), steeredElsewhere ? unlistedSeconds : Double.NEGATIVE_INFINITY);
         return lacksOrders() && (untaught || logged != null)
                 ? Math.max(holdsEndSeconds, unknownSeconds + SentCommands.LONGEST_HOLD_SECONDS)
                 : holdsEndSeconds;
@@ -298,8 +299,7 @@ public final class KeptLoad {
 
     /** Whether the log allows it a load, or it may have one. */
     boolean isInUse(double nowSeconds) {
-        return isCounted()
-                && ((logged != null && logged.getLoadable()) || mayHaveALoad(nowSeconds));
+        return isCounted() && ((logged != null && logged.getLoadable()) || mayHaveALoad(nowSeconds));
     }
 
     /** An heir has nothing else to go by, since its log begins empty. */

@@ -119,7 +119,8 @@ public final class KeptLoads {
         if ((revert | commandDelay) != 0) {
             KeptLoad kept = of(unit);
             kept.state(
-                    Reverts.longer(revert, kept.revertMillis()), Reverts.longer(commandDelay, kept.commandDelayMillis()));
+                    Reverts.longer(revert, kept.revertMillis()),
+                    Reverts.longer(commandDelay, kept.commandDelayMillis()));
         }
         return unit.kept;
     }
@@ -250,11 +251,11 @@ public final class KeptLoads {
     }
 
     /** What those that no reading shows may still give in the direction of the sign. */
-    public double unseenWatts(int sign, double listenedSeconds) {
-        return slots.stream()
+    public long unseenWatts(int sign, double listenedSeconds) {
+        return Math.round(slots.stream()
                 .mapToObj(slot -> of(units.get(slot)))
                 .mapToDouble(kept -> kept.mayGoOn(nowSeconds, listenedSeconds) ? kept.watts(sign) : 0)
-                .sum();
+                .sum());
     }
 
     double overlapSeconds() {

@@ -88,7 +88,8 @@ public final class Lessons {
      * @param units those that they are of, or the first of those
      * @param blank whether the planner has yet to hear any unit
      */
-    public void teach(List<TrackedUnit> units, KeptLoads kept, Consumer<Lesson> pool, boolean blank, double takenSeconds) {
+    public void teach(
+            List<TrackedUnit> units, KeptLoads kept, Consumer<Lesson> pool, boolean blank, double takenSeconds) {
         // A unit may have changed its kind since.
         var kinds = new Kind[kindCount];
         for (int i = 0; i < kindCount; i++) {

@@ -95,7 +95,11 @@ public final class Tails {
     /** Whether its last reading and its commands bound it, for as long as it answers. */
     public static boolean isBounded(TrackedUnit unit) {
         Delivery delivery = unit.delivery;
-        return delivery.isSure() && unit.link.isTimed() && delivery.isUnbroken() && !unit.link.isDeaf() && !unit.commands.mayLackLateOrders();
+        return delivery.isSure()
+                && unit.link.isTimed()
+                && delivery.isUnbroken()
+                && !unit.link.isDeaf()
+                && !unit.commands.mayLackLateOrders();
     }
 
     private static void write(TrackedUnit unit, double[] rows, int at) {

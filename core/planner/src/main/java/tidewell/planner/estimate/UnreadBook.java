@@ -85,7 +85,9 @@ public final class UnreadBook {
         UnreadUnit unread = unit.unasked.toLog(listenedSeconds);
         KeptSetpoint setpoint = unit.kept == null ? null : unit.kept.toLog(listenedSeconds);
         if (setpoint == null) {
-            return unread == null || !unread.hasKept() ? unread : unread.toBuilder().clearKept().build();
+            return unread == null || !unread.hasKept()
+                    ? unread
+                    : unread.toBuilder().clearKept().build();
         }
         return (unread == null ? UnreadUnit.newBuilder().setSlot(unit.slot) : unread.toBuilder())
                 .setKept(setpoint)

@@ -7,13 +7,15 @@ import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /** An agent on a bench, which keeps its inverter tripped while one file exists, and its true delivery in another. */
-record Bench(Subject subject, @Nullable Path tripFile, @Nullable Path powerFile) implements Subject {
+record Bench(
+        Subject subject, @Nullable Path tripFile, @Nullable Path powerFile) implements Subject {
     @Override
     public OptionalDouble trueWatts() {
         try {
             return powerFile == null
                     ? subject.trueWatts()
-                    : OptionalDouble.of(Double.parseDouble(Files.readString(powerFile).strip()));
+                    : OptionalDouble.of(
+                            Double.parseDouble(Files.readString(powerFile).strip()));
         } catch (IOException | NumberFormatException problem) {
             throw Finding.untested("the file of --power has no number of watts: " + problem);
         }

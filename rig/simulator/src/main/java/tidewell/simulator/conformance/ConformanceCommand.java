@@ -69,7 +69,8 @@ public final class ConformanceCommand implements Subcommand, Callable<Integer> {
             description = "The test makes this file, and your bench keeps the inverter tripped while it exists.")
     private @Nullable Path tripFile;
 
-    // Tests the rule `revert`, on which each `met` beside a silent unit rests. Off by default, since only a meter on the
+    // Tests the rule `revert`, on which each `met` beside a silent unit rests. Off by default, since only a meter on
+    // the
     // bench outlives the agent. Turn it on for any agent that is not its inverter's firmware. See
     // journal/decisions/kept-setpoints.md.
     @Option(

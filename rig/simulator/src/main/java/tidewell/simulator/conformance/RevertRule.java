@@ -17,7 +17,8 @@ final class RevertRule {
     static void revert(Probe probe) throws InterruptedException {
         Report report = probe.nextReport();
         String stated = "it states revert_ms %s and command_delay_ms %s"
-                .formatted(RevertTimes.shown(report.getRevertMs()), Integer.toUnsignedString(report.getCommandDelayMs()));
+                .formatted(
+                        RevertTimes.shown(report.getRevertMs()), Integer.toUnsignedString(report.getCommandDelayMs()));
         if (report.getRevertMs() == Reverts.NEVER) {
             throw Finding.skipped(stated + ", so it gets load only within its pool's unfenced_kw");
         }
@@ -38,8 +39,7 @@ final class RevertRule {
         Finding.require(ended, stated + ", and its inverter kept a setpoint for longer once the agent was dead");
     }
 
-    private static boolean awaitLoad(boolean loaded, Probe probe, long millis)
-            throws InterruptedException {
+    private static boolean awaitLoad(boolean loaded, Probe probe, long millis) throws InterruptedException {
         long endNanos = System.nanoTime() + millis * 1_000_000;
         while ((probe.subject.trueWatts().orElseThrow() > probe.watts / 2.0) != loaded) {
             if (System.nanoTime() - endNanos > 0) {

@@ -58,6 +58,9 @@ final class Home {
         takesNotes = timeline.chance(0.5);
         Meter meter = number % MAKERS < town.makersWithLateMeters ? Meter.late(timeline.random()) : Meter.EXACT;
         battery = new Battery(timeline, meter, number % 3 != 0, this::powerChanged);
+        if (timeline.keeping) {
+            battery.revertAfter(timeline.anyOf(List.of(0, 12_500, 30_000)));
+        }
         town.homes.add(this);
         boot();
         timeline.after(timeline.random().nextInt(Agent.REPORT_PERIOD_MILLIS), () -> {
@@ -119,6 +122,14 @@ final class Home {
     void trip() {
         shutDown();
         battery.trip();
+    }
+
+    /** An inverter with no timer of its own is one with its agent. */
+    void loseAgent() {
+        shutDown();
+        if (battery.revertMillis() == 0) {
+            battery.trip();
+        }
     }
 
     void place() {

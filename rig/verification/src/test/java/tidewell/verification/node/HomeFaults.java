@@ -19,6 +19,9 @@ final class HomeFaults {
         List<Consumer<Home>> all = List.of(this::silence, this::delay, this::troubleACloud, this::hangUp, this::trip);
         all.stream().filter(_ -> timeline.chance(0.5)).forEach(menu::add);
         menu.add(timeline.anyOf(all));
+        if (timeline.keeping) {
+            menu.add(this::killAgent);
+        }
     }
 
     /** Now and then a fault meets a third of the fleet at once. */
@@ -106,6 +109,12 @@ final class HomeFaults {
     private void hangUp(Home home) {
         town.did("units that hung up", home.name + " hangs up");
         home.hangUp();
+    }
+
+    private void killAgent(Home home) {
+        town.did("agents that died", "the agent of " + home.name + " dies");
+        home.loseAgent();
+        timeline.after(duration(List.of(home)), home::boot);
     }
 
     private void trip(Home home) {

@@ -29,6 +29,8 @@ public final class Battery implements Inverter {
     private double joules;
     private int trips;
     private int readings;
+    private int revertMillis;
+    private int writes;
 
     /** @param flickers its last digit does, as a real meter's. A unit whose meter stands still gets no keep-alives. */
     public Battery(Timeline timeline, Meter meter, boolean flickers, LongConsumer powerChanged) {
@@ -36,6 +38,11 @@ public final class Battery implements Inverter {
         this.flickers = flickers;
         this.timeline = timeline;
         this.powerChanged = powerChanged;
+    }
+
+    /** Its own timer ends a setpoint so long after the last write. */
+    public void revertAfter(int millis) {
+        revertMillis = millis;
     }
 
     public void trip() {
@@ -81,6 +88,18 @@ public final class Battery implements Inverter {
     @Override
     public void steer(int setpointWatts) {
         requireLink();
+        int write = ++writes;
+        if (revertMillis > 0 && setpointWatts != 0) {
+            timeline.after(revertMillis, () -> {
+                if (writes == write) {
+                    follow(0);
+                }
+            });
+        }
+        follow(setpointWatts);
+    }
+
+    private void follow(int setpointWatts) {
         int tripsBefore = trips;
         timeline.after(DEAD_MILLIS, () -> {
             if (trips == tripsBefore) {
@@ -92,11 +111,11 @@ public final class Battery implements Inverter {
 
     @Override
     public int revertMillis() {
-return 0;
-}
+        return revertMillis;
+    }
 
-@Override
-public double deliveredJoules() {
+    @Override
+    public double deliveredJoules() {
         requireLink();
         return joulesSoFar();
     }

@@ -513,11 +513,11 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
 
     @Override
     public int revertMillis() {
-return 0;
-}
+        return 0;
+    }
 
-@Override
-public double deliveredJoules() {
+    @Override
+    public double deliveredJoules() {
         return 0;
     }
 

@@ -55,10 +55,16 @@ public final class Timeline {
 
     public final boolean cramped;
 
+    /** Seeds from this one on have inverters that keep a setpoint when their agents die. */
+    public static final long FIRST_KEEPING_SEED = 4 * FIRST_OVERLOADED_SEED;
+
+    public final boolean keeping;
+
     public Timeline(long seed) {
         crowded = seed < 0;
-        cramped = seed >= FIRST_CRAMPED_SEED;
-        limited = seed >= FIRST_LIMITED_SEED && !cramped;
+        keeping = seed >= FIRST_KEEPING_SEED;
+        cramped = seed >= FIRST_CRAMPED_SEED && !keeping;
+        limited = seed >= FIRST_LIMITED_SEED && seed < FIRST_CRAMPED_SEED;
         overloaded = seed >= FIRST_OVERLOADED_SEED && seed < FIRST_LIMITED_SEED;
         random = new SplittableRandom(seed);
     }
