@@ -21,7 +21,8 @@ class KeptSetpointsTest {
     private static final String DEATH = "{at_s: 30, do: agent_dies, units: {share: 0.15}}";
 
     private static PoolCase pool(String columns, String events, DoubleUnaryOperator shareAt) {
-        String keys = "units: 200, duration_s: 180, drops_per_h: 0, columns: {%s}, events: [%s]".formatted(columns, events);
+        String keys =
+                "units: 200, duration_s: 180, drops_per_h: 0, columns: {%s}, events: [%s]".formatted(columns, events);
         return Hearing.withTargets(Hearing.pool(keys), shareAt);
     }
 
@@ -191,7 +192,8 @@ class KeptSetpointsTest {
     @ParameterizedTest
     @ValueSource(ints = {700, 3_000, 20_000})
     void delayedCommandsProveNothingFalse(int delayMillis) {
-        String keys = "units: 200, duration_s: 120, hardware: real, columns: {sim_command_delay_ms: %d}, events: [%s]".formatted(delayMillis, DEATH);
+        String keys = "units: 200, duration_s: 120, hardware: real, columns: {sim_command_delay_ms: %d}, events: [%s]"
+                .formatted(delayMillis, DEATH);
         Hearing run = Hearing.of(keys).run();
 
         assertThat(run.falseMet()).isEmpty();

@@ -276,6 +276,12 @@ final class ShardView {
         return Math.round(RunDown.wattsAfter(sums.getRunDownWList(), atMillis - summedMillis));
     }
 
+    /** The same, with what its unseen units may still keep in the direction of the sign. */
+    long lastingWatts(int sign, long atMillis) {
+        boolean kept = atMillis < summedMillis + AT_REST_AFTER_MILLIS + sums.getKeptMs();
+        return runDownWatts(atMillis) + (kept ? sign * keptWatts(sign) : 0);
+    }
+
     boolean isLoaded(long nowMillis) {
         return nowMillis < loadedUntilMillis;
     }

@@ -62,7 +62,7 @@ final class Sharing {
         table.steering().stream()
                 .filter(view -> view.isGivingUp() && table.hasLostAnHeir(view, nowMillis))
                 .forEach(ShardView::restartRamp);
-        var shares = new HashMap<>(runningDown(nowMillis));
+        var shares = new HashMap<>(runningDown(targetWatts, nowMillis));
         long restWatts = restWatts(targetWatts, shares);
         shares.putAll(divide(restWatts, inTouch(epoch, nowMillis)));
         wattsByShard = shares;
@@ -108,7 +108,7 @@ final class Sharing {
 
     /** Says whether the shares have changed. */
     boolean review(long epoch, long targetWatts, double bandWatts, long nowMillis) {
-        var shares = new HashMap<>(runningDown(nowMillis));
+        var shares = new HashMap<>(runningDown(targetWatts, nowMillis));
         long restWatts = restWatts(targetWatts, shares);
         List<ShardView> shards = inTouch(epoch, nowMillis);
         shards.forEach(view -> shares.put(view.number, wattsOf(view)));
@@ -202,9 +202,11 @@ final class Sharing {
         return wattsByShard.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    private Map<Integer, Long> runningDown(long nowMillis) {
+    private Map<Integer, Long> runningDown(long targetWatts, long nowMillis) {
         return table.steering().stream()
                 .filter(view -> table.isLost(view, nowMillis))
-                .collect(Collectors.toMap(view -> view.number, view -> view.runDownWatts(nowMillis - LAG_MILLIS)));
+                .collect(Collectors.toMap(
+                        view -> view.number,
+                        view -> view.lastingWatts(Long.signum(targetWatts), nowMillis - LAG_MILLIS)));
     }
 }

@@ -21,6 +21,9 @@ public final class KeptLoad {
     /** The log keeps a load that has ended for as long as a proof reaches back, and a slow unit falls. */
     private static final double LOGGED_AFTER_SECONDS = 30;
 
+    /** An heir's sums count only a little after it has taken over, so its parent goes on counting for so long. */
+    private static final double OVERLAP_SECONDS = 4;
+
     private final KeptLoads all;
     private TrackedUnit unit;
 
@@ -199,7 +202,7 @@ public final class KeptLoad {
         return !unit.isRetired()
                 || unit.unasked.custody() == Custody.ARRIVING
                 || isLeaving()
-                || all.nowSeconds() < leavingSeconds + all.overlapSeconds();
+                || all.nowSeconds() < leavingSeconds + OVERLAP_SECONDS;
     }
 
     private boolean isLeaving() {

@@ -19,9 +19,6 @@ public final class KeptLoads {
     /** A unit that has been silent this long is sent nothing more. After as long again no command to it can be applied. */
     private static final double LOST_SECONDS = CommandDelays.WIDEST_FENCE_MILLIS / 1e3;
 
-    /** A shard may learn that its heir has taken over before the pool does, and then counts the units for so much longer. */
-    private static final double OVERLAP_SECONDS = 5;
-
     private final List<TrackedUnit> units;
     private final IntConsumer changed;
     private final BitSet slots = new BitSet();
@@ -32,7 +29,6 @@ public final class KeptLoads {
 
     private double unfencedWatts;
     private int inheritedSlots;
-    private double overlapSeconds;
 
     private double firstSeconds = Double.POSITIVE_INFINITY;
     private double nowSeconds = Double.NEGATIVE_INFINITY;
@@ -54,7 +50,6 @@ public final class KeptLoads {
                         .mapToDouble(heir -> 1.0 / heir.getModulus())
                         .sum();
         unfencedWatts = Math.floor(Math.max(0, share) * (double) settings.getUnfencedW());
-        overlapSeconds = settings.hasShard() ? OVERLAP_SECONDS : 0;
         inheritedSlots = own.getStage() == Shard.Stage.OWNING ? 0 : Shards.slotsAmong(own, own.getInheritedSlots());
     }
 
@@ -256,10 +251,6 @@ public final class KeptLoads {
                 .mapToObj(slot -> of(units.get(slot)))
                 .mapToDouble(kept -> kept.mayGoOn(nowSeconds, listenedSeconds) ? kept.watts(sign) : 0)
                 .sum());
-    }
-
-    double overlapSeconds() {
-        return overlapSeconds;
     }
 
     double nowSeconds() {
