@@ -1,5 +1,6 @@
 package tidewell.protocol;
 
+import tidewell.protocol.unit.Counters.Flag;
 import java.util.OptionalLong;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.unit.Counters;
@@ -57,6 +58,11 @@ public record Counted(
     private static final int LATE = 64;
     private static final int MILLIS_OF_LATE = 100;
 
+    /** The record's flags lie above its lateness. */
+    private static final int FLAG = 1 << 14;
+
+    private static final int KNOWN_FLAGS = 2 * Flag.UNDATED_VALUE - 1;
+
     /** Of a record that states no doubt. */
     public Counted(
             int marks, int startClockMillis, int upJoules, int downJoules, int fallUpJoules, int fallDownJoules) {
@@ -75,7 +81,8 @@ public record Counted(
                                 | (record.getCutShort() ? CUT_SHORT : 0)
                                 | (record.hasDoubtJ() ? STATES_DOUBT : 0)
                                 | (record.getAsLastHeard() ? AS_LAST_HEARD : 0)
-                                | LATE * Math.round((float) record.getLateMs() / MILLIS_OF_LATE),
+                                | LATE * Math.round((float) record.getLateMs() / MILLIS_OF_LATE)
+| FLAG * (record.getFlags() & KNOWN_FLAGS),
                         (int) record.getStartClockMs(),
                         record.getUpJ(),
                         record.getDownJ(),
@@ -149,7 +156,34 @@ public record Counted(
 
     /** Its unit gave this energy so much earlier than its readings showed it. */
     public int lateMillis() {
-        return marks / LATE * MILLIS_OF_LATE;
+        return has(Flag.UNDATED) ? 0 : mostLateMillis();
+    }
+
+    /** It may have given it anything up to so much earlier. */
+    public int mostLateMillis() {
+        return marks % FLAG / LATE * MILLIS_OF_LATE;
+    }
+
+    public boolean has(Flag flag) {
+        return (marks / FLAG & flag.getNumber()) != 0;
+    }
+
+    public boolean hasFlags() {
+        return marks >= FLAG;
+    }
+
+    public Counted with(Flag flag) {
+        return new Counted(
+                marks | FLAG * flag.getNumber(), startClockMillis, upJoules, downJoules, fallUpJoules, fallDownJoules, doubtJoules);
+    }
+
+    /** Its doubt has energy of this direction from the time since the unit's last record. */
+    public boolean doubtsGap(int sign) {
+        return has(sign > 0 ? Flag.UNCOUNTED_UP : Flag.UNCOUNTED_DOWN);
+    }
+
+    public boolean doubtsGap() {
+        return doubtsGap(1) || doubtsGap(-1);
     }
 
     public boolean hasLaterMarks() {

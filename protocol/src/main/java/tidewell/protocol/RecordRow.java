@@ -6,7 +6,7 @@ import tidewell.protocol.unit.DeliveryRecord;
 /** A {@link DeliveryRecord} as a flat {@link Row}, which that of its {@link Counters} follows. */
 public final class RecordRow extends Row {
     static final int COUNTERS = DeliveryRecord.COUNTERS_FIELD_NUMBER;
-    static final int CELLS = COUNTERS + Counters.LATE_MS_FIELD_NUMBER + 1;
+    static final int CELLS = COUNTERS + Counters.FLAGS_FIELD_NUMBER + 1;
 
     RecordRow(ReportRows rows) {
         super(rows);
@@ -89,8 +89,15 @@ public final class RecordRow extends Row {
         return (int) cell(COUNTERS + Counters.LATE_MS_FIELD_NUMBER);
     }
 
-    public void setLateMs(int millis) {
+    /** @param undated it may be as prompt as it says, or up to so late */
+    public void setLateMs(int millis, boolean undated) {
+        int others = getFlags() & ~Counters.Flag.UNDATED_VALUE;
         set(COUNTERS + Counters.LATE_MS_FIELD_NUMBER, millis);
+        set(COUNTERS + Counters.FLAGS_FIELD_NUMBER, others | (undated ? Counters.Flag.UNDATED_VALUE : 0));
+    }
+
+    public int getFlags() {
+        return (int) cell(COUNTERS + Counters.FLAGS_FIELD_NUMBER);
     }
 
     public void markBridged() {
@@ -118,7 +125,8 @@ public final class RecordRow extends Row {
                     .setBridged(getBridged())
                     .setCutShort(getCutShort())
                     .setAsLastHeard(getAsLastHeard())
-                    .setLateMs(getLateMs());
+                    .setLateMs(getLateMs())
+.setFlags(getFlags());
             record.setCounters(hasDoubtJ() ? counters.setDoubtJ(getDoubtJ()) : counters);
         }
         return record.build();

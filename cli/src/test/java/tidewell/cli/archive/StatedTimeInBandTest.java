@@ -1,5 +1,6 @@
 package tidewell.cli.archive;
 
+import java.util.DoubleSummaryStatistics;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -19,7 +20,6 @@ import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
-import tidewell.testkit.ExpectedToFail;
 
 /** A statement's time in band and shortfall, against what true power did. */
 class StatedTimeInBandTest {
@@ -45,13 +45,20 @@ class StatedTimeInBandTest {
         }
     }
 
-    /** With 30 units it misses too seldom for a test. */
+    /** The figure is then further off, as docs/figures.md says. */
     @Test
-    @ExpectedToFail("M20")
-    void andIsAsNearTheTruthWithFewerUnits() throws IOException {
+    void alsoWithEightUnits() throws IOException {
+        var offShares = new DoubleSummaryStatistics();
         for (int seed = 4; seed <= 60; seed++) {
-            assertThat(run(seed, 8, root.resolve("seed" + seed)).offShare()).isLessThanOrEqualTo(FURTHEST_SHARE);
+            Run run = run(seed, 8, root.resolve("seed" + seed));
+            ArchiveFigures.Range inBand = ArchiveFigures.statedRange(run.chain, "in_band_s");
+
+            assertThat(run.trueSeconds()).as("seed %d", seed).isBetween(inBand.low(), inBand.high());
+            offShares.accept(run.offShare());
         }
+        System.out.println("M20 " + offShares);
+        assertThat(offShares.getAverage()).isLessThan(0.03);
+        assertThat(offShares.getMax()).isLessThan(0.15);
     }
 
     @Test

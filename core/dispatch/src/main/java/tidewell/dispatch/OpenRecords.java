@@ -42,6 +42,7 @@ final class OpenRecords {
     private static final int FIRST_SINCE_BOOT = 1;
     private static final int BRIDGED = 2;
     private static final int HAS_DOUBT = 4;
+    private static final int OWN_FLAG_BITS = 3;
 
     interface Past {
         /** The record is stored, or it is a former maker's, of whose records the unit's list shows nothing. */
@@ -144,7 +145,8 @@ final class OpenRecords {
                 open.getDoubtJ(),
                 (open.getFirstSinceBoot() ? FIRST_SINCE_BOOT : 0)
                         | (open.getBridged() ? BRIDGED : 0)
-                        | (open.hasDoubtJ() ? HAS_DOUBT : 0));
+                        | (open.hasDoubtJ() ? HAS_DOUBT : 0)
+| open.getFlags() << OWN_FLAG_BITS);
     }
 
     private DeliveryRecord cutShort(int row) {
@@ -165,6 +167,7 @@ final class OpenRecords {
                         .setFallUpJ(first(rows[row + FALL_UP_AND_DOWN]))
                         .setFallDownJ((int) rows[row + FALL_UP_AND_DOWN])
                         .setBridged((flags & BRIDGED) != 0)
+                        .setFlags((int) flags >>> OWN_FLAG_BITS)
                         .setCutShort(true)
                         .setAsLastHeard(true))
                 .build();

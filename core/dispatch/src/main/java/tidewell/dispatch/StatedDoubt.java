@@ -46,16 +46,21 @@ final class StatedDoubt {
         for (int i = 0; i < report.getRecordsCount(); i++) {
             RecordRow record = report.getRecords(i);
             boolean byReadings = record.getBridged() || report.getRecordsFromReadings();
-            record.setLateMs(byReadings ? lateMillis(enrolled, report) : counterLateMillis(enrolled, report));
+            int millis = byReadings ? lateMillis(enrolled, report) : counterLateMillis(enrolled, report);
+            record.setLateMs(millis, millis > 0 && !byReadings && !statesLead(report));
         }
     }
 
-    /** A counter is as late as the readings, less its lead. It is prompt if a wrong data sheet or lead can explain that. */
+    private static boolean statesLead(ReportRow report) {
+        return report.hasCounterLeadMs() && report.hasMeterSpanMs();
+    }
+
+    /**
+     * A counter is as late as the readings, less its lead, and at most as late if it states none. It is prompt if a wrong
+     * data sheet or lead can explain that.
+     */
     private static int counterLateMillis(Unit enrolled, ReportRow report) {
-        if (!report.hasCounterLeadMs() || !report.hasMeterSpanMs()) {
-            return 0;
-        }
-        long millis = (long) lateMillis(enrolled, report) - report.getCounterLeadMs();
+        long millis = (long) lateMillis(enrolled, report) - (statesLead(report) ? report.getCounterLeadMs() : 0);
         return millis > upToLongest(enrolled.getMeterLagMs()) / 4 + LEAD_ERROR_MILLIS
                 ? (int) Math.min(millis, Commanding.LONGEST_METER_LAG_MILLIS)
                 : 0;

@@ -3,13 +3,11 @@ package tidewell.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.verification.node.NodeSeeds;
 
 /** Seeds of the node world, beyond those that are searched, whose faults no smaller test shows. */
 class RareNodeSeedsTest {
     @Test
-    @ExpectedToFail("X24")
     void anOwnersEnergyLiesWithinItsBoundsBehindLateReadings() {
         assertThat(NodeSeeds.SHIPPED.apply(1_000_700_010).findings()).isEmpty();
     }

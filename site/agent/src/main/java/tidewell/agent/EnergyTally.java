@@ -12,7 +12,7 @@ final class EnergyTally {
     /** One watt-hour, the last digit of a usual counter. */
     static final double STEP_JOULES = 3_600;
 
-    private static final double COARSEST_JOULES = 10 * STEP_JOULES;
+    static final double COARSEST_JOULES = 10 * STEP_JOULES;
     private static final double FINE_JOULES = STEP_JOULES / 2;
     /** Of a digit. A counter may have been scaled, or be kept as a float. */
     private static final double DIGIT_SLACK = 0.02;
@@ -30,6 +30,12 @@ final class EnergyTally {
 
     /** A counter that stood still may only be coarse, and its next step is then no more to be believed. */
     private static final int SUSPECT_MILLIS = 600_000;
+
+    /** Any period that is paid may begin and end within a digit, so that is stated this often. */
+    private static final int ROUNDED_MILLIS = 300_000;
+
+    /** Each turn of a counter is off by up to a digit. Beyond so many, their errors cancel enough for half of one. */
+    private static final int FEW_TURNS = 8;
 
     /** For so long a setpoint that was replaced may still show, and twice as long in readings that have not frozen. */
     private static final int FADING_MILLIS = 5_000;
@@ -101,7 +107,8 @@ final class EnergyTally {
 
     private boolean watched;
     private double lastStepJoules;
-    private boolean hasTurned;
+    private long roundedUntilMillis = Long.MIN_VALUE;
+    private int turns;
 
     /** From when the counter first stood still. */
     private @Nullable CounterFit fit;
@@ -127,6 +134,10 @@ final class EnergyTally {
     /** Since the total was last passed on. */
     private double doubtJoules;
 
+    private double unpassedReadJoules;
+    private double lastReadJoules;
+    private double passedJoules;
+
     void steered(int nextWatts, long nowMillis) {
         sum(nowMillis);
         fadingUp.add(setpointWatts, changedMillis, nowMillis);
@@ -137,6 +148,10 @@ final class EnergyTally {
         late.steered(setpointWatts, nextWatts, watts, nowMillis);
         setpointWatts = nextWatts;
         steeredSpanWatts = Math.max(steeredSpanWatts, 2 * Math.abs((double) nextWatts));
+    }
+
+    double spanWatts() {
+        return Math.max(ratedSpanWatts, steeredSpanWatts);
     }
 
     /** @param spanWatts from full charge to full discharge */
@@ -197,7 +212,11 @@ final class EnergyTally {
         return lead == null ? OptionalInt.empty() : lead.millis();
     }
 
+    /** A counter that was believed until now may have been a digit ahead, and late readings may show again what it had. */
     private void suspect(long nowMillis) {
+        if (nowMillis >= suspectUntilMillis && lastStepJoules != 0) {
+            doubtJoules += digitJoules + Math.abs(readJoules);
+        }
         suspectUntilMillis = nowMillis + SUSPECT_MILLIS;
         fit = fit == null ? new CounterFit(readJoules, movedMillis, nowMillis) : fit;
     }
@@ -228,13 +247,25 @@ final class EnergyTally {
         if (mayBeCoarse && !byReadings) {
             doubtReadings(1);
         }
-        records.count(
-                (byReadings ? joules + readJoules : joules) - arrears.joules(),
-                byReadings || readingsUsed,
-                doubtJoules,
-                nowMillis);
+        double totalJoules = (byReadings ? joules + readJoules : joules) - arrears.joules();
+        if (byReadings || readingsUsed) {
+            doubtTakenBack(totalJoules - passedJoules);
+        }
+        records.count(totalJoules, byReadings || readingsUsed, doubtJoules, nowMillis);
+        passedJoules = totalJoules;
+        unpassedReadJoules = 0;
         readingsUsed = false;
         doubtJoules = 0;
+    }
+
+    /**
+     * A correction that turns the total against the readings takes back what they had shown too much. That has then counted in
+     * both directions, and was given in neither.
+     */
+    private void doubtTakenBack(double movedJoules) {
+        if (movedJoules * lastReadJoules < 0 && movedJoules * unpassedReadJoules <= 0) {
+            doubtJoules += 2 * Math.abs(movedJoules);
+        }
     }
 
     /** So much of what they have shown since the counter last moved: all, unless that may only be coarse or late. */
@@ -294,7 +325,7 @@ final class EnergyTally {
         aheadJoules = Math.clamp(nextAheadJoules, -mostAheadJoules(), mostAheadJoules());
         // No lateness of the counter explains what is cut off here.
         doubtJoules += Math.abs(nextAheadJoules - aheadJoules);
-        doubtJoules += suspect ? 0 : roundedAtATurn(movedJoules);
+        doubtJoules += suspect ? 0 : rounded(movedJoules, nowMillis);
         lastStepJoules = movedJoules;
         if (suspect) {
             doubtReadings(shapeDoubt());
@@ -304,13 +335,20 @@ final class EnergyTally {
         }
     }
 
-    /** Rounding cancels along one direction, but not where the counter turns. The first turn also bears that of both ends. */
-    private double roundedAtATurn(double movedJoules) {
-        if (digitJoules < FINE_JOULES || movedJoules * lastStepJoules >= 0) {
+    /** Rounding cancels along one direction, but not at a period's ends, or where the counter turns. One step shows no digit. */
+    private double rounded(double movedJoules, long nowMillis) {
+        if (digitJoules < FINE_JOULES || lastStepJoules == 0) {
             return 0;
         }
-        double digits = hasTurned ? 0.5 : 1.5;
-        hasTurned = true;
+        double digits = 0;
+        if (nowMillis >= roundedUntilMillis) {
+            roundedUntilMillis = nowMillis + ROUNDED_MILLIS;
+            turns = 0;
+            digits = 1;
+        }
+        if (movedJoules * lastStepJoules < 0) {
+            digits += ++turns <= FEW_TURNS ? 1 : 0.5;
+        }
         return digits * digitJoules;
     }
 
@@ -343,7 +381,7 @@ final class EnergyTally {
     private boolean isPossible(double movedJoules, long nowMillis) {
         double seconds = Math.min(nowMillis - movedMillis, Agent.MAX_HOLD_MILLIS) / 1_000.0;
         if (Math.abs(movedJoules)
-                > MARGIN * Math.max(ratedSpanWatts, steeredSpanWatts) * seconds + Math.max(STEP_JOULES, digitJoules)) {
+                > MARGIN * spanWatts() * seconds + Math.max(STEP_JOULES, digitJoules)) {
             warnings.failed("follow the energy counter", "it jumped, so the power readings are used");
             return false;
         }
@@ -361,6 +399,8 @@ final class EnergyTally {
         missedJoules += Math.clamp(watts, Math.min(0, setpointWatts), Math.max(0, setpointWatts)) * seconds;
         readJoules += fit == null ? newJoules : fit.gain() * newJoules;
         unborneJoules += Math.abs(newJoules);
+        unpassedReadJoules += newJoules;
+        lastReadJoules = newJoules == 0 ? lastReadJoules : newJoules;
         doubtJoules += seconds > 0 ? arrears.payWith(newJoules) : 0;
         late.read(newJoules, nowMillis > freshUntilMillis ? 0 : seconds, ratedSpanWatts);
         seenJoules += Math.abs((double) watts) * seconds;

@@ -31,7 +31,7 @@ import tidewell.protocol.unit.DeliveryRecord;
  * A journal in one file: a record, a note or a new token is one small append and one sync, and a receipt is no
  * write at all. Every entry repeats the token and the last receipt. The file is replaced only when it is mostly stale.
  * Its first line names its pool, except in version 1. {@link PoolJournals} keeps one for each pool. The first record
- * with counters has the file written anew as version 3, whose entries have room for them, and the first with a doubt as version 4.
+ * with counters has the file written anew as version 3, whose entries have room for them, the first with a doubt as version 4, and the first with flags as version 5.
  *
  * <p>Notes come at any time in a hold, so a thread of their own writes them. Only one write is ever under way.
  */
@@ -39,7 +39,7 @@ public final class FileJournal implements Journal {
     /** Nine hours of commands at the highest rate allowed, in a file of at most 8 MB. */
     public static final int DEFAULT_CAPACITY = 65_536;
 
-    private static final Pattern HEADER = Pattern.compile("tidewell journal (?:1|([234]) ([\\w.-]*))\n");
+    private static final Pattern HEADER = Pattern.compile("tidewell journal (?:1|([2-5]) ([\\w.-]*))\n");
     private static final int PLAIN_BODY_BYTES = 3 * Long.BYTES + 2 * Integer.BYTES + 1;
     private static final int COUNTERS_BYTES = Long.BYTES + 4 * Integer.BYTES;
     private static final int FIRST_SINCE_BOOT = 1;
@@ -55,7 +55,8 @@ public final class FileJournal implements Journal {
     private enum Room {
         MEAN("2", 0),
         COUNTERS("3", COUNTERS_BYTES),
-        DOUBT("4", COUNTERS_BYTES + Integer.BYTES);
+        DOUBT("4", COUNTERS_BYTES + Integer.BYTES),
+        FLAGS("5", COUNTERS_BYTES + Integer.BYTES + 1);
 
         final String version;
         final int entryBytes;
@@ -66,6 +67,9 @@ public final class FileJournal implements Journal {
         }
 
         static Room of(DeliveryRecord record) {
+            if (record.getCounters().getFlags() != 0) {
+                return FLAGS;
+            }
             return record.getCounters().hasDoubtJ() ? DOUBT : record.hasCounters() ? COUNTERS : MEAN;
         }
     }
@@ -238,6 +242,9 @@ public final class FileJournal implements Journal {
         if ((flags & HAS_DOUBT) != 0) {
             record.getCountersBuilder().setDoubtJ(entry.getInt());
         }
+        if (entryRoom == Room.FLAGS && record.hasCounters()) {
+            record.getCountersBuilder().setFlags(entry.get(entry.limit() - Integer.BYTES - 1));
+        }
         record.setFirstSinceBoot((flags & FIRST_SINCE_BOOT) != 0);
         if ((flags & NOTE) != 0) {
             memory.note(record.build());
@@ -353,8 +360,11 @@ public final class FileJournal implements Journal {
                     .putInt(counters.getFallUpJ())
                     .putInt(counters.getFallDownJ());
         }
-        if (room == Room.DOUBT) {
+        if (room.compareTo(Room.DOUBT) >= 0) {
             bytes.putInt(counters.getDoubtJ());
+        }
+        if (room == Room.FLAGS) {
+            bytes.put((byte) counters.getFlags());
         }
         return bytes.putInt(checksum(bytes.slice(start, bytes.position() - start)));
     }

@@ -26,6 +26,9 @@ final class LateCounter {
     private double readJoules;
     private double countedJoules;
     private double mostReadWatts;
+    private double largestStepJoules;
+    /** What noise and the power at rest explain of the counter's steps. */
+    private double restJoules;
 
     private double aheadJoules;
     private double mostApartJoules;
@@ -38,7 +41,7 @@ final class LateCounter {
         } else if (toWatts != 0 && nowMillis >= restedFromMillis) {
             judging = true;
             restWatts = Math.abs((double) readingWatts);
-            readJoules = countedJoules = mostReadWatts = aheadJoules = 0;
+            readJoules = countedJoules = mostReadWatts = largestStepJoules = restJoules = aheadJoules = 0;
         }
     }
 
@@ -46,6 +49,7 @@ final class LateCounter {
         if (judging && seconds > 0) {
             double sureWatts = Math.max(0, Math.abs(joules) / seconds - restWatts - BLUR_SHARE * spanWatts);
             readJoules += sureWatts * seconds;
+            restJoules += (restWatts + BLUR_SHARE * spanWatts) * seconds;
             mostReadWatts = Math.max(mostReadWatts, Math.abs(joules) / seconds);
         }
     }
@@ -56,17 +60,27 @@ final class LateCounter {
             return 0;
         }
         countedJoules += Math.abs(movedJoules);
+        largestStepJoules = Math.max(largestStepJoules, Math.abs(movedJoules));
         if (readJoules - EnergyTally.MARGIN * countedJoules > LEAST_LATE_SECONDS * mostReadWatts) {
             double missedJoules = late ? 0 : aheadJoules;
             judging = false;
             late = true;
             return missedJoules;
         }
-        if (countedJoules > Math.max(EnergyTally.STEP_JOULES, TELLING_SECONDS * BLUR_SHARE * spanWatts)) {
+        if (showsTheLoadFirst()
+                || countedJoules > Math.max(EnergyTally.STEP_JOULES, TELLING_SECONDS * BLUR_SHARE * spanWatts)) {
             judging = late = false;
         }
         aheadJoules += byReadingsJoules - movedJoules;
         return 0;
+    }
+
+    /**
+     * A reading that is held for a second can show far more of a short load than there was, so their sums tell nothing after
+     * that. One step may be a coarse counter's rounding.
+     */
+    private boolean showsTheLoadFirst() {
+        return readJoules == 0 && countedJoules - largestStepJoules > 2 * restJoules && restJoules > 0;
     }
 
     /**

@@ -1,5 +1,6 @@
 package tidewell.agent;
 
+import tidewell.protocol.unit.Counters.Flag;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Counters;
 import tidewell.protocol.unit.DeliveryRecord;
@@ -13,6 +14,7 @@ final class RecordMeter {
     private static final int HELD_UP_MILLIS = 900;
 
     private static final long MOST_JOULES = 0xFFFF_FFFFL;
+    private static final int UNCOUNTED = Flag.UNCOUNTED_UP_VALUE | Flag.UNCOUNTED_DOWN_VALUE;
 
     /** Otherwise a setpoint is in force until the agent ends it, however late, and its record must show that. */
     private final boolean inverterEndsHolds;
@@ -49,7 +51,11 @@ final class RecordMeter {
     private double doubtJoules;
 
     private double ownDoubtJoules;
+    /** Of the time since the last record. */
+    private double uncountedJoules;
+
     private long lateDoubtMillis = Long.MIN_VALUE;
+    private int flags;
 
     RecordMeter(boolean inverterEndsHolds, boolean sumsReadings) {
         this.sumsReadings = sumsReadings;
@@ -100,8 +106,23 @@ final class RecordMeter {
     void doubtLate(double joules, long nowMillis) {
         if (joules > 0) {
             ownDoubtJoules += joules;
+            flags |= Flag.DOUBTS_EARLIER_VALUE;
             lateDoubtMillis = nowMillis;
         }
+    }
+
+    /** Energy in the direction of its sign that the unit may have given, and no counter of a record has. */
+    void doubtUncounted(double joules, long nowMillis) {
+        if (joules != 0) {
+            uncountedJoules += Math.abs(joules);
+            flags |= joules > 0 ? Flag.UNCOUNTED_UP_VALUE : Flag.UNCOUNTED_DOWN_VALUE;
+            lateDoubtMillis = nowMillis;
+        }
+    }
+
+    /** The inverter may go on with the open record's setpoint. */
+    void markUnreleased() {
+        flags |= Flag.UNRELEASED_VALUE;
     }
 
     /** A journal may leave a note out, so a late doubt is noted for as long as a fall. */
@@ -126,9 +147,12 @@ final class RecordMeter {
         fallUpJoules = Integer.toUnsignedLong(noted.getFallUpJ());
         fallDownJoules = Integer.toUnsignedLong(noted.getFallDownJ());
         bridged = noted.getBridged();
-        ownDoubtJoules = noted.hasDoubtJ() || !bridged
+        flags = noted.getFlags();
+        double joules = noted.hasDoubtJ() || !bridged
                 ? Integer.toUnsignedLong(noted.getDoubtJ())
                 : fallUpJoules + fallDownJoules;
+        uncountedJoules = (flags & UNCOUNTED) == 0 ? 0 : joules;
+        ownDoubtJoules = joules - uncountedJoules;
     }
 
     void open(long commandStamp, int watts, long nowMillis, long untilMillis) {
@@ -153,8 +177,12 @@ final class RecordMeter {
                 .setFallUpJ(unsigned(fallUpJoules))
                 .setFallDownJ(unsigned(fallDownJoules))
                 .setBridged(bridged);
-        if (bridged || sumsReadings || doubtJoules + ownDoubtJoules > 0) {
-            counters.setDoubtJ(unsigned(Math.ceil(doubtJoules + ownDoubtJoules)));
+        double countedDoubtJoules = doubtJoules + ownDoubtJoules;
+        // Beside uncounted energy, a record bears no more doubt than its own energy unless it says so.
+        boolean hidden = uncountedJoules > 0 && countedDoubtJoules > upJoules + downJoules + fallUpJoules + fallDownJoules;
+        counters.setFlags(flags | (hidden ? Flag.DOUBTS_EARLIER_VALUE : 0));
+        if (bridged || sumsReadings || countedDoubtJoules + uncountedJoules > 0) {
+            counters.setDoubtJ(unsigned(Math.ceil(countedDoubtJoules + uncountedJoules)));
         }
         return DeliveryRecord.newBuilder()
                 .setEpoch(Stamp.epoch(stamp))
@@ -173,7 +201,8 @@ final class RecordMeter {
         recordedSinceBoot = true;
         fallUpJoules = Math.max(laterJoules, 0);
         fallDownJoules = Math.max(-laterJoules, 0);
-        upJoules = downJoules = laterJoules = doubtJoules = ownDoubtJoules = 0;
+        upJoules = downJoules = laterJoules = doubtJoules = ownDoubtJoules = uncountedJoules = 0;
+        flags = 0;
         bridged = overdue = false;
         return record;
     }

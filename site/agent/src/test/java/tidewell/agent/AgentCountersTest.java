@@ -1,5 +1,6 @@
 package tidewell.agent;
 
+import tidewell.protocol.unit.Counters.Flag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -16,6 +17,7 @@ import tidewell.protocol.unit.Report;
 class AgentCountersTest implements Inverter {
     private final MemoryJournal journal = new MemoryJournal(10);
     private boolean hasOwnTimer = true;
+    private boolean takesWrites = true;
     private double joules = 1e9;
     private double doubtJoules = 5e6;
     private long nowMillis = 7_000;
@@ -93,6 +95,49 @@ class AgentCountersTest implements Inverter {
                         record -> record.getCounters().getUpJ(),
                         record -> record.getCounters().getFallUpJ())
                 .containsExactly(tuple(3_000, recordJoules, 0), tuple(1_000, 0, fallJoules));
+    }
+
+    @Test
+    void whatTheBatteryGivesWhileNoRecordCountsIsStatedWithItsDirection() {
+        command(1, 1_000);
+        give(0, 20_000);
+        give(-3_000, 20_000);
+        give(0, 20_000);
+        command(2, 1_000);
+        give(0, 1_000);
+
+        Counters counters = journal.records().stream().toList().getLast().getCounters();
+        assertThat(counters.getDoubtJ()).isEqualTo(60_000);
+        assertThat(counters.getFlags()).isEqualTo(Flag.UNCOUNTED_DOWN_VALUE);
+    }
+
+    @Test
+    void aRecordSaysIfItsSetpointWasNotReleasedAndARebootKeepsWhatFollowed() {
+        shareTheBatterysPower();
+        command(1, 1_000);
+        takesWrites = false;
+        give(2_000, 41_000);
+        takesWrites = true;
+        agent = new Agent(1, this, journal);
+        command(2, 1_000);
+        give(0, 1_000);
+
+        assertThat(journal.records())
+                .extracting(record -> record.getCounters().getFlags())
+                .containsExactly(Flag.UNRELEASED_VALUE, Flag.UNCOUNTED_UP_VALUE);
+    }
+
+    /** 50 W make a watt-hour only in several such rests. */
+    @Test
+    void soIsASmallPowerInTheEnd() {
+        for (int epoch = 1; epoch <= 9; epoch++) {
+            command(epoch, 1_000);
+            give(0, 11_000);
+            give(50, 20_000);
+        }
+
+        assertThat(journal.records().stream().mapToInt(record -> record.getCounters().getDoubtJ()).sum())
+                .isBetween(8_000 - 3_600, 8_000);
     }
 
     @Test
@@ -219,7 +264,11 @@ class AgentCountersTest implements Inverter {
     }
 
     @Override
-    public void steer(int setpointWatts) {}
+    public void steer(int setpointWatts) {
+        if (!takesWrites) {
+            throw new IllegalStateException("no answer");
+        }
+    }
 
     @Override
     public boolean endsHolds() {

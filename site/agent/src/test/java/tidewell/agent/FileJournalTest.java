@@ -1,5 +1,6 @@
 package tidewell.agent;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -138,6 +139,16 @@ class FileJournalTest {
 
         assertThat(open().records()).containsExactly(counted, certain);
         assertThat(open().noted()).contains(noted);
+    }
+
+    @Test
+    void soDoesTheFirstWithFlags() throws IOException {
+        DeliveryRecord doubted = record(1).toBuilder().setCounters(Counters.newBuilder().setDoubtJ(-1)).build();
+        DeliveryRecord flagged = record(2).toBuilder().setCounters(Counters.newBuilder().setFlags(10)).build();
+        FileJournal journal = open();
+        List.of(doubted, flagged, record(3)).forEach(journal::append);
+
+        assertThat(open().records()).containsExactly(doubted, flagged, record(3));
     }
 
     @Test

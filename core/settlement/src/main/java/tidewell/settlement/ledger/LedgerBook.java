@@ -83,6 +83,7 @@ final class LedgerBook {
                 }
             }
             case DELIVERIES, NOTICE -> keep(entry, bytes, nowMillis);
+            case UNREAD -> roster = roster.withStated(entry.getUnread());
             case LEDGER -> apply(parse(entry.getLedger()));
             default -> {}
         }

@@ -1,5 +1,10 @@
 package tidewell.settlement.ledger;
 
+import tidewell.protocol.Reverts;
+import tidewell.protocol.log.KeptSetpoint;
+import tidewell.protocol.log.UnreadChanges;
+import tidewell.protocol.log.UnreadUnit;
+import tidewell.settlement.segment.OpenLoads;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
@@ -76,17 +81,40 @@ final class Roster {
             }
             // However late a sale comes, what was commanded before it stays its owner's.
             boolean dated = enrolment.hasTaking() && unit.getSlot() < size();
-            put(
-                    next,
-                    dated
-                            ? Owners.spliced(
-                                    unit(unit.getSlot()),
-                                    unit,
-                                    enrolment.getTaking().getAtUs())
-                            : unit);
+            Unit owned = dated ? Owners.spliced(unit(unit.getSlot()), unit, enrolment.getTaking().getAtUs()) : unit;
+            boolean stated = unit.getSlot() < size() && unit(unit.getSlot()).hasStated();
+            put(next, stated ? owned.toBuilder().setStated(unit(unit.getSlot()).getStated()).build() : owned);
             size = Math.max(size, unit.getSlot() + 1);
         }
         return new Roster(enrolment.hasSettings() ? enrolment.getSettings() : settings, next);
+    }
+
+    /** With what agents have said of how long their setpoints outlive them. */
+    Roster withStated(UnreadChanges changes) {
+        var next = new ArrayList<>(pages);
+        for (UnreadUnit unread : changes.getUnitsList()) {
+            if (unread.hasKept() && unread.getSlot() < size()) {
+                Unit unit = unit(unread.getSlot());
+                KeptSetpoint times = KeptSetpoint.newBuilder()
+                        .setRevertMs(unread.getKept().getRevertMs())
+                        .setCommandDelayMs(unread.getKept().getCommandDelayMs())
+                        .build();
+                if (!times.equals(unit.getStated())) {
+                    put(next, unit.toBuilder().setStated(times).build());
+                }
+            }
+        }
+        return new Roster(settings, next);
+    }
+
+    /** By slot, as a segment has them. */
+    List<Integer> outlastMillis() {
+        List<Integer> all = pages.stream()
+                .flatMap(page -> page.units.stream())
+                .map(unit -> unit.hasStated() ? Reverts.withStated(unit, unit.getStated()) : unit)
+                .map(unit -> OpenLoads.stored(Reverts.outlastMillis(unit)))
+                .toList();
+        return all.stream().allMatch(millis -> millis == 0) ? List.of() : all;
     }
 
     /** A page is copied when it is first changed, since other threads may be reading this roster's. */

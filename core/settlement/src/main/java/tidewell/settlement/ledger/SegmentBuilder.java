@@ -63,6 +63,7 @@ final class SegmentBuilder {
     private boolean hasCounters;
     private boolean hasLaterMarks;
     private boolean hasDoubtAlone;
+    private boolean hasFlags;
 
     SegmentBuilder(Tail tail, Tail.Range range, Purpose purpose) {
         this.tail = tail;
@@ -112,12 +113,18 @@ final class SegmentBuilder {
         boolean hasSeconds = revisions.all().stream()
                 .anyMatch(revision -> revision.getAllocation().getSecondsCount() > 0);
         boolean scheduled = format == Segment.FORMAT && EnergySchedule.exists(tail.settings());
+        List<Integer> outlastMillis = tail.roster.outlastMillis();
+        int least = newest ? Segment.COUNTED_FORMAT : scheduled ? Segment.SCHEDULED_FORMAT : format;
+        if (hasFlags || !outlastMillis.isEmpty() || tail.headSeal.getOpenLoadsCount() > 0) {
+            least = Segment.NEWEST_FORMAT;
+        } else if (hasLaterMarks || hasSeconds) {
+            least = hasDoubtAlone ? Segment.DOUBT_ALONE_FORMAT : Segment.SERIES_FORMAT;
+        }
         Contents built = Contents.newBuilder()
                 .setSalt(salt)
-                .setFormat(
-                        hasLaterMarks || hasSeconds
-                                ? hasDoubtAlone ? Segment.NEWEST_FORMAT : Segment.SERIES_FORMAT
-                                : newest ? Segment.COUNTED_FORMAT : scheduled ? Segment.SCHEDULED_FORMAT : format)
+                .setFormat(least)
+                .addAllOutlastMs(outlastMillis)
+                .addAllOpenLoads(tail.headSeal.getOpenLoadsList())
                 .addAllSpanW(
                         format == 0
                                 ? List.of()
@@ -241,10 +248,10 @@ final class SegmentBuilder {
         }
     }
 
-    /** Statements of earlier times look for such a record, and must not have to decode every row for that. */
+    /** Statements of other times look for such a record, and must not have to decode every row for that. */
     private boolean isSought(Deliveries records, int i, Counted counted) {
-        return counted.statesDoubt()
-                && RecordLimits.doubtsEarlierRecords(
+        return counted.hasLaterMarks()
+                && RecordLimits.bearsOnOtherTimes(
                         tail.roster.spanWatts(records.getSlots(i)), records.getInForceMs(i), counted);
     }
 
@@ -266,6 +273,7 @@ final class SegmentBuilder {
         Counted counted = mayBeNewest || purpose == Purpose.QUERY ? Counted.of(records, i) : Counted.NONE;
         hasCounters |= counted.isPresent();
         hasDoubtAlone |= counted.isPresent() && !counted.hasCounters();
+        hasFlags |= counted.hasFlags();
         hasLaterMarks |= counted.hasLaterMarks();
         return counted;
     }

@@ -1,5 +1,10 @@
 package tidewell.settlement.query;
 
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import tidewell.settlement.wire.Contents;
+import tidewell.settlement.wire.OpenLoad;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -207,7 +212,13 @@ public final class ChainScan {
         return Math.max(0, sizes.getMax());
     }
 
-    void rowsOfUnitsThatDoubtEarlierRecords(Slice.RowVisitor visitor) throws IOException {
+    /** A period from this time on has all rows of the selected segments, and of no earlier one. */
+    long segmentsFromMicros() throws IOException {
+        long beforeMicros = chain.head().number() == 0 ? Long.MAX_VALUE : chain.link(lowestConsulted).lastMicros();
+        return beforeMicros < selection.fromMicros() ? beforeMicros + 1 : Long.MIN_VALUE;
+    }
+
+    void rowsThatBearOnOtherTimes(Scan.LoadVisitor carried, Slice.RowVisitor visitor) throws IOException {
         var slots = new BitSet();
         for (long number : segments()) {
             findDoubters(open(number), slots);
@@ -218,12 +229,21 @@ public final class ChainScan {
         if (slots.isEmpty()) {
             return;
         }
+        var begun = new AtomicBoolean();
         slices(
                 part -> {
                     boolean[] selected = part.selected();
+                    Map<Integer, OpenLoad> loads = begun.getAndSet(true)
+                            ? Map.of()
+                            : part.segment().contents().getOpenLoadsList().stream()
+                                    .collect(Collectors.toMap(OpenLoad::getSlot, load -> load));
                     return slice -> {
                         for (int unit = 0; unit < slice.block().units(); unit++) {
                             if (slots.get(slice.slot(unit))) {
+                                OpenLoad load = loads.get(slice.slot(unit));
+                                if (load != null) {
+                                    carried.visit(slice, unit, load);
+                                }
                                 slice.visit(unit, selected, visitor);
                             }
                         }
@@ -233,16 +253,19 @@ public final class ChainScan {
                         .isEmpty());
     }
 
-    /** Such a record is sealed among the late ones. */
+    /** A record that bears on other times is sealed among the late ones. */
     private static void findDoubters(Segment segment, BitSet slots) throws IOException {
+        Contents contents = segment.contents();
+        contents.getOpenLoadsList().forEach(load -> slots.set(load.getSlot()));
+        IntStream.range(0, contents.getOutlastMsCount()).filter(slot -> contents.getOutlastMs(slot) != 0).forEach(slots::set);
         Deliveries late = segment.lateRecords();
-        if (late.getDoubtJCount() > 0) {
-            Spans spans = Spans.of(segment.contents());
-            for (int i = 0; i < late.getDoubtJCount(); i++) {
-                if (RecordLimits.doubtsEarlierRecords(
-                        spans.wattsAt(late.getSlots(i), late.getStamps(i)),
-                        late.getInForceMs(i),
-                        Counted.of(late, i))) {
+        if (late.getCounterMarksCount() > 0) {
+            Spans spans = Spans.of(contents);
+            for (int i = 0; i < late.getCounterMarksCount(); i++) {
+                Counted counted = Counted.of(late, i);
+                if (counted.hasLaterMarks()
+                        && RecordLimits.bearsOnOtherTimes(
+                                spans.wattsAt(late.getSlots(i), late.getStamps(i)), late.getInForceMs(i), counted)) {
                     slots.set(late.getSlots(i));
                 }
             }

@@ -44,7 +44,11 @@ public final class GroundsTable {
         scan.poolRevisions(revision -> grounds.writeRequest(revision.getAllocation()));
         // A record that has this one has every order and trade that stood while the pool made none.
         new RevisionFinder(scan.own()).firstFrom(scan.selection().toMicros()).ifPresent(grounds::writeRequest);
-        scan.rowsOfUnitsThatDoubtEarlierRecords((slice, unit, row, _) -> grounds.writeDoubt(slice, unit, row));
+        scan.rowsThatBearOnOtherTimes((_, _, _) -> {}, (slice, unit, row, _) -> {
+            if (slice.proposedMicros(row) >= scan.selection().fromMicros()) {
+                grounds.writeDoubt(slice, unit, row);
+            }
+        });
         grounds.table.flush();
     }
 
@@ -53,7 +57,7 @@ public final class GroundsTable {
         Block block = slice.block();
         Counted counted = block.counters().get(row);
         if (!counted.isAsLastHeard()
-                && RecordLimits.doubtsEarlierRecords(slice.spanWatts(unit, row), block.inForceMillis()[row], counted)) {
+                && RecordLimits.bearsOnOtherTimes(slice.spanWatts(unit, row), block.inForceMillis()[row], counted)) {
             long digest = scrambled(scrambled(slice.name(unit).hashCode()) + counted.doubtJoules());
             beginRow(slice.revisions().all().get(block.revision()[row]).getAllocation())
                     .text(HexFormat.of().toHexDigits(digest))

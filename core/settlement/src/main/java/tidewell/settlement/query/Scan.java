@@ -1,5 +1,6 @@
 package tidewell.settlement.query;
 
+import tidewell.settlement.wire.OpenLoad;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +33,11 @@ public final class Scan {
     /** Prepares for a part, and gives what is to take its blocks. It runs ahead of the blocks of earlier parts. */
     public interface PartReader {
         Visitor<Slice> begin(Part part) throws IOException;
+    }
+
+    /** {@code unit} is a position in the slice's block. */
+    public interface LoadVisitor {
+        void visit(Slice slice, int unit, OpenLoad load);
     }
 
     /** {@code shard} is {@link Shards#NONE} for the pool's own. */
@@ -110,12 +116,16 @@ public final class Scan {
         }
     }
 
-    /** The rows of the few units that have stated a doubt of earlier records, from the period's start until such a doubt can come no more. */
-    public void rowsOfUnitsThatDoubtEarlierRecords(Slice.RowVisitor visitor) throws IOException {
-        var longer =
-                new Scan(record, Selection.period(selection.fromMicros(), selection.toMicros() + LATEST_DOUBT_MICROS));
+    /**
+     * All rows of the units that may have energy or a doubt outside their own records' times. They begin with the period's
+     * first segment, and so a little before it, and go on until no word of the period can come any more.
+     *
+     * @param carried first gets each load that was open before that segment
+     */
+    public void rowsThatBearOnOtherTimes(LoadVisitor carried, Slice.RowVisitor visitor) throws IOException {
         for (String log : slicedLogs()) {
-            longer.scanOf(log).rowsOfUnitsThatDoubtEarlierRecords(visitor);
+            var longer = Selection.period(scanOf(log).segmentsFromMicros(), selection.toMicros() + LATEST_DOUBT_MICROS);
+            new Scan(record, longer).scanOf(log).rowsThatBearOnOtherTimes(carried, visitor);
         }
     }
 

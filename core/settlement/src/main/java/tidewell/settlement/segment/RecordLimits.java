@@ -1,5 +1,6 @@
 package tidewell.settlement.segment;
 
+import tidewell.protocol.unit.Counters.Flag;
 import java.util.Optional;
 import tidewell.input.Words;
 import tidewell.protocol.Commanding;
@@ -60,8 +61,16 @@ public final class RecordLimits {
         return mostWatts(spanWatts, largestSetpointWatts) * millis + COUNTER_STEP_WATT_MILLIS;
     }
 
+    /** Whether a statement that does not draw this record may still need it. */
+    public static boolean bearsOnOtherTimes(int spanWatts, int inForceMillis, Counted counted) {
+        return counted.has(Flag.DOUBTS_EARLIER)
+                || counted.doubtsGap()
+                || counted.has(Flag.UNRELEASED)
+                || doubtsBeyondItself(spanWatts, inForceMillis, counted);
+    }
+
     /** Whether a record states more doubt than its unit could have moved in it, beside its fall. A note may also doubt the rest of its hold. */
-    public static boolean doubtsEarlierRecords(int spanWatts, int inForceMillis, Counted counted) {
+    public static boolean doubtsBeyondItself(int spanWatts, int inForceMillis, Counted counted) {
         return (double) Integer.toUnsignedLong(counted.doubtJoules()) * 1_000
                 > mostWattMillis(
                                 spanWatts,

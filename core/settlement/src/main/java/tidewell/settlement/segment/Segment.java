@@ -22,7 +22,10 @@ public interface Segment {
     int SERIES_FORMAT = 5;
 
     /** For a segment with a record that has a doubt and no counters. */
-    int NEWEST_FORMAT = 6;
+    int DOUBT_ALONE_FORMAT = 6;
+
+    /** For a segment with a record that has flags, or a unit whose setpoint can outlast its hold. */
+    int NEWEST_FORMAT = 7;
 
     Contents contents() throws IOException;
 

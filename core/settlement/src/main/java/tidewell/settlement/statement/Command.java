@@ -1,5 +1,6 @@
 package tidewell.settlement.statement;
 
+import tidewell.protocol.unit.Counters.Flag;
 import java.io.IOException;
 import java.util.OptionalLong;
 import tidewell.protocol.Commanding;
@@ -97,12 +98,23 @@ record Command(
         return counted.hasCounters()
                 && (counted.isBridged()
                         || !hasSoundCounters()
-                        || counted.knownDoubtJoules().orElse(0) * 1_000
+                        || statedWattMillis()
                                 > mostWattMillis((double) inForceMillis + Commanding.LONGEST_HOLD_MILLIS));
     }
 
-    boolean doubtsEarlierRecords() {
-        return RecordLimits.doubtsEarlierRecords(spanWatts, inForceMillis, counted);
+    boolean doubtsBeyondItself() {
+        return RecordLimits.doubtsBeyondItself(spanWatts, inForceMillis, counted);
+    }
+
+    long statedWattMillis() {
+        return counted.knownDoubtJoules().orElse(0) * 1_000;
+    }
+
+    /** The most of that which is of this record and earlier ones, and not of the time between them. */
+    long doubtOfRecordsWattMillis() {
+        return counted.doubtsGap() && !counted.has(Flag.DOUBTS_EARLIER)
+                ? Math.min(statedWattMillis(), shown().grossWattMillis())
+                : statedWattMillis();
     }
 
     long mostWattMillis(double millis) {

@@ -1,5 +1,6 @@
 package tidewell.settlement.statement;
 
+import tidewell.settlement.query.Slice;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.format.DateTimeFormatter;
@@ -37,6 +38,9 @@ public final class EnergyTable {
         }
     }
 
+    /** No unit or label is so named. */
+    private static final String LEFT_OUT = "";
+
     private final Scanner scanner;
     private final Quarters day;
     private final int stepMinutes;
@@ -61,13 +65,16 @@ public final class EnergyTable {
         Scan whole = scanner.scan(PoolDay.selection(day));
         // A segment that is past its retention must fail the query before its first row.
         whole.revisions(_ -> {});
-        fleet.learnLaterDoubts(whole, true);
+        var uncounted = new UncountedByAccount(day, stepMinutes * 60_000L);
+        fleet.readDoubts(whole, true, this::keyOf, uncounted::add);
         String pool = whole.pool();
         int margin = Quarters.SECONDS / 60 / stepMinutes;
         var open = new ArrayDeque<Map<String, Account>>();
         for (int step = -margin; step < (day.count() + 1) * margin; step++) {
             Map<String, Account> accounts = read(step);
             if (step >= 0) {
+                uncounted.in(step).forEach((key, energy) -> accounts.computeIfAbsent(key, _ -> new Account()).more.add(energy));
+                accounts.remove(LEFT_OUT);
                 open.addLast(accounts);
             }
             if (step >= margin) {
@@ -79,6 +86,10 @@ public final class EnergyTable {
             }
         }
         table.flush();
+    }
+
+    private String keyOf(Slice slice, int unit, long micros) {
+        return keys.apply(slice.name(unit)).orElse(LEFT_OUT);
     }
 
     private static void write(Account account, TableWriter table) {
@@ -94,12 +105,9 @@ public final class EnergyTable {
         long stepMicros = stepMinutes * 60_000_000L;
         long fromMicros = day.fromMicros() + step * stepMicros;
         var accounts = new HashMap<String, Account>();
-        var leftOut = new Account();
         scanner.scan(Selection.period(fromMicros, fromMicros + stepMicros))
                 .slices(part -> delays.visiting(part.selected(), (slice, unit, row, outcome) -> {
-                    Account account = keys.apply(slice.name(unit))
-                            .map(key -> accounts.computeIfAbsent(key, _ -> new Account()))
-                            .orElse(leftOut);
+                    Account account = accounts.computeIfAbsent(keyOf(slice, unit, slice.proposedMicros(row)), _ -> new Account());
                     Command command = Command.of(slice, unit, row, outcome, delays.millis(slice, row), account);
                     account.commands++;
                     account.withoutRecord += command.hasRecord() ? 0 : 1;

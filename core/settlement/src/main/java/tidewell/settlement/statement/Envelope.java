@@ -3,7 +3,8 @@ package tidewell.settlement.statement;
 import static tidewell.settlement.statement.PowerCurve.TICKS_PER_SECOND;
 import static tidewell.settlement.statement.PowerCurve.TICK_MILLIS;
 
-import java.util.stream.IntStream;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * How far a pool's true power may lie from its {@link PowerCurve}, by tick. <em>Doubt</em> is power that no record
@@ -33,9 +34,19 @@ final class Envelope {
     private final float[] belowWatts;
     private final float[] aboveWatts;
     private final float[] scatterWatts;
+    private final float[] uncountedUpWatts;
+    private final float[] uncountedDownWatts;
+    private final List<Energy> uncounted;
 
-    /** Each tick is then {@link #set}. */
-    Envelope(PowerCurve power, PowerCurve scheduled) {
+    /**
+     * Each tick is then {@link #set}.
+     *
+     * @param uncounted the most {@link Uncounted} energy of each quarter-hour
+     */
+    Envelope(PowerCurve power, PowerCurve scheduled, List<Energy> uncounted) {
+        this.uncounted = uncounted;
+        uncountedUpWatts = new float[power.ticks()];
+        uncountedDownWatts = new float[power.ticks()];
         this.scheduled = scheduled;
         this.power = power;
         belowWatts = new float[power.ticks()];
@@ -47,6 +58,12 @@ final class Envelope {
         belowWatts[tick] = (float) below;
         aboveWatts[tick] = (float) above;
         scatterWatts[tick] = (float) (STEPS_SHARE * stepsWatts + MISSES_SHARE * Math.abs(missesWatts));
+    }
+
+    /** Neither is negative. */
+    void setUncounted(int tick, double upWatts, double downWatts) {
+        uncountedUpWatts[tick] = (float) upWatts;
+        uncountedDownWatts[tick] = (float) downWatts;
     }
 
     private double scatterWatts(int tick) {
@@ -62,7 +79,7 @@ final class Envelope {
     Bounds watts(int tick) {
         double watts = power.watts(tick);
         double scatter = scatterWatts(tick);
-        return new Bounds(watts - belowWatts[tick] - scatter, watts, watts + aboveWatts[tick] + scatter);
+        return new Bounds(watts - belowWatts[tick] - uncountedDownWatts[tick] - scatter, watts, watts + aboveWatts[tick] + uncountedUpWatts[tick] + scatter);
     }
 
     /** The curve has a jag at each record's end, which would take it out of a band that power stayed in. This is without them. */
@@ -95,25 +112,39 @@ final class Envelope {
         return new Bounds(low, best, high);
     }
 
-    /** In the direction of the sign, and without one. */
-    Bounds wattMillis(IntStream ticks, int sign) {
-        return ticks.mapToObj(tick -> oneWay(tick, sign))
+    /** Of some ticks of one quarter-hour, in the direction of the sign, and without one. Uncounted energy may lie in any of them, but not in all. */
+    Bounds wattMillis(int quarter, int[] ticks, int sign) {
+        Bounds counted = wattMillis(ticks, sign, 0);
+        Energy most = uncounted.get(quarter);
+        Bounds all = most.grossWattMillis() == 0 ? counted : wattMillis(ticks, sign, 1);
+        return new Bounds(
+                Math.max(all.low(), counted.low() - (double) most.wattMillis(-sign)),
+                counted.best(),
+                Math.min(all.high(), counted.high() + (double) most.wattMillis(sign)));
+    }
+
+    private Bounds wattMillis(int[] ticks, int sign, double uncountedShare) {
+        return Arrays.stream(ticks).mapToObj(tick -> {
+                    double below = belowWatts[tick] + uncountedShare * uncountedDownWatts[tick];
+                    double above = aboveWatts[tick] + uncountedShare * uncountedUpWatts[tick];
+                    return sign > 0 ? oneWay(tick, sign, below, above) : oneWay(tick, sign, above, below);
+                })
                 .reduce(Bounds.ZERO, Bounds::plus)
                 .map(sum -> Math.max(0, sum) * TICK_MILLIS);
     }
 
-    private Bounds oneWay(int tick, int sign) {
+    private Bounds oneWay(int tick, int sign, double lessWatts, double moreWatts) {
         double watts = sign * power.watts(tick);
         double scatter = scatterWatts[tick] * margin(tick);
         double acrossZero = Math.max(0, scatter - Math.abs(watts));
         double rounded = BoundedEnergy.ROUNDED_SHARE * Math.max(0, watts);
         Bounds turn = turning(tick);
         return new Bounds(
-                Math.max(0, watts - (sign > 0 ? belowWatts : aboveWatts)[tick])
+                Math.max(0, watts - lessWatts)
                         - rounded
                         - Math.max(acrossZero, -turn.low()),
                 Math.max(0, watts),
-                Math.max(0, watts + (sign > 0 ? aboveWatts : belowWatts)[tick])
+                Math.max(0, watts + moreWatts)
                         + rounded
                         + acrossZero
                         + (turn.high() > 0 ? Math.max(turn.high(), scatter) : 0));

@@ -4,8 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * The energy of one unit that records of hours later put in doubt. That is too long for {@link RecentPay}, so its records
- * are gone through twice, in the same order: first to {@link #learn}, and then to {@link #take}.
+ * The energy of one unit that later records put in doubt. Its records are gone through twice, in the same order: first to
+ * {@link #learn}, and then to {@link #take}. A doubt reaches back only to those that are not taken yet.
  */
 final class LaterDoubts {
     /** Of the running sum of what was paid beyond each record's own doubt. */
@@ -18,12 +18,15 @@ final class LaterDoubts {
 
         /** The newest energy that is not in doubt already. */
         void doubt(long wattMillis) {
+            if (wattMillis <= 0) {
+                return;
+            }
             long from = learntWattMillis - wattMillis;
             while (!doubted.isEmpty() && doubted.getLast().toWattMillis() >= from) {
                 Stretch known = doubted.removeLast();
                 from -= known.toWattMillis() - known.fromWattMillis();
             }
-            doubted.addLast(new Stretch(Math.max(0, from), learntWattMillis));
+            doubted.addLast(new Stretch(Math.max(takenWattMillis, from), learntWattMillis));
         }
 
         long take(long wattMillis) {
@@ -49,16 +52,16 @@ final class LaterDoubts {
     private final Direction room = new Direction();
 
     void learn(Command command) {
+        Energy shown = command.shown();
+        long statedWattMillis = command.doubtOfRecordsWattMillis();
         up.learntWattMillis += sureWattMillis(command, 1);
         down.learntWattMillis += sureWattMillis(command, -1);
         room.learntWattMillis += roomWattMillis(command);
-        if (command.doubtsEarlierRecords()) {
-            room.doubt(Math.max(0, statedWattMillis(command) - mostOwnWattMillis(command)));
-            long wattMillis =
-                    Math.max(0, statedWattMillis(command) - command.shown().grossWattMillis());
-            up.doubt(wattMillis);
-            down.doubt(wattMillis);
+        if (command.doubtsBeyondItself()) {
+            room.doubt(statedWattMillis - mostOwnWattMillis(command));
         }
+        up.doubt(statedWattMillis - shown.grossWattMillis());
+        down.doubt(statedWattMillis - shown.grossWattMillis());
     }
 
     /** How much of the next record's energy in this direction they put in doubt. */
@@ -78,14 +81,10 @@ final class LaterDoubts {
     }
 
     private static long roomWattMillis(Command command) {
-        return command.hasRecord() ? Math.max(0, mostOwnWattMillis(command) - statedWattMillis(command)) : 0;
+        return command.hasRecord() ? Math.max(0, mostOwnWattMillis(command) - command.doubtOfRecordsWattMillis()) : 0;
     }
 
     private static long sureWattMillis(Command command, int sign) {
-        return Math.max(0, command.shown().wattMillis(sign) - statedWattMillis(command));
-    }
-
-    private static long statedWattMillis(Command command) {
-        return command.counted().knownDoubtJoules().orElse(0) * 1_000;
+        return Math.max(0, command.shown().wattMillis(sign) - command.doubtOfRecordsWattMillis());
     }
 }

@@ -91,7 +91,7 @@ public final class PoolStatement {
     /** The same in one direction, with its bounds. */
     Bounds deliveredWattMillis(int quarter, int sign) {
         return envelope.wattMillis(
-                seconds(quarter).filter(t -> !scheduleAlone.get(t)).flatMap(PoolStatement::ticks), sign);
+quarter, seconds(quarter).filter(t -> !scheduleAlone.get(t)).flatMap(PoolStatement::ticks).toArray(), sign);
     }
 
     boolean hasSchedule(int quarter) {

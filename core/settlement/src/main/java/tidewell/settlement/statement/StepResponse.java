@@ -15,6 +15,10 @@ record StepResponse(double gain, double lagMillis, double deadShare, double ramp
     /** When each sixth of a first-order settling comes on average, in time constants. */
     private static final double[] SETTLING = {0.088, 0.29, 0.543, 0.882, 1.405, 2.792};
 
+    double deadMillis() {
+        return deadShare * lagMillis;
+    }
+
     double delayMillis(int part, double changeWatts) {
         return (deadShare + (1 - deadShare) * SETTLING[part]) * lagMillis
                 + (2 * part + 1.0) / PARTS * rampMillisPerWatt * Math.abs(changeWatts);

@@ -2,7 +2,6 @@ package tidewell.settlement.statement;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.Counted;
 import tidewell.settlement.segment.RecordLimits;
@@ -36,7 +35,6 @@ final class UnitDoubt {
     /** A link that has been slow may still be so for this long. */
     private static final int SLOW_FOR_MILLIS = 120_000;
 
-    private static final double OVER_SETPOINT = 1.1;
     /** Of its two ratings together. A mean under this may be its meter's noise. */
     private static final double NOISE_SHARE = 0.01;
 
@@ -44,18 +42,14 @@ final class UnitDoubt {
     private record Possible(long watts, long untilMillis) {}
 
     private final UnitPower.Sink sink;
-    private final RecentPay recent = new RecentPay();
     private final SlowFall slow = new SlowFall();
     private LeftOver leftOver = new LeftOver();
-    private final @Nullable LaterDoubts later;
+    private final LaterDoubts later;
     private final List<Possible> possible = new ArrayList<>();
     /** All before this has been passed on. */
     private long settledMillis;
 
     private Command.Payee payee = (_, _) -> {};
-
-    /** The most that it can have moved in its records so far, less what is in doubt. A stated doubt may be of any of them. */
-    private long undoubtedWattMillis;
 
     /** The last record was open when the unit tripped, and the unit notes each command that it applies. */
     private boolean trippedWithNotes;
@@ -71,7 +65,7 @@ final class UnitDoubt {
     private int lastUnaskedWatts;
     private long lastEndMillis;
 
-    UnitDoubt(UnitPower.Sink sink, @Nullable LaterDoubts later) {
+    UnitDoubt(UnitPower.Sink sink, LaterDoubts later) {
         this.later = later;
         this.sink = sink;
     }
@@ -81,9 +75,6 @@ final class UnitDoubt {
      * @param paidInFull false if the record is paid less than it says, or by a mean that its counters deny
      */
     void recorded(Command command, long fromMillis, long startMillis, long endMillis, boolean paidInFull) {
-        if (lastEndMillis > 0 && startMillis > lastEndMillis + Commanding.LONGEST_HOLD_MILLIS) {
-            doubtedUntil(command, startMillis);
-        }
         unaskedAround(command, startMillis);
         lastSetpointWatts = command.setpointWatts();
         lastEndMillis = endMillis;
@@ -98,59 +89,31 @@ final class UnitDoubt {
         readLateMillis = counted.lateMillis();
         trippedWithNotes = counted.isCutShort() && !counted.isAsLastHeard();
         Energy shown = command.shown();
-        undoubtedWattMillis +=
-                command.mostWattMillis((double) Math.max(endMillis - fromMillis, command.inForceMillis()));
-        long askedWattMillis = Math.abs((long) command.setpointWatts()) * command.inForceMillis();
-        long allWattMillis = Math.max(askedWattMillis, shown.grossWattMillis());
-        long wattMillis = !paidInFull || (counted.isBridged() && !counted.statesDoubt())
-                ? Math.min(allWattMillis, command.mostWattMillis(command.inForceMillis() + (double) FALL_MILLIS))
-                : Math.min(counted.knownDoubtJoules().orElse(0) * 1_000, undoubtedWattMillis);
-        if (later != null) {
-            wattMillis = command.doubtsEarlierRecords()
-                    ? Math.min(wattMillis, LaterDoubts.mostOwnWattMillis(command))
-                    : wattMillis;
-            long moreWattMillis = later.takeMore(command);
+        long wattMillis = ownDoubtWattMillis(command, paidInFull);
+        long moreWattMillis = wattMillis + later.takeMore(command);
+        if (moreWattMillis > 0) {
             eitherWay(moreWattMillis, fromMillis, endMillis);
-            payee.mayBeMore(moreWattMillis);
-            payee.mayBeMore(-moreWattMillis);
-        }
-        undoubtedWattMillis = Math.max(0, undoubtedWattMillis - wattMillis);
-        if (wattMillis > 0) {
-            eitherWay(wattMillis, fromMillis, endMillis);
-            for (int sign = -1; sign <= 1; sign += 2) {
-                payee.mayBeLess(sign * Math.min(wattMillis, shown.wattMillis(sign)));
-                payee.mayBeMore(sign * wattMillis);
-            }
-        }
-        if (paidInFull && counted.statesDoubt() && (later == null || !command.doubtsEarlierRecords())) {
-            recent.doubt(wattMillis - shown.grossWattMillis(), sink);
         }
         for (int sign = -1; sign <= 1; sign += 2) {
-            long sure = Math.max(0, shown.wattMillis(sign) - wattMillis);
-            long doubtedLater = later == null ? 0 : Math.min(sure, later.take(command, sign));
+            long own = Math.min(wattMillis, shown.wattMillis(sign));
+            long doubtedLater = Math.min(shown.wattMillis(sign) - own, later.take(command, sign));
+            payee.mayBeLess(sign * (own + doubtedLater));
+            payee.mayBeMore(sign * moreWattMillis);
             if (doubtedLater > 0) {
-                payee.mayBeLess(sign * doubtedLater);
                 towardsZero(sign * Math.ceilDiv(doubtedLater * 1_000, endMillis - fromMillis), fromMillis, endMillis);
             }
-            recent.add(command, fromMillis, endMillis, sign * (sure - doubtedLater));
         }
     }
 
-    /** No counter has all the time since the last record. The doubt of this one may be that of a load that went on out of reach. */
-    private void doubtedUntil(Command command, long startMillis) {
-        long doubtWattMillis = command.counted().knownDoubtJoules().orElse(0) * 1_000;
-        boolean rested = settledMillis == 0;
-        if (doubtWattMillis > 0 && lastSetpointWatts != 0) {
-            long watts = Math.round(OVER_SETPOINT * lastSetpointWatts);
-            long untilMillis =
-                    Math.min(startMillis, lastEndMillis + doubtWattMillis / Math.abs((long) lastSetpointWatts));
-            if (rested) {
-                // Its owner's account of that time is closed.
-                sink.doubt(lastEndMillis, untilMillis, Math.max(0, -watts * 1_000), Math.max(0, watts * 1_000));
-            } else {
-                mayHaveGiven(watts, untilMillis);
-            }
+    private static long ownDoubtWattMillis(Command command, boolean paidInFull) {
+        long wattMillis = command.doubtOfRecordsWattMillis();
+        if (!paidInFull || (command.counted().isBridged() && !command.counted().statesDoubt())) {
+            long askedWattMillis = Math.abs((long) command.setpointWatts()) * command.inForceMillis();
+            wattMillis = Math.min(
+                    Math.max(askedWattMillis, command.shown().grossWattMillis()),
+                    command.mostWattMillis(command.inForceMillis() + (double) FALL_MILLIS));
         }
+        return command.doubtsBeyondItself() ? Math.min(wattMillis, LaterDoubts.mostOwnWattMillis(command)) : wattMillis;
     }
 
     /** Power that a record shows under a zero, and that is no fall, may have lasted through any uncounted time on either side. */
@@ -195,6 +158,19 @@ final class UnitDoubt {
         if (laterMillis >= LEAST_LATE_MILLIS) {
             long milliwatts = Math.round(LATE_SHARE * 1e3 * (double) watts);
             sink.doubt(startMillis, startMillis + laterMillis, Math.max(0, milliwatts), Math.max(0, -milliwatts));
+        }
+    }
+
+    /**
+     * Nothing dates this record's counter, so its step may have come sooner than it is drawn. But no battery follows a
+     * command before it has come.
+     */
+    void steppedUndated(Command command, long startMillis, double watts, StepResponse response) {
+        long millis = Math.min(command.counted().mostLateMillis(), Math.round(response.deadMillis()));
+        long milliwatts = Math.round(1e3 * watts / StepResponse.PARTS);
+        for (int part = 0; part < StepResponse.PARTS; part++) {
+            long atMillis = startMillis + Math.round(response.delayMillis(part, watts));
+            sink.doubt(atMillis - millis, atMillis, Math.max(0, -milliwatts), Math.max(0, milliwatts));
         }
     }
 
@@ -283,7 +259,6 @@ final class UnitDoubt {
     void rest() {
         settle(Long.MAX_VALUE);
         slow.endAt(Long.MAX_VALUE, sink);
-        recent.clear();
         leftOver = new LeftOver();
         settledMillis = 0;
         trippedWithNotes = false;

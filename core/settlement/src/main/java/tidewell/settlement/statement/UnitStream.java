@@ -1,5 +1,6 @@
 package tidewell.settlement.statement;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import tidewell.settlement.segment.Revisions;
@@ -21,11 +22,16 @@ final class UnitStream {
     private final List<Command> waiting = new ArrayList<>();
     private final ResponseFit fit;
     private final UnitPower power;
+    /** Empty if they have been read ahead. Otherwise they are learnt here, a minute or two before their records are drawn. */
+    private final Optional<LaterDoubts> learning;
+
     private Command newest;
 
-    UnitStream(Command first, ResponseFit fit, UnitPower power) {
+    UnitStream(Command first, ResponseFit fit, UnitPower.Sink sink, Optional<LaterDoubts> readAhead) {
+        LaterDoubts doubts = readAhead.orElseGet(LaterDoubts::new);
         this.fit = fit;
-        this.power = power;
+        this.power = new UnitPower(sink, doubts);
+        this.learning = readAhead.isPresent() ? Optional.empty() : Optional.of(doubts);
         this.newest = first;
     }
 
@@ -37,6 +43,7 @@ final class UnitStream {
         }
         advanceTo(command.proposedMillis());
         waiting.add(command);
+        learning.ifPresent(doubts -> doubts.learn(command));
         newest = command;
         return previous;
     }
@@ -66,8 +73,19 @@ final class UnitStream {
             count++;
         }
         List<Arrivals.Dated> window = Arrivals.of(waiting, count, power.last());
+        boolean foundPrompt = isFoundPrompt();
         waiting.subList(0, count).clear();
         fit.learn(window);
-        window.forEach(dated -> power.add(dated, fit.response()));
+        window.forEach(dated -> power.add(dated, fit.response(), foundPrompt));
+    }
+
+    /** An agent learns its counter's lead only from its first loads, and that then holds for them too. */
+    private boolean isFoundPrompt() {
+        return waiting.reversed().stream()
+                .map(Command::counted)
+                .filter(counted -> counted.hasCounters() && !counted.isBridged())
+                .findFirst()
+                .filter(counted -> counted.mostLateMillis() == 0)
+                .isPresent();
     }
 }
