@@ -12,9 +12,12 @@ const STATES_DOUBT = 8;
 const AS_LAST_HEARD = 16;
 /** The marks of each command's record, or 0 if the proof shows none. @type {Map<string, number>} */
 const marksOf = new Map();
+/** The commands whose time may be wrong. That is the pool's word, which no hash covers. @type {Set<string>} */
+const timeInDoubt = new Set();
 
 /** @typedef {{link: string, segment_path: string[], unit_path: string[], salt: string, owner: string,
- *             commands: number[][], late: number[][], seed?: string, counters?: number[][]}} Leaf */
+ *             commands: number[][], late: number[][], seed?: string, counters?: number[][],
+ *             time_in_doubt?: number[][]}} Leaf */
 
 /** @type {(holds: boolean, problem: string) => void} */
 function check(holds, problem) {
@@ -106,6 +109,7 @@ for (const leaf of proof.leaves) {
   );
   check(root(unit, leaf.unit_path) === link.units, `the rows are not those of segment ${link.number}`);
 
+  for (const key of leaf.time_in_doubt ?? []) timeInDoubt.add(key.join());
   const counters = [...(leaf.counters ?? [])];
   /** Counters are in the order of their records. @param {string} key */
   const takeMarks = (key) => (counters[0]?.slice(0, 2).join() === key ? counters.shift()?.[2] ?? 0 : 0);
@@ -129,7 +133,7 @@ for (const leaf of proof.leaves) {
   }
 }
 
-console.log("epoch,revision,proposed_us,setpoint_w,delivered_w,in_force_ms");
-for (const row of rows.values()) console.log(row.join(","));
+console.log("epoch,revision,proposed_us,setpoint_w,delivered_w,in_force_ms,time_in_doubt");
+for (const [key, row] of rows) console.log([...row, timeInDoubt.has(key)].join(","));
 const unitName = JSON.stringify(proof.unit);
 console.error(`ok: ${rows.size} commands of ${unitName}, under pool ${checkpoint.pool}'s first ${checkpoint.segments} segments`);

@@ -23,6 +23,11 @@ public interface Clock {
         return Trust.ALONE;
     }
 
+    /** Whether what {@link #wallMicros} dates now must say that its time may be wrong. */
+    default boolean isInDoubt() {
+        return wallTrust() == Trust.DISPUTED;
+    }
+
     /** What stands behind {@link #wallMicros}. */
     enum Trust {
         /** The clocks of most machines that could be asked, and at least two. */

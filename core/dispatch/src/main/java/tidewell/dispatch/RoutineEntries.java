@@ -75,7 +75,7 @@ final class RoutineEntries {
         if (proposer.idle(Entry.KindCase.ENROLMENT)) {
             state.roster()
                     .stepToward(wanted, clock.wallMicros())
-                    .ifPresent(step -> proposer.propose(Entry.newBuilder().setEnrolment(step)));
+                    .ifPresent(step -> proposer.propose(Entry.newBuilder().setEnrolment(marked(step))));
         }
         // Where ticks are long, records wait a while for a revision, whose request and sync they then share.
         long waitMillis = proposer.idle(Entry.KindCase.ALLOCATION) ? 2L * peers.stretchMillis(node) : 0;
@@ -97,5 +97,11 @@ final class RoutineEntries {
             ledger.proposal()
                     .ifPresent(bytes -> proposer.propose(Entry.newBuilder().setLedger(bytes)));
         }
+    }
+
+    private Enrolment marked(Enrolment step) {
+        var marked = step.toBuilder();
+        marked.getChangesBuilderList().forEach(change -> change.setTimeInDoubt(clock.isInDoubt()));
+        return marked.build();
     }
 }

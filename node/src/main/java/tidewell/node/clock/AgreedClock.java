@@ -86,6 +86,11 @@ public final class AgreedClock implements Clock {
         return agreement.trust();
     }
 
+    @Override
+    public boolean isInDoubt() {
+        return wallTrust() == Trust.DISPUTED || !checked.isDone();
+    }
+
     /** How far this machine's clock is ahead of the agreed time. Zero while they agree. */
     public Duration machineError() {
         long errorMicros = machine.wallMicros() - machine.nowMillis() * 1_000 - agreement.offset();

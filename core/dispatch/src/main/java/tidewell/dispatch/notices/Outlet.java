@@ -87,6 +87,7 @@ public final class Outlet {
                 .setWatts(watts)
                 .setCause(cause)
                 .setRaisedUs(clock.wallMicros())
+                .setTimeInDoubt(clock.isInDoubt())
                 .setNode(node);
     }
 

@@ -49,7 +49,7 @@ public final class CsvExport {
                 out,
                 "pool,epoch,revision,token,unit,setpoint_w,delivered_w,in_force_ms,outcome,hold_ms,owner,proposed_us"
                         + (edition.includes(Edition.THIRD) ? ",impossible" : "")
-                        + (edition.includes(Edition.SEVENTH) ? ",doubt_j" : ""));
+                        + (edition.includes(Edition.SEVENTH) ? ",doubt_j" : "") + timeInDoubt(edition));
         scan.rows((slice, unit, row, outcome) -> {
             if (!rows.has(slice, row, outcome)) {
                 return;
@@ -73,7 +73,7 @@ public final class CsvExport {
             if (edition.includes(Edition.SEVENTH)) {
                 block.counters().get(row).knownDoubtJoules().ifPresentOrElse(table::whole, table::empty);
             }
-            table.endRow();
+            endRow(slice.revisions().timeInDoubt(block.revision()[row]), edition, table);
         });
         table.flush();
     }
@@ -85,7 +85,7 @@ public final class CsvExport {
                         + (edition.includes(Edition.THIRD) ? ",shard" : "")
                         + (edition.includes(Edition.FOURTH) ? ",scheduled_kw,carried_on" : "")
                         + (edition.includes(Edition.SIXTH) ? ",if_heard_kw" : "")
-                        + (edition.includes(Edition.SEVENTH) ? ",unknown_kw,order" : ""));
+                        + (edition.includes(Edition.SEVENTH) ? ",unknown_kw,order" : "") + timeInDoubt(edition));
         scan.revisions(logged -> {
             Revision revision = logged.revision();
             Allocation allocation = revision.getAllocation();
@@ -110,13 +110,13 @@ public final class CsvExport {
                 table.number(kilo(allocation.getUnknownW()));
                 wholeIf(allocation.hasOrder(), allocation.getOrder().getNumber(), table);
             }
-            table.endRow();
+            endRow(allocation.getTimeInDoubt(), edition, table);
         });
         table.flush();
     }
 
     public static void changes(Scan scan, OutputStream out) throws IOException {
-        var table = TableWriter.to(out, "pool,time,by,subject,name,column,before,after,reason,asked");
+        var table = TableWriter.to(out, "pool,time,by,subject,name,column,before,after,reason,asked,time_in_doubt");
         Predicate<Change.Item> selected = item -> scan.selection()
                 .unit()
                 .map(unit -> item.getSubject() == Change.Item.Subject.UNIT
@@ -126,7 +126,8 @@ public final class CsvExport {
             table.text(scan.pool()).text(Times.text(change.getTakenUs())).text(change.getBy());
             table.text(Words.of(item.getSubject())).text(item.getName()).text(item.getColumn());
             table.value(item.getBefore()).value(item.getAfter());
-            table.text(change.getReason()).text(Times.text(change.getAskedUs())).endRow();
+            table.text(change.getReason()).text(Times.text(change.getAskedUs()));
+            endRow(change.getTimeInDoubt(), Edition.CURRENT, table);
         }));
         table.flush();
     }
@@ -135,7 +136,7 @@ public final class CsvExport {
         var table = TableWriter.to(
                 out,
                 "pool,epoch,kind,kw,cause,node,raised_us" + (edition.includes(Edition.THIRD) ? ",seq,repeat" : "")
-                        + (edition.includes(Edition.FIFTH) ? ",awaiting_meters" : ""));
+                        + (edition.includes(Edition.FIFTH) ? ",awaiting_meters" : "") + timeInDoubt(edition));
         Scan.Visitor<Notice> row = notice -> {
             table.text(scan.pool()).whole(notice.getEpoch()).text(Words.of(notice.getKind()));
             table.number(kilo(notice.getWatts())).text(notice.getCause());
@@ -147,7 +148,7 @@ public final class CsvExport {
             if (edition.includes(Edition.FIFTH)) {
                 table.text(Boolean.toString(notice.getAwaitingMeters()));
             }
-            table.endRow();
+            endRow(notice.getTimeInDoubt(), edition, table);
         };
         if (edition.includes(Edition.FIFTH)) {
             scan.notices(row);
@@ -159,7 +160,7 @@ public final class CsvExport {
 
     public static void availability(Scan scan, OutputStream out) throws IOException {
         var table = TableWriter.to(
-                out, "pool,minute,unit,owner,state,baseline_w,charge_pct,discharge_limit_w,charge_limit_w");
+                out, "pool,minute,unit,owner,state,baseline_w,charge_pct,discharge_limit_w,charge_limit_w,time_in_doubt");
         scan.availability(row -> {
             table.text(scan.pool())
                     .text(Times.text(row.minuteMicros()))
@@ -167,7 +168,7 @@ public final class CsvExport {
                     .text(row.owner())
                     .text(Words.of(row.state()));
             row.values().forEach(value -> wholeIf(value.isPresent(), value.orElse(0), table));
-            table.endRow();
+            endRow(row.call().getTimeInDoubt(), Edition.CURRENT, table);
         });
         table.flush();
     }
@@ -220,6 +221,17 @@ public final class CsvExport {
             table.endRow();
         }
         table.flush();
+    }
+
+    private static String timeInDoubt(Edition edition) {
+        return edition.includes(Edition.NINTH) ? ",time_in_doubt" : "";
+    }
+
+    private static void endRow(boolean timeInDoubt, Edition edition, TableWriter table) {
+        if (edition.includes(Edition.NINTH)) {
+            table.text(Boolean.toString(timeInDoubt));
+        }
+        table.endRow();
     }
 
     private static void wholeIf(boolean known, long value, TableWriter table) {

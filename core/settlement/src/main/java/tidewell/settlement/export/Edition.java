@@ -19,9 +19,11 @@ public enum Edition {
     /** Adds the columns {@code doubt_j}, {@code unknown_kw} and {@code order}. */
     SEVENTH,
     /** Its series has the schedule as a statement does, also where the pool made no revision, and hides no doubt of time. It lists an unmatched record once. */
-    EIGHTH;
+    EIGHTH,
+    /** Adds the column {@code time_in_doubt}. */
+    NINTH;
 
-    public static final Edition CURRENT = EIGHTH;
+    public static final Edition CURRENT = NINTH;
 
     /** Whether it has what that one added. */
     public boolean includes(Edition other) {

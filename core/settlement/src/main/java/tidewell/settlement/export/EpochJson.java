@@ -66,6 +66,7 @@ public final class EpochJson {
                 .writeNumberProperty("scheduled_kw", kilo(target.getScheduledW()))
                 .writeBooleanProperty("carried_on", target.getKeptMs() > 0)
                 .writeStringProperty("due", Times.text(target.getDueUs()))
+                .writeBooleanProperty("time_in_doubt", target.getTimeInDoubt())
                 .writeBooleanProperty("outdated", target.getOutdated());
         if (target.hasOrder()) {
             json.writeNumberProperty("order", target.getOrder().getNumber());
@@ -88,6 +89,7 @@ public final class EpochJson {
                 .writeNumberProperty("token", revision.getToken())
                 .writeNumberProperty("node", allocation.getNode())
                 .writeStringProperty("proposed", Times.text(allocation.getProposedUs()))
+                .writeBooleanProperty("time_in_doubt", allocation.getTimeInDoubt())
                 .writeNumberProperty("target_kw", kilo(allocation.getTargetW()))
                 .writeNumberProperty("allocated_kw", kilo(allocation.getAllocatedW()))
                 .writeNumberProperty("held_kw", kilo(allocation.getHeldW()))
@@ -105,6 +107,7 @@ public final class EpochJson {
                 .writeBooleanProperty("awaiting_meters", notice.getAwaitingMeters())
                 .writeNumberProperty("node", notice.getNode())
                 .writeStringProperty("raised", Times.text(notice.getRaisedUs()))
+                .writeBooleanProperty("time_in_doubt", notice.getTimeInDoubt())
                 .writeEndObject();
     }
 

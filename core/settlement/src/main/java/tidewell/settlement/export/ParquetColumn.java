@@ -64,6 +64,14 @@ final class ParquetColumn {
         next(Integer.BYTES + utf8.length).putInt(utf8.length).put(utf8);
     }
 
+    /** They are packed eight to a byte, from its lowest bit. Such a column has no nulls. */
+    void addFlag(boolean value) {
+        int bit = rows % Byte.SIZE;
+        ByteBuffer buffer = next(1);
+        int at = bit == 0 ? buffer.put((byte) 0).position() - 1 : buffer.position() - 1;
+        buffer.put(at, (byte) (buffer.get(at) | (value ? 1 << bit : 0)));
+    }
+
     void addNull() {
         rows++;
     }

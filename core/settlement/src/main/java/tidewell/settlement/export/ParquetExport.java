@@ -45,6 +45,7 @@ public final class ParquetExport {
 
     private final @Nullable ParquetColumn impossible;
     private final @Nullable ParquetColumn doubt;
+    private final @Nullable ParquetColumn timeInDoubt;
     private final List<RowGroup> groups = new ArrayList<>();
     private final OutputStream out;
     private final byte[] poolName;
@@ -54,6 +55,7 @@ public final class ParquetExport {
     private ParquetExport(String poolName, Edition edition, OutputStream out) {
         impossible = edition.includes(Edition.THIRD) ? column("impossible", Type.BYTE_ARRAY) : null;
         doubt = edition.includes(Edition.SEVENTH) ? column("doubt_j", Type.INT64) : null;
+        timeInDoubt = edition.includes(Edition.NINTH) ? column("time_in_doubt", Type.BOOLEAN) : null;
         this.poolName = poolName.getBytes(UTF_8);
         this.out = out;
     }
@@ -98,6 +100,9 @@ public final class ParquetExport {
         }
         if (doubt != null) {
             block.counters().get(row).knownDoubtJoules().ifPresentOrElse(doubt::addLong, doubt::addNull);
+        }
+        if (timeInDoubt != null) {
+            timeInDoubt.addFlag(slice.revisions().timeInDoubt(block.revision()[row]));
         }
         if (++rowsInGroup == ROWS_PER_GROUP) {
             endGroup();

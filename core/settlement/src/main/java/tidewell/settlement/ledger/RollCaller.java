@@ -1,5 +1,6 @@
 package tidewell.settlement.ledger;
 
+import tidewell.protocol.Clock;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -74,7 +75,8 @@ final class RollCaller {
     }
 
     /** A replica that did not listen throughout would call units silent that were not. */
-    void tick(long nowMicros, boolean leads, Roster roster) {
+    void tick(Clock clock, boolean leads, Roster roster) {
+        long nowMicros = clock.wallMicros();
         boolean steady = leads && Math.abs(nowMicros - lastMicros) < Revisions.CLOCK_STEP_MICROS;
         long listenMicros = nowMicros - nowMicros % MINUTE_MICROS + MINUTE_MICROS - LISTEN_MICROS;
         if (!steady) {
@@ -82,7 +84,7 @@ final class RollCaller {
         } else if (heard.length > 0 && nowMicros / MINUTE_MICROS > minute) {
             waiting.add(LoggedRollCall.newBuilder()
                     .setMinute(minute)
-                    .setCall(encode(roster))
+                    .setCall(encode(roster, clock.isInDoubt()))
                     .build());
             heard = new int[0];
         } else if (lastMicros < listenMicros && nowMicros >= listenMicros) {
@@ -98,7 +100,7 @@ final class RollCaller {
     }
 
     /** All of a node's logs do this at once, and too seldom to be compiled. So it calls only code that is, and no builder. */
-    private ByteString encode(Roster roster) {
+    private ByteString encode(Roster roster, boolean timeInDoubt) {
         int units = heard.length / COLUMNS;
         var call = new Columns(units);
         try {
@@ -108,7 +110,7 @@ final class RollCaller {
         } catch (IOException impossible) {
             throw new IllegalStateException("a column has room for every unit", impossible);
         }
-        return call.encoded();
+        return call.encoded(timeInDoubt);
     }
 
     private final class Columns {
@@ -154,7 +156,7 @@ final class RollCaller {
             handedStates.numbers.writeUInt32NoTag(handed ? heard[at] : RollCall.State.SILENT_VALUE);
         }
 
-        ByteString encoded() {
+        ByteString encoded(boolean timeInDoubt) {
             var columns = new ArrayList<>(List.of(states, baselines, charges, dischargeLimits, chargeLimits, missing));
             if (anyBeyondWatts != 0) {
                 columns.add(beyondRatings);
@@ -162,7 +164,7 @@ final class RollCaller {
             if (handedMinute == minute) {
                 columns.add(handedStates);
             }
-            ByteString head = RollCall.newBuilder().setMinute(minute).build().toByteString();
+            ByteString head = RollCall.newBuilder().setMinute(minute).setTimeInDoubt(timeInDoubt).build().toByteString();
             return columns.stream().map(PackedColumn::encoded).reduce(head, ByteString::concat);
         }
     }

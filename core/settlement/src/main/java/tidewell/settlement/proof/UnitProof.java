@@ -43,6 +43,7 @@ public final class UnitProof {
      * @param seed what the salt is made from, with the counters if there are any
      * @param counters each is epoch, revision, marks, start_clock_ms, up_j, down_j, fall_up_j, fall_down_j, and
      *     doubt_j if the marks say so
+     * @param timeInDoubt the epoch and revision of each command whose time may be wrong. No hash of a proof covers it
      */
     public record Leaf(
             String link,
@@ -53,7 +54,8 @@ public final class UnitProof {
             List<long[]> commands,
             List<long[]> late,
             String seed,
-            List<long[]> counters) {}
+            List<long[]> counters,
+ List<long[]> timeInDoubt) {}
 
     private final String unit;
     private final JsonGenerator json;
@@ -137,7 +139,16 @@ public final class UnitProof {
                 commands(file.revisions(), block, unit),
                 late(file.evidence().getRecords(), slot),
                 seed.toString(),
-                counters.rows().stream().map(UnitProof::values).toList());
+                counters.rows().stream().map(UnitProof::values).toList(),
+                timeInDoubt(file.revisions(), block, unit));
+    }
+
+    private static List<long[]> timeInDoubt(Revisions revisions, Block block, int unit) {
+        return Arrays.stream(block.revision(), block.starts()[unit], block.starts()[unit + 1])
+                .filter(revisions::timeInDoubt)
+                .mapToLong(revision -> revisions.stamps()[revision])
+                .mapToObj(stamp -> new long[] {Stamp.epoch(stamp), Stamp.revision(stamp)})
+                .toList();
     }
 
     private static long[] values(UnitCounters.Row row) {

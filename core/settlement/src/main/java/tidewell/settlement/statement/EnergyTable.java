@@ -21,6 +21,7 @@ public final class EnergyTable {
     private static final class Account extends BoundedEnergy implements Command.Payee {
         long commands;
         long withoutRecord;
+        long timeInDoubt;
 
         @Override
         public void pay(long wattMillis, boolean modelled) {
@@ -61,7 +62,7 @@ public final class EnergyTable {
         var table = TableWriter.to(
                 out,
                 "pool,start," + keyColumn + ",up_kwh,down_kwh,commands,without_record"
-                        + Bounds.header("up_kwh", "down_kwh"));
+                        + Bounds.header("up_kwh", "down_kwh") + ",time_in_doubt");
         Scan whole = scanner.scan(PoolDay.selection(day));
         // A segment that is past its retention must fail the query before its first row.
         whole.revisions(_ -> {});
@@ -97,7 +98,7 @@ public final class EnergyTable {
         table.whole(account.commands).whole(account.withoutRecord);
         account.deliveredKwh(1).write(table);
         account.deliveredKwh(-1).write(table);
-        table.endRow();
+        table.whole(account.timeInDoubt).endRow();
     }
 
     /** Units that are left out are drawn too, so that no figure depends on the selection. */
@@ -110,6 +111,7 @@ public final class EnergyTable {
                     Account account = accounts.computeIfAbsent(keyOf(slice, unit, slice.proposedMicros(row)), _ -> new Account());
                     Command command = Command.of(slice, unit, row, outcome, delays.millis(slice, row), account);
                     account.commands++;
+                    account.timeInDoubt += slice.revisions().timeInDoubt(slice.block().revision()[row]) ? 1 : 0;
                     account.withoutRecord += command.hasRecord() ? 0 : 1;
                     if (outcome != Outcome.REFUSED) {
                         fleet.add(slice, unit, command);

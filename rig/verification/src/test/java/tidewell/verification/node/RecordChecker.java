@@ -128,11 +128,19 @@ final class RecordChecker {
         });
     }
 
+    private static boolean fits(long proposedMicros, Sent sent) {
+        return proposedMicros < sent.sentMicros + Books.CLOCKS_APART_MICROS
+                && proposedMicros > sent.sentMicros - LONGEST_WAIT_MICROS;
+    }
+
+    /** A row that says that its time is in doubt may be off by just what a clock had been set wrong by. */
     private void checkTimeAndOwner(Row row, Sent sent) {
         long proposedMicros = row.whole("proposed_us") - Network.START_MICROS;
+        boolean byAWrongClock = row.text("time_in_doubt").equals("true")
+                && town.clockSteps.entrySet().stream()
+                        .anyMatch(step -> step.getKey() <= sent.sentMicros && fits(proposedMicros - step.getValue(), sent));
         require(
-                proposedMicros < sent.sentMicros + Books.CLOCKS_APART_MICROS
-                        && proposedMicros > sent.sentMicros - LONGEST_WAIT_MICROS,
+                fits(proposedMicros, sent) || byAWrongClock,
                 Check.RECORDED,
                 "it was sent at " + sent.sentMicros / 1_000 + " ms, and is dated " + proposedMicros / 1_000 + " ms: "
                         + row);
