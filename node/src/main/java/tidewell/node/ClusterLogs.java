@@ -74,11 +74,11 @@ final class ClusterLogs implements Logs, AutoCloseable {
     }
 
     @Override
-    public void labels(String pool, BiConsumer<String, Map<String, String>> eachSlot) {
+    public void labels(String pool, Consumer<UnitRow> eachSlot) {
         var left = new HashSet<String>();
         slots(pool, row -> {
             String unit = row.getUnit().getName();
-            eachSlot.accept(unit, UnitRows.labels(row));
+            eachSlot.accept(row);
             if (row.getSuperseded()) {
                 left.add(unit);
             } else {
@@ -91,7 +91,7 @@ final class ClusterLogs implements Logs, AutoCloseable {
             if (!left.isEmpty() && !other.getSettings().getName().equals(pool)) {
                 slots(other.getSettings().getName(), row -> {
                     if (!row.getSuperseded() && left.remove(row.getUnit().getName())) {
-                        eachSlot.accept(row.getUnit().getName(), UnitRows.labels(row));
+                        eachSlot.accept(row);
                     }
                 });
             }

@@ -16,10 +16,10 @@ class MovedUnitsTest extends BackupFixture {
     private long clockMillis;
 
     @Test
-    void theirRowsGoByTheLabelsThatTheyHaveNow() throws Exception {
+    void theirRowsGoByTheLabelsOfTheirTime() throws Exception {
         apply("pools", "pool,sold_kw\np,10\nq,10\n");
         apply("units", UNITS + units("p", 0, 1));
-        apply("units", "unit,connection_id\np-0,mistyped\n");
+        apply("units", "unit,connection_id\np-0,former\n");
         try (var client = new StockClient(cluster.mqttPort(0))) {
             Eventually.holds("it has had a command", () -> {
                 client.publish(
@@ -40,11 +40,13 @@ class MovedUnitsTest extends BackupFixture {
             });
         }
 
-        apply("units?move=true", "unit,pool\np-0,q\n");
+        apply("units?move=true", "unit,pool,connection_id\np-0,q,second\n");
         Eventually.holds("it has arrived", () -> read("/v1/pools/q/units").contains("p-0"));
-        apply("units", "unit,connection_id\np-0,corrected\n");
+        apply("units", "unit,connection_id,group\np-0,third,later\n");
 
-        assertThat(read("/v1/pools/p/settlement.csv?connection_id=corrected")).contains("p-0");
+        assertThat(read("/v1/pools/p/settlement.csv?connection_id=former")).contains("p-0");
+        assertThat(read("/v1/pools/p/settlement.csv?connection_id=third")).doesNotContain("p-0");
+        assertThat(read("/v1/pools/p/settlement.csv?group=later")).doesNotContain("p-0");
     }
 
     @Test

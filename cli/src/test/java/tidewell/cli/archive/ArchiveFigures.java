@@ -137,7 +137,11 @@ public final class ArchiveFigures {
     }
 
     static double statedSum(Chain chain, String column) throws IOException {
-        return sum(lines(chain, Document.STATEMENT), column);
+        return sum(chain, Document.STATEMENT, column);
+    }
+
+    static double sum(Chain chain, Document document, String column) throws IOException {
+        return sum(lines(chain, document), column);
     }
 
     static Map<String, Stated> statedByOwner(Chain chain) throws IOException {

@@ -94,10 +94,11 @@ final class Draft {
 
     /** Gives the unit the pool's next slot. */
     void enrol(String name, Unit unit) {
-        enrol(name, unit, Map.of());
+        enrol(name, unit, UnitRow.getDefaultInstance());
     }
 
-    void enrol(String name, Unit unit, Map<String, String> labels) {
+    /** @param labelled has its labels, past and present */
+    void enrol(String name, Unit unit, UnitRow labelled) {
         var pool = pool(name);
         int slot = pool.getSlots();
         pool.setSlots(slot + 1);
@@ -106,7 +107,8 @@ final class Draft {
         }
         var row = UnitRow.newBuilder()
                 .setUnit(unit.toBuilder().setSlot(slot).setSlotGivenAnew(wasRestored))
-                .putAllLabels(labels)
+                .putAllLabels(labelled.getLabelsMap())
+.addAllFormerLabels(labelled.getFormerLabelsList())
                 .build();
         pageOf(name, slot).add(row.toByteString());
         written(pool, row);

@@ -285,11 +285,9 @@ final class FleetRestorer {
                 } else if (row.hasTransfer()) {
                     row.getTransferBuilder().setVersion(draft.version());
                 }
-                if (holder != null && !row.getSuperseded() && row.getLabelsCount() == 0) {
-                    holder.labelled()
-                            .map(former ->
-                                    Codec.decode(UnitRow.parser(), former).getLabelsMap())
-                            .ifPresent(row::putAllLabels);
+                if (holder != null && !row.getSuperseded() && !LabelHistory.hasAny(row)) {
+                    UnitRow former = Codec.decode(UnitRow.parser(), holder.labelled().orElse(ByteString.EMPTY));
+                    row.putAllLabels(former.getLabelsMap()).addAllFormerLabels(former.getFormerLabelsList());
                 }
                 draft.enrol(name(pool), unit);
                 draft.rewrite(name(pool), row.build());
@@ -314,7 +312,7 @@ final class FleetRestorer {
                                     number,
                                     Claim.of(row),
                                     UnitRows.moves(row),
-                                    Optional.of(pool.getSlots(number)).filter(_ -> row.getLabelsCount() > 0)),
+                                    Optional.of(pool.getSlots(number)).filter(_ -> LabelHistory.hasAny(row))),
                             (first, later) -> Slot.WEAKEST_FIRST.compare(first, later) > 0
                                     ? first.over(later)
                                     : later.over(first));

@@ -69,7 +69,7 @@ final class Transfers {
                         .computeIfAbsent(pool, _ -> lastRetiredSlots(draft.base(), pool))
                         .get(unit.getName()))
                 .ifPresentOrElse(unit::setFormerSlot, unit::clearFormerMakers);
-        draft.enrol(pool, unit.build(), row.getLabelsMap());
+        draft.enrol(pool, unit.build(), row);
     }
 
     /** By name. A unit that comes back may still hold the records of that slot's commands. */

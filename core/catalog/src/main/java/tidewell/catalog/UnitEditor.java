@@ -201,6 +201,7 @@ final class UnitEditor {
                 .clearLabels()
                 .putAllLabels(LabelEditor.merged(row.getLabelsMap(), edit))
                 .build();
+        edited = LabelHistory.noted(row, edited, request.getAskedUs());
         String maker = UnitRows.latest(edited).getMaker();
         if (!maker.equals(UnitRows.latest(row).getMaker())) {
             edited = UnitRows.handedOver(edited, maker);
@@ -321,7 +322,7 @@ final class UnitEditor {
                 .setUnit(unit)
                 .putAllLabels(LabelEditor.merged(Map.of(), edit))
                 .build();
-        draft.enrol(edit.getPool(), unit, row.getLabelsMap());
+        draft.enrol(edit.getPool(), unit, row);
         tally.minutes()
                 .enrolled(
                         edit.getPool(),

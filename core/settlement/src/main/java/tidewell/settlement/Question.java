@@ -1,5 +1,7 @@
 package tidewell.settlement;
 
+import java.util.function.BiFunction;
+import tidewell.settlement.query.UnitKeys;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -24,7 +26,7 @@ import tidewell.web.NodeClient;
  *
  * @param labelled the units that its labels select, each with its value of {@code by}. Only a node can find them
  */
-public record Question(Map<String, String> parameters, Optional<Map<String, String>> labelled) {
+public record Question(Map<String, String> parameters, Optional<UnitKeys> labelled) {
     /** To go after other parameters. */
     public static final String AND_LABELS = " " + String.join(" ", Labels.COLUMNS);
 
@@ -42,18 +44,14 @@ public record Question(Map<String, String> parameters, Optional<Map<String, Stri
         return parameters.containsKey("by") || parameters.keySet().stream().anyMatch(Labels::isColumn);
     }
 
-    private Map<String, String> labelledUnits() {
+    private UnitKeys labelledUnits() {
         return labelled.orElseThrow(
                 () -> new InputException("labels are in the catalog, and not in the record: ask a node"));
     }
 
-    /** What energy is summed by: a unit's label, or else its name. It is empty for a unit that is not selected. */
-    public Function<String, Optional<String>> keys() {
-        if (!needsLabels()) {
-            return Optional::of;
-        }
-        Map<String, String> units = labelledUnits();
-        return unit -> Optional.ofNullable(units.get(unit));
+    /** What a unit's energy of a time is summed by: its label then, or else its name. It is empty if it was not selected. */
+    public BiFunction<String, Long, Optional<String>> keys() {
+        return needsLabels() ? labelledUnits()::at : (unit, _) -> Optional.of(unit);
     }
 
     public int stepMinutes() {
@@ -111,7 +109,7 @@ public record Question(Map<String, String> parameters, Optional<Map<String, Stri
         Selection period = parameters.containsKey("day") ? wholeDay() : period();
         Selection epochs =
                 number("epoch", 1, Selection.MAX_EPOCH).map(period::inEpoch).orElse(period);
-        Selection units = needsLabels() ? epochs.ofUnits(labelledUnits()::containsKey) : epochs;
+        Selection units = needsLabels() ? epochs.ofUnits(labelledUnits()) : epochs;
         return text("unit").map(units::ofUnit).orElse(units);
     }
 

@@ -1,5 +1,7 @@
 package tidewell.settlement;
 
+import java.util.TreeMap;
+import tidewell.settlement.query.UnitKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,7 +39,9 @@ class EnergyByLabelTest {
     }
 
     private static Question of(Map<String, String> units) {
-        return new Question(DAY.parameters(), Optional.of(units));
+        var keys = new UnitKeys();
+        units.forEach((unit, key) -> keys.put(unit, new TreeMap<>(Map.of(Long.MIN_VALUE, Optional.of(key)))));
+        return new Question(DAY.parameters(), Optional.of(keys));
     }
 
     private List<String> energy(Question question, String key) {
@@ -54,6 +58,21 @@ class EnergyByLabelTest {
         assertThat(energy(byConnection.with("step", "5m"), "connection_id"))
                 .containsExactly("08:00 A 0.005", "08:00 B 0.002", "08:05 A 0.004", "08:05 B 0.002");
         assertThat(energy(byConnection, "connection_id")).containsExactly("08:00 A 0.009", "08:00 B 0.004");
+    }
+
+    @Test
+    void aRowGoesByTheLabelOfItsTime() {
+        var keys = new UnitKeys();
+        long movedMicros = Books.micros(60_000);
+        keys.put("u1", new TreeMap<>(Map.of(Long.MIN_VALUE, Optional.of("A"), movedMicros, Optional.of("B"))));
+        keys.put("u2", new TreeMap<>(Map.of(Long.MIN_VALUE, Optional.empty(), movedMicros, Optional.of("B"))));
+        var question = new Question(DAY.parameters(), Optional.of(keys));
+
+        assertThat(energy(question.with("by", "connection_id"), "connection_id"))
+                .containsExactly("08:00 A 0.002", "08:00 B 0.005");
+        assertThat(books.rows(Document.COMMANDS, question.with("group", "g")))
+                .map(row -> row.get("unit") + " " + row.get("epoch"))
+                .containsExactly("u1 1", "u1 2", "u2 2");
     }
 
     @Test

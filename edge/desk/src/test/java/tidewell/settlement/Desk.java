@@ -1,5 +1,7 @@
 package tidewell.settlement;
 
+import java.util.function.Consumer;
+import tidewell.catalog.wire.UnitRow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.UnknownFieldSet;
@@ -212,7 +214,7 @@ final class Desk implements Logs, AutoCloseable {
     }
 
     @Override
-    public void labels(String pool, BiConsumer<String, Map<String, String>> eachSlot) {
+    public void labels(String pool, Consumer<UnitRow> eachSlot) {
         throw HttpException.unavailable("this desk has no catalog");
     }
 }

@@ -174,7 +174,7 @@ public final class Availability {
                 String name = names.getUnits(unit);
                 int slot = block * Block.MAX_UNITS + unit;
                 if ((call.getStates(slot) != RollCall.State.OUT_OF_SERVICE || isHandedOver(call, slot))
-                        && selection.containsUnit(name)) {
+                        && selection.containsUnit(name, call.getMinute() * MINUTE_MICROS)) {
                     String owner = withOwners
                             ? Owners.at(
                                     names.getOwners(unit),

@@ -274,22 +274,19 @@ public final class ChainScan {
 
     /** By segment, within it by slot, and then by stamp. */
     void rows(Slice.RowVisitor visitor) throws IOException {
-        if (selection.unit().isPresent()) {
-            if (selection.containsUnit(selection.unit().get())) {
-                rowsOf(new UnitFinder(selection.unit().get()), visitor);
+        Slice.RowVisitor labelled = selection.among().isEmpty() ? visitor : (slice, unit, row, outcome) -> {
+            if (selection.containsUnit(slice.name(unit), slice.proposedMicros(row))) {
+                visitor.visit(slice, unit, row, outcome);
             }
+        };
+        if (selection.unit().isPresent()) {
+            rowsOf(new UnitFinder(selection.unit().get()), labelled);
             return;
         }
         slices(
                 part -> {
                     boolean[] selected = part.selected();
-                    return slice -> {
-                        for (int unit = 0; unit < slice.block().units(); unit++) {
-                            if (selection.containsUnit(slice.name(unit))) {
-                                slice.visit(unit, selected, visitor);
-                            }
-                        }
-                    };
+                    return slice -> slice.visit(selected, labelled);
                 },
                 0,
                 Integer.MAX_VALUE);

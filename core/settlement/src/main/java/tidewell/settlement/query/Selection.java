@@ -15,14 +15,14 @@ public record Selection(
         long fromMicros,
         long toMicros,
         Optional<String> unit,
-        Predicate<String> among,
+        Optional<UnitKeys> among,
         boolean withOwners,
         boolean heedsLeaps) {
     public static final long MAX_EPOCH = Stamp.epoch(Long.MAX_VALUE);
     public static final Selection ALL = period(Long.MIN_VALUE, Long.MAX_VALUE);
 
     public static Selection period(long fromMicros, long toMicros) {
-        return new Selection(0, MAX_EPOCH, fromMicros, toMicros, Optional.empty(), _ -> true, true, true);
+        return new Selection(0, MAX_EPOCH, fromMicros, toMicros, Optional.empty(), Optional.empty(), true, true);
     }
 
     public Selection inEpoch(long epoch) {
@@ -34,13 +34,13 @@ public record Selection(
                 fromEpoch, throughEpoch, fromMicros, toMicros, Optional.of(name), among, withOwners, heedsLeaps);
     }
 
-    /** Only the rows of the units with such names. */
-    public Selection ofUnits(Predicate<String> names) {
-        return new Selection(fromEpoch, throughEpoch, fromMicros, toMicros, unit, names, withOwners, heedsLeaps);
+    /** Only the rows of units that have a key at the row's time. */
+    public Selection ofUnits(UnitKeys keys) {
+        return new Selection(fromEpoch, throughEpoch, fromMicros, toMicros, unit, Optional.of(keys), withOwners, heedsLeaps);
     }
 
-    boolean containsUnit(String name) {
-        return unit.map(name::equals).orElse(true) && among.test(name);
+    boolean containsUnit(String name, long micros) {
+        return unit.map(name::equals).orElse(true) && (among.isEmpty() || among.get().at(name, micros).isPresent());
     }
 
     /** For a reader who may not know who is paid. */

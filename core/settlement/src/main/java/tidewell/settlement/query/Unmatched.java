@@ -105,7 +105,7 @@ public final class Unmatched {
                         names = segment.names(block);
                     }
                     String unit = names.getUnits(slot % Block.MAX_UNITS);
-                    if (selection.containsUnit(unit)) {
+                    if (selection.containsUnit(unit, commands.placedMicros(stamp))) {
                         String owner = withOwners ? commands.ownerAsPlaced(slot, stamp, names) : "";
                         visitor.visit(new Row(
                                 stamp,

@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import tidewell.input.TableWriter;
 import tidewell.settlement.query.Outcome;
 import tidewell.settlement.query.Scan;
@@ -45,12 +45,12 @@ public final class EnergyTable {
     private final Scanner scanner;
     private final Quarters day;
     private final int stepMinutes;
-    private final Function<String, Optional<String>> keys;
+    private final BiFunction<String, Long, Optional<String>> keys;
     private final FleetPower fleet = new FleetPower(UnitPower.Sink.NONE);
     private final CommonDelays delays = new CommonDelays();
 
-    /** @param keys gives a unit's row, or none if it is left out */
-    public EnergyTable(Scanner scanner, Quarters day, int stepMinutes, Function<String, Optional<String>> keys) {
+    /** @param keys gives a unit's row at a time, or none if it is left out */
+    public EnergyTable(Scanner scanner, Quarters day, int stepMinutes, BiFunction<String, Long, Optional<String>> keys) {
         this.scanner = scanner;
         this.day = day;
         this.stepMinutes = stepMinutes;
@@ -90,7 +90,7 @@ public final class EnergyTable {
     }
 
     private String keyOf(Slice slice, int unit, long micros) {
-        return keys.apply(slice.name(unit)).orElse(LEFT_OUT);
+        return keys.apply(slice.name(unit), micros).orElse(LEFT_OUT);
     }
 
     private static void write(Account account, TableWriter table) {

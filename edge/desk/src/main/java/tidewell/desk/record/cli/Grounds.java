@@ -63,6 +63,7 @@ final class Grounds {
     private static List<String> telling(List<String> columns) {
         return columns.stream()
                 .filter(name -> !name.endsWith("_low") && !name.endsWith("_high") && !name.startsWith("unmatched_"))
+                .filter(name -> !name.equals(MonthTotals.UNFOLLOWED))
                 .toList();
     }
 

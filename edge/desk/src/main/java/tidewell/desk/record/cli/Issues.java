@@ -65,7 +65,8 @@ record Issues(Path folder) {
                 Outputs.file(file, out -> tables.write(table, asOf, out));
                 changed = changed || !sameFigures(latest.resolve(table.path()), file);
             }
-            changed = changed || (statesLostCommands(next) && !statesLostCommands(latest));
+            changed = changed || statesAnew(next, latest, Document.STATEMENT, "unmatched_up_kwh", "unmatched_down_kwh")
+ || statesAnew(next, latest, Document.OWNERS, MonthTotals.UNFOLLOWED);
             if (ofADay && changed) {
                 new IssuedGrounds(next).write(tables, asOf);
             }
@@ -117,11 +118,15 @@ record Issues(Path folder) {
                 && row.figure("scheduled_down_kwh").signum() == 0;
     }
 
-    /** An older release had no columns for their energy. */
-    private static boolean statesLostCommands(Path issue) throws IOException {
+    /** An older release had no such columns, and they bear on pay. */
+    private static boolean statesAnew(Path fresh, Path issued, Document table, String... columns) throws IOException {
+        return states(fresh.resolve(table.path()), columns) && !states(issued.resolve(table.path()), columns);
+    }
+
+    private static boolean states(Path table, String... columns) throws IOException {
         var any = new AtomicBoolean();
-        IssuedRow.forEachIn(issue.resolve(Document.STATEMENT.path()), row -> {
-            for (String column : List.of("unmatched_up_kwh", "unmatched_down_kwh")) {
+        IssuedRow.forEachIn(table, row -> {
+            for (String column : columns) {
                 if (!row.isUnknown(column) && row.figure(column).signum() != 0) {
                     any.set(true);
                 }

@@ -46,6 +46,9 @@ final class MonthTotals {
     private static final int DELIVERED_UP = SUMMED.indexOf("delivered_up_kwh");
     private static final int DELIVERED_DOWN = SUMMED.indexOf("delivered_down_kwh");
 
+    /** The part of an owner's availability that earns no share. */
+    static final String UNFOLLOWED = "unfollowed_kw_h";
+
     private static final int SHARE_DECIMALS = 9;
 
     private final String pool;
@@ -61,25 +64,28 @@ final class MonthTotals {
         boolean byOwner = table == Document.OWNERS;
         var totals = new TreeMap<String, BigDecimal[]>();
         var unknown = new HashMap<String, BitSet>();
+        var unfollowed = new HashMap<String, BigDecimal>();
         for (var day : days.entrySet()) {
             IssuedRow.forEachIn(day.getValue().resolve(table.path()), row -> {
                 String key = byOwner ? row.owner() : day.getKey().toString();
                 add(row, totals.computeIfAbsent(key, _ -> zeros()), unknown.computeIfAbsent(key, _ -> new BitSet()));
+                unfollowed.merge(key, row.figure(UNFOLLOWED), BigDecimal::add);
             });
         }
         BigDecimal allKwh = totals.values().stream().map(MonthTotals::energy).reduce(BigDecimal.ZERO, BigDecimal::add);
-        BigDecimal allAvailable =
-                totals.values().stream().map(sums -> sums[AVAILABLE]).reduce(BigDecimal.ZERO, BigDecimal::add);
+        var credited = new HashMap<String, BigDecimal>();
+        totals.forEach((key, sums) -> credited.put(key, sums[AVAILABLE].subtract(unfollowed.get(key))));
+        BigDecimal allCredited = credited.values().stream().reduce(BigDecimal.ZERO, BigDecimal::add);
         int columns = byOwner ? AVAILABLE + 1 : AVAILABLE;
         var text = new OutputStreamWriter(out, UTF_8);
         text.write("pool," + (byOwner ? "owner," : "day,") + String.join(",", SUMMED.subList(0, columns))
                 + (byOwner ? ",capacity_share" : "") + ",energy_share,"
-                + String.join(",", SUMMED.subList(AVAILABLE + 1, SUMMED.size())) + "\n");
+                + String.join(",", SUMMED.subList(AVAILABLE + 1, SUMMED.size())) + (byOwner ? "," + UNFOLLOWED : "") + "\n");
         for (var row : totals.entrySet()) {
             BitSet empty = unknown.getOrDefault(row.getKey(), new BitSet());
             String figures = Stream.of(
                             Arrays.stream(row.getValue(), 0, columns),
-                            Stream.of(share(row.getValue()[AVAILABLE], allAvailable))
+                            Stream.of(share(credited.getOrDefault(row.getKey(), BigDecimal.ZERO), allCredited))
                                     .filter(_ -> byOwner),
                             Stream.of(share(energy(row.getValue()), allKwh)))
                     .flatMap(part -> part)
@@ -89,7 +95,7 @@ final class MonthTotals {
             for (int i = AVAILABLE + 1; i < SUMMED.size(); i++) {
                 text.write("," + (empty.get(i) ? "" : text(row.getValue()[i])));
             }
-            text.write("\n");
+            text.write((byOwner ? "," + text(unfollowed.getOrDefault(row.getKey(), BigDecimal.ZERO)) : "") + "\n");
         }
         text.flush();
     }

@@ -1,5 +1,7 @@
 package tidewell.desk.record.http;
 
+import java.util.function.Consumer;
+import tidewell.catalog.wire.UnitRow;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.util.List;
@@ -27,6 +29,6 @@ public interface Logs {
     /** Has this node's identity. */
     HttpClient client();
 
-    /** Gives each of the pool's slots in turn, with its unit's name and labels, and then the present slots of units that have left. */
-    void labels(String pool, BiConsumer<String, Map<String, String>> eachSlot);
+    /** Gives each of the pool's slots in turn, and then the present slots of units that have left. */
+    void labels(String pool, Consumer<UnitRow> eachSlot);
 }

@@ -1,5 +1,7 @@
 package tidewell.desk.record.http;
 
+import tidewell.catalog.LabelHistory;
+import tidewell.settlement.query.UnitKeys;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -146,24 +148,20 @@ public final class SettlementRoutes {
     }
 
     /** By its newest slot, if a unit has had several. */
-    private Map<String, String> labelled(Request request, Optional<String> by) {
+    private UnitKeys labelled(Request request, Optional<String> by) {
         by.ifPresent(request::needRightTo);
         Map<String, String> wanted = request.labels();
-        var units = new HashMap<String, String>();
-        logs.labels(request.path("pool"), (unit, labels) -> {
-            if (Labels.match(labels, wanted)) {
-                request.reserve(BYTES_PER_LABELLED_UNIT);
-                units.put(
-                        unit,
-                        by.map(column -> labels.getOrDefault(column, Labels.NONE))
-                                .orElse(unit));
-            } else {
-                units.remove(unit);
-            }
+        var units = new UnitKeys();
+        logs.labels(request.path("pool"), row -> {
+            String unit = row.getUnit().getName();
+            var keys = new TreeMap<Long, Optional<String>>();
+            LabelHistory.of(row).forEach((fromMicros, labels) -> keys.put(
+                    fromMicros,
+                    Optional.of(by.map(column -> labels.getOrDefault(column, Labels.NONE)).orElse(unit))
+                            .filter(_ -> Labels.match(labels, wanted))));
+            request.reserve(BYTES_PER_LABELLED_UNIT * units.put(unit, keys));
         });
-        if (by.filter(label -> label.startsWith(Labels.TAG)).isPresent()
-                && !units.isEmpty()
-                && units.values().stream().allMatch(Labels.NONE::equals)) {
+        if (by.filter(label -> label.startsWith(Labels.TAG)).isPresent() && units.areAll(Labels.NONE)) {
             throw new InputException("none of these units has the label " + by.get() + ": see `tidewell units list`");
         }
         return units;
