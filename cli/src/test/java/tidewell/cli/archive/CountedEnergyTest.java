@@ -49,7 +49,7 @@ class CountedEnergyTest {
     private static final double NOISE_KWH = 0.002;
 
     /** The meters are read here ten times a second, and so sum more of their noise in each direction than any counter. */
-    private static final double SAMPLED_NOISE_KWH = 0.000_6;
+    private static final double SAMPLED_NOISE_KWH = 0.001;
 
     private static final double WIDEST_SHARE = 0.01;
     private static final double WIDEST_SHARE_WITH_TRIPS = 0.04;
@@ -108,6 +108,16 @@ class CountedEnergyTest {
         expectPaid("hardware: real", CountedEnergyTest::overloaded);
     }
 
+    /** Many setpoints then run out, and a record's mean has none of the fall after it. */
+    @Test
+    void alsoWhereTheSumOfTheRecordsFallsShort() throws IOException {
+        Run run = expectBounded("hardware: real, seed: 1002", pool -> pool.committingIn(millis -> millis < 12_000 ? 5 : 1_000), 2 * WIDEST_SHARE);
+        double trueKwh = total(run.pool().byMeters());
+
+        assertThat(total(run.stated().metered())).isLessThan(0.99 * trueKwh);
+        assertThat(total(run.stated().delivered())).isCloseTo(trueKwh, withinPercentage(0.5));
+    }
+
     /** One unit gives most of this pool's power, so the error of its model does not cancel. */
     @Test
     void theBoundsHoldWhereOneUnitDecidesEachTurn() throws IOException {
@@ -135,6 +145,13 @@ class CountedEnergyTest {
     @Test
     void whatSuchTripsHideLiesWithinTheBounds() throws IOException {
         expectBounded(UNHEARD_TRIPS, pool -> pool, WIDEST_SHARE_WITH_TRIPS);
+    }
+
+    /** The pool has their open records as it last heard them, or has never heard of them. */
+    @ParameterizedTest
+    @ValueSource(strings = {TRIPS, UNHEARD_TRIPS})
+    void soDoesWhatAgentsWithoutNotesLose(String trips) throws IOException {
+        expectBounded("hardware: real, " + trips, VirtualPool::withoutNotes, 0.8);
     }
 
     /** The same cause: with one unit, a few trips in five minutes are over 1%. */

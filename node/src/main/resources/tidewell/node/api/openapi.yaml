@@ -1408,10 +1408,10 @@ components:
       in: query
       description: What messages call the table.
       schema: {type: string}
-    area: {name: area, in: query, description: "Only the units that are in this area of the grid now.", schema: {type: string}}
-    connectionId: {name: connection_id, in: query, description: "Only the units that are at this grid connection now.", schema: {type: string}}
-    group: {name: group, in: query, description: "Only the units that are in this group now.", schema: {type: string}}
-    tag: {name: "tag_*", in: query, explode: true, description: "Only the units that have these tags now, such as tag_feeder=F7.", schema: {type: object, additionalProperties: {type: string}}}
+    area: {name: area, in: query, description: "Only the units in this area of the grid. A row of the record goes by the labels of its time.", schema: {type: string}}
+    connectionId: {name: connection_id, in: query, description: "Only the units at this grid connection. A row of the record goes by the labels of its time.", schema: {type: string}}
+    group: {name: group, in: query, description: "Only the units in this group. A row of the record goes by the labels of its time.", schema: {type: string}}
+    tag: {name: "tag_*", in: query, explode: true, description: "Only the units with these tags, such as tag_feeder=F7.", schema: {type: object, additionalProperties: {type: string}}}
     fromSlot:
       name: from_slot
       in: query
@@ -1849,6 +1849,7 @@ components:
         token: {type: integer, format: int64}
         node: {type: integer}
         proposed: {type: string, format: date-time}
+        time_in_doubt: {type: boolean, description: "Nothing confirmed the clock that dated it."}
         target_kw: {type: number}
         allocated_kw: {type: number}
         held_kw: {type: number}
@@ -1865,6 +1866,7 @@ components:
         node: {type: integer}
         awaiting_meters: {type: boolean, description: "An unconfirmed that only waited for late readings."}
         raised: {type: string, format: date-time}
+        time_in_doubt: {type: boolean, description: "Nothing confirmed the clock that dated it."}
     Command:
       type: object
       required: [unit, revision, setpoint_w, hold_ms, outcome]
@@ -1890,6 +1892,7 @@ components:
         carried_on: {type: boolean, description: "No operator made this epoch. It has the seq of the one before."}
         order: {type: integer, description: "The order of the control room that made this epoch. Its seq is then only the operator's last."}
         due: {type: string, format: date-time}
+        time_in_doubt: {type: boolean, description: "Nothing confirmed the clock that dated it."}
         outdated: {type: boolean, description: "A newer target was already waiting, so it was recorded and not followed."}
         revisions: {type: array, items: {$ref: "#/components/schemas/Revision"}}
         notices: {type: array, items: {$ref: "#/components/schemas/LoggedNotice"}}

@@ -20,6 +20,7 @@ final class ControlRoom {
 
     private final Town town;
     private final Timeline timeline;
+    private Spell labelling = new Spell(0, 0);
     private final Person person;
     private final Books books;
     private final List<String> reasons = new ArrayList<>();
@@ -136,7 +137,9 @@ final class ControlRoom {
     /** Each may have to be asked for several times. */
     void makeChanges() {
         person.insist("pools set " + books.name + " ramp_down_ms=4321");
+        long askedMicros = timeline.nowMicros();
         homes().stream().limit(1).forEach(home -> person.insist("units change " + home.name + " group=chosen"));
+        labelling = new Spell(askedMicros - Books.CLOCKS_APART_MICROS, timeline.nowMicros() + Books.CLOCKS_APART_MICROS);
     }
 
     void checkChanges() {
@@ -168,21 +171,27 @@ final class ControlRoom {
                 Check.FLEET,
                 "its group has " + chosen);
         String pool = "/v1/pools/" + books.name;
-        long commands =
-                read(pool + "/settlement.csv?group=chosen&to=" + time(0)).size();
+        List<Books.Key> surely = commandsOfTheChosenUnit(labelling.untilMicros());
+        List<Books.Key> commands = read(pool + "/settlement.csv?group=chosen").stream().map(Row::key).toList();
         List<Row> energy = read(pool + "/energy.csv?day=2027-03-01&by=group&step=5m&group=chosen");
         require(
-                homes().isEmpty()
-                        || commands
-                                == read(pool + "/settlement.csv?unit=" + homes().getFirst().name + "&to=" + time(0))
-                                        .size(),
+                commands.containsAll(surely) && commandsOfTheChosenUnit(labelling.fromMicros()).containsAll(commands),
                 Check.RECORDED,
-                "its group has not the commands of its unit");
+                "its group has not just those commands of its unit that followed the change");
         require(
                 energy.stream().allMatch(row -> row.text("group").equals("chosen"))
-                        && (commands == 0 || !energy.isEmpty()),
+                        && (commands.isEmpty() || !energy.isEmpty()),
                 Check.RECORDED,
                 "its group's energy is " + energy);
+    }
+
+    private List<Books.Key> commandsOfTheChosenUnit(long fromMicros) {
+        return homes().stream()
+                .limit(1)
+                .flatMap(home -> read("/v1/pools/" + books.name + "/settlement.csv?unit=" + home.name).stream())
+                .filter(row -> row.whole("proposed_us") - Network.START_MICROS >= fromMicros)
+                .map(Row::key)
+                .toList();
     }
 
     private List<Row> read(String path) {
