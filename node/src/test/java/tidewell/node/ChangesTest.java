@@ -59,7 +59,7 @@ class ChangesTest extends BackupFixture {
                         .lines()
                         .skip(1)
                         .filter(line -> !line.contains("owner_from"))
-                        .map(line -> line.replaceAll("^a,[^,]+,a local client,|,,[^,]+$", "")))
+                        .map(line -> line.replaceAll("^a,[^,]+,a local client,|,,[^,]+,false$", "")))
                 .containsExactly(
                         "settings,,band_pct,3,5",
                         "unit,a-1,owner,(none),Ada",

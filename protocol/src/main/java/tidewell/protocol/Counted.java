@@ -1,9 +1,9 @@
 package tidewell.protocol;
 
-import tidewell.protocol.unit.Counters.Flag;
 import java.util.OptionalLong;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.unit.Counters;
+import tidewell.protocol.unit.Counters.Flag;
 import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
 
@@ -82,7 +82,7 @@ public record Counted(
                                 | (record.hasDoubtJ() ? STATES_DOUBT : 0)
                                 | (record.getAsLastHeard() ? AS_LAST_HEARD : 0)
                                 | LATE * Math.round((float) record.getLateMs() / MILLIS_OF_LATE)
-| FLAG * (record.getFlags() & KNOWN_FLAGS),
+                                | FLAG * (record.getFlags() & KNOWN_FLAGS),
                         (int) record.getStartClockMs(),
                         record.getUpJ(),
                         record.getDownJ(),
@@ -174,7 +174,13 @@ public record Counted(
 
     public Counted with(Flag flag) {
         return new Counted(
-                marks | FLAG * flag.getNumber(), startClockMillis, upJoules, downJoules, fallUpJoules, fallDownJoules, doubtJoules);
+                marks | FLAG * flag.getNumber(),
+                startClockMillis,
+                upJoules,
+                downJoules,
+                fallUpJoules,
+                fallDownJoules,
+                doubtJoules);
     }
 
     /** Its doubt has energy of this direction from the time since the unit's last record. */

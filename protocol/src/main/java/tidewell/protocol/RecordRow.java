@@ -126,7 +126,7 @@ public final class RecordRow extends Row {
                     .setCutShort(getCutShort())
                     .setAsLastHeard(getAsLastHeard())
                     .setLateMs(getLateMs())
-.setFlags(getFlags());
+                    .setFlags(getFlags());
             record.setCounters(hasDoubtJ() ? counters.setDoubtJ(getDoubtJ()) : counters);
         }
         return record.build();

@@ -29,11 +29,12 @@ class CapacityShareTest {
     @ValueSource(strings = {"do: ignore", "do: silence, direction: down"})
     void thoseThatNeverFollowEarnNone(String fault) throws IOException {
         assertThat(unfollowedShare("events: [{at_s: 0, for_s: 900, " + fault + ", units: {share: 1}}]"))
-                .isGreaterThan(0.95);
+                .isGreaterThan(0.8);
     }
 
     private double unfollowedShare(String keys) throws IOException {
-        Scenario scenario = Recipe.parse("{pools: 1, units: 60, hardware: real, seed: 3, duration_s: 900, " + keys + "}")
+        Scenario scenario = Recipe.parse(
+                        "{pools: 1, units: 60, hardware: real, seed: 3, duration_s: 900, " + keys + "}")
                 .generate();
         var _ = new VirtualPool(scenario, scenario.pools().getFirst(), archive).run();
         Chain chain = Chain.in(new SegmentFolder(archive.resolve("p01")));

@@ -111,7 +111,10 @@ class CountedEnergyTest {
     /** Many setpoints then run out, and a record's mean has none of the fall after it. */
     @Test
     void alsoWhereTheSumOfTheRecordsFallsShort() throws IOException {
-        Run run = expectBounded("hardware: real, seed: 1002", pool -> pool.committingIn(millis -> millis < 12_000 ? 5 : 1_000), 2 * WIDEST_SHARE);
+        Run run = expectBounded(
+                "hardware: real, seed: 1002",
+                pool -> pool.committingIn(millis -> millis < 12_000 ? 5 : 1_000),
+                2 * WIDEST_SHARE);
         double trueKwh = total(run.pool().byMeters());
 
         assertThat(total(run.stated().metered())).isLessThan(0.99 * trueKwh);
@@ -294,7 +297,8 @@ class CountedEnergyTest {
         expectBoundedWithAThirdLate(keys, pool -> pool, 0.15);
     }
 
-    private void expectBoundedWithAThirdLate(String keys, UnaryOperator<VirtualPool> conditions, double widestShare) throws IOException {
+    private void expectBoundedWithAThirdLate(String keys, UnaryOperator<VirtualPool> conditions, double widestShare)
+            throws IOException {
         Scenario prompt = scenario(keys);
         List<SimUnit> late =
                 scenario(keys + ", columns: {sim_counter_lag_ms: 2000}").fleet();

@@ -108,7 +108,7 @@ final class Draft {
         var row = UnitRow.newBuilder()
                 .setUnit(unit.toBuilder().setSlot(slot).setSlotGivenAnew(wasRestored))
                 .putAllLabels(labelled.getLabelsMap())
-.addAllFormerLabels(labelled.getFormerLabelsList())
+                .addAllFormerLabels(labelled.getFormerLabelsList())
                 .build();
         pageOf(name, slot).add(row.toByteString());
         written(pool, row);

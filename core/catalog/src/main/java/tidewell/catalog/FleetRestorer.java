@@ -286,7 +286,8 @@ final class FleetRestorer {
                     row.getTransferBuilder().setVersion(draft.version());
                 }
                 if (holder != null && !row.getSuperseded() && !LabelHistory.hasAny(row)) {
-                    UnitRow former = Codec.decode(UnitRow.parser(), holder.labelled().orElse(ByteString.EMPTY));
+                    UnitRow former =
+                            Codec.decode(UnitRow.parser(), holder.labelled().orElse(ByteString.EMPTY));
                     row.putAllLabels(former.getLabelsMap()).addAllFormerLabels(former.getFormerLabelsList());
                 }
                 draft.enrol(name(pool), unit);

@@ -47,13 +47,21 @@ public final class LabelHistory {
             return edited;
         }
         var all = new ArrayList<>(before.getFormerLabelsList());
-        long micros = all.isEmpty() ? askedMicros : Math.max(askedMicros, all.getLast().getUntilUs());
+        long micros = all.isEmpty()
+                ? askedMicros
+                : Math.max(askedMicros, all.getLast().getUntilUs());
         var columns = new TreeSet<>(old.keySet());
-        now.keySet().stream().filter(column -> !column.equals(Labels.CONNECTION)).forEach(columns::add);
+        now.keySet().stream()
+                .filter(column -> !column.equals(Labels.CONNECTION))
+                .forEach(columns::add);
         for (String column : columns) {
             String value = old.getOrDefault(column, "");
             if (!value.equals(now.getOrDefault(column, ""))) {
-                all.add(FormerLabel.newBuilder().setColumn(column).setValue(value).setUntilUs(micros).build());
+                all.add(FormerLabel.newBuilder()
+                        .setColumn(column)
+                        .setValue(value)
+                        .setUntilUs(micros)
+                        .build());
             }
         }
         while (all.stream().mapToInt(FormerLabel::getSerializedSize).sum() > MAX_BYTES) {
@@ -64,11 +72,17 @@ public final class LabelHistory {
 
     /** One entry for each column then says that all before it is not known. Only dozens of columns leave no room for those. */
     private static void forgetOldest(List<FormerLabel> all) {
-        all.stream().filter(former -> !former.getValue().equals(FORGOTTEN)).findFirst().ifPresentOrElse(
-                oldest -> {
-                    all.removeIf(former -> former.getColumn().equals(oldest.getColumn()) && former.getValue().equals(FORGOTTEN));
-                    all.set(all.indexOf(oldest), oldest.toBuilder().setValue(FORGOTTEN).build());
-                },
-                all::removeFirst);
+        all.stream()
+                .filter(former -> !former.getValue().equals(FORGOTTEN))
+                .findFirst()
+                .ifPresentOrElse(
+                        oldest -> {
+                            all.removeIf(former -> former.getColumn().equals(oldest.getColumn())
+                                    && former.getValue().equals(FORGOTTEN));
+                            all.set(
+                                    all.indexOf(oldest),
+                                    oldest.toBuilder().setValue(FORGOTTEN).build());
+                        },
+                        all::removeFirst);
     }
 }

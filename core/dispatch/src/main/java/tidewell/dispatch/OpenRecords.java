@@ -146,7 +146,7 @@ final class OpenRecords {
                 (open.getFirstSinceBoot() ? FIRST_SINCE_BOOT : 0)
                         | (open.getBridged() ? BRIDGED : 0)
                         | (open.hasDoubtJ() ? HAS_DOUBT : 0)
-| open.getFlags() << OWN_FLAG_BITS);
+                        | open.getFlags() << OWN_FLAG_BITS);
     }
 
     private DeliveryRecord cutShort(int row) {

@@ -1,7 +1,5 @@
 package tidewell.settlement;
 
-import java.util.function.BiFunction;
-import tidewell.settlement.query.UnitKeys;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -10,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidewell.input.InputException;
@@ -18,6 +16,7 @@ import tidewell.input.Labels;
 import tidewell.input.Moments;
 import tidewell.settlement.query.Selection;
 import tidewell.settlement.query.Times;
+import tidewell.settlement.query.UnitKeys;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.statement.Quarters;
 import tidewell.web.NodeClient;

@@ -1,7 +1,5 @@
 package tidewell.settlement;
 
-import java.util.TreeMap;
-import tidewell.settlement.query.UnitKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,10 +7,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.protocol.Counted;
+import tidewell.settlement.query.UnitKeys;
 
 class EnergyByLabelTest {
     private static final Question DAY = new Question(Map.of("day", "2027-01-15"));

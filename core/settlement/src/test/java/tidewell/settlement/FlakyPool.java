@@ -96,7 +96,7 @@ final class FlakyPool {
                 String fate = command.reported
                         ? command.deliveredWatts + "," + command.inForceMillis + ",applied"
                         : ",," + withoutRecord;
-                rows.add("p01,%s,%s,%s,u%s,%s,%s,%s,owner%s,%s,,"
+                rows.add("p01,%s,%s,%s,u%s,%s,%s,%s,owner%s,%s,,,false"
                         .formatted(
                                 Stamp.epoch(command.stamp),
                                 Stamp.revision(command.stamp),

@@ -53,7 +53,7 @@ class SeriesTest {
         assertThat(at(20)).isEqualTo("2027-01-15T08:00:20Z,5,0,-1,4.02,9,8,,,,good");
 
         assertThat(settleAt(1_080)).isEqualTo(2);
-        assertThat(at(20)).isEqualTo("2027-01-15T08:00:20Z,5,0,-1,4.02,9,8,5,5,5,good");
+        assertThat(at(20)).isEqualTo("2027-01-15T08:00:20Z,5,0,-1,4.02,9,8,5,4.94,5.06,good");
         assertThat(settleAt(1_980)).isZero();
     }
 
@@ -156,7 +156,7 @@ class SeriesTest {
         bytes[bytes.length - 2] ^= 1;
         Files.write(file, bytes);
 
-        assertThat(rows(day)).isEqualTo(before).contains("2027-01-15T08:00:20Z,5,0,-1,4.02,9,8,5,5,5,good");
+        assertThat(rows(day)).isEqualTo(before).contains("2027-01-15T08:00:20Z,5,0,-1,4.02,9,8,5,4.94,5.06,good");
         var out = new ByteArrayOutputStream();
         assertThatThrownBy(() -> Document.SERIES.write(record(), day.with("resettle", true), out))
                 .isInstanceOf(DamageException.class);
@@ -167,7 +167,7 @@ class SeriesTest {
     void aQuarterThatNeverGotAPageIsSettledFromItsRows() throws IOException {
         deliver(true);
         books.revise(Books.epoch(21, 7_200_000));
-        assertThat(at(20)).endsWith(",5,5,5,good");
+        assertThat(at(20)).endsWith(",5,4.94,5.06,good");
     }
 
     @Test
@@ -180,11 +180,11 @@ class SeriesTest {
         assertThat(Double.parseDouble(unheard.split(",", -1)[9])).isGreaterThanOrEqualTo(5);
 
         IntStream.rangeClosed(1, 20).forEach(epoch -> books.report(0, epoch, 5_000, 2_000));
-        assertThat(rows(period(20, 21).with("resettle", true)).getFirst()).endsWith(",5,5,5,good");
+        assertThat(rows(period(20, 21).with("resettle", true)).getFirst()).endsWith(",5,4.94,5.06,good");
         assertThat(settleAt(1_980)).isZero();
         assertThat(settleAt(3_780)).isOne();
 
-        assertThat(at(20)).endsWith(",5,5,5,good");
+        assertThat(at(20)).endsWith(",5,4.94,5.06,good");
         assertThat(settleAt(60_000)).isLessThanOrEqualTo(1);
         var out = new ByteArrayOutputStream();
         var then = LogRecord.sealed(books.replicas.view(2).asOf(first));
@@ -215,7 +215,7 @@ class SeriesTest {
                 Collections.nCopies(units, "").toArray(String[]::new));
         books.command(1, 0, 10_000, IntStream.generate(() -> 1_000).limit(units).toArray());
         IntStream.range(0, units).forEach(slot -> books.report(slot, 1, 1_000, 10_000));
-        assertThat(rows(period(5, 6).with("resettle", true)).getFirst()).contains(",8200,8200,8200,");
+        assertThat(rows(period(5, 6).with("resettle", true)).getFirst()).contains(",8200,8194.566,8205.434,");
     }
 
     @Test

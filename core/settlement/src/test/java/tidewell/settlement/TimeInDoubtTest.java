@@ -22,7 +22,8 @@ class TimeInDoubtTest {
             long micros = Books.micros(epoch * 2_000L);
             books.revise(Books.epoch(epoch, epoch * 2_000L)
                     .setTimeInDoubt(disputed)
-                    .setSetpoints(Setpoints.newBuilder().addSlots(0).addWatts(1_000).addHoldMs(2_000)));
+                    .setSetpoints(
+                            Setpoints.newBuilder().addSlots(0).addWatts(1_000).addHoldMs(2_000)));
             var notice = Notice.newBuilder().setEpoch(epoch).setRaisedUs(micros).setTimeInDoubt(disputed);
             var change = Change.newBuilder()
                     .setVersion(epoch)
@@ -30,7 +31,9 @@ class TimeInDoubtTest {
                     .setTimeInDoubt(disputed)
                     .addItems(Change.Item.getDefaultInstance());
             books.replicas.commit(Entry.newBuilder().setNotice(notice).build());
-            books.replicas.commit(Entry.newBuilder().setEnrolment(Enrolment.newBuilder().addChanges(change)).build());
+            books.replicas.commit(Entry.newBuilder()
+                    .setEnrolment(Enrolment.newBuilder().addChanges(change))
+                    .build());
         }
         books.replicas.sealAll();
 

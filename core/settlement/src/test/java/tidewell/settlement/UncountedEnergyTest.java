@@ -50,8 +50,14 @@ class UncountedEnergyTest {
         var counted = new Counted(COUNTED, atMillis, 0, 0, 0, 0);
         books.command(epoch, atMillis, 2_000, 0);
         books.report(
-                0, epoch, 0, 2_000, rebooted,
-                uncountedJoules == 0 ? counted : counted.stating(uncountedJoules).with(Flag.UNCOUNTED_UP));
+                0,
+                epoch,
+                0,
+                2_000,
+                rebooted,
+                uncountedJoules == 0
+                        ? counted
+                        : counted.stating(uncountedJoules).with(Flag.UNCOUNTED_UP));
     }
 
     /** Of the pool and of its owner. Quarters count from 08:00. */
@@ -102,8 +108,8 @@ class UncountedEnergyTest {
             books.command(epoch, QUARTER_MILLIS + epoch * 2_000L, 2_000, 0);
         }
         zero(books, 40, 3 * QUARTER_MILLIS, false, 9_000);
-        var seconds = new Question(
-                Map.of("from", "2027-01-15T08:15:20Z", "to", "2027-01-15T08:15:30Z", "resettle", "true"));
+        var seconds =
+                new Question(Map.of("from", "2027-01-15T08:15:20Z", "to", "2027-01-15T08:15:30Z", "resettle", "true"));
 
         assertThat(books.rows(Document.SERIES, seconds))
                 .hasSize(10)

@@ -130,7 +130,7 @@ class AllRowsOrFailureTest {
         replicas.sealAll();
 
         assertThat(notices(replicas, new Question(Map.of("epoch", "1"))))
-                .map(row -> row.substring(row.lastIndexOf(',') + 1))
+                .map(row -> row.split(",", -1)[9])
                 .containsExactly("true", "false");
     }
 

@@ -244,7 +244,7 @@ class AuditTest {
         List<String> expected = pool.expected().stream()
                 .map(row -> row.split(",", -1))
                 .filter(cells -> cells[4].equals("u20"))
-                .map(cells -> String.join(",", cells[1], cells[2], cells[11], cells[5], cells[6], cells[7]))
+                .map(cells -> String.join(",", cells[1], cells[2], cells[11], cells[5], cells[6], cells[7], cells[14]))
                 .toList();
         assertThat(script(proof).text().lines().filter(line -> Character.isDigit(line.charAt(0))))
                 .containsExactlyElementsOf(expected.reversed());

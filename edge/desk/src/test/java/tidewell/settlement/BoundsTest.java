@@ -211,7 +211,9 @@ class BoundsTest {
         heir.report(0, 12, 0, 10_000, false, new Counted(COUNTED, 30_000, 0, 0, 0, 0));
 
         assertThat(parent.sum(STATEMENT, "delivered_up_kwh_high") * 3.6e6)
-                .isBetween(10.0 * RECORD_JOULES, 10 * RECORD_JOULES + 9.0 * (3_500 + 2_000 + 3_000) + 2 * CALIBRATED_JOULES);
+                .isBetween(
+                        10.0 * RECORD_JOULES,
+                        10 * RECORD_JOULES + 9.0 * (3_500 + 2_000 + 3_000) + 2 * CALIBRATED_JOULES);
     }
 
     @ParameterizedTest
@@ -381,7 +383,7 @@ class BoundsTest {
 
             assertThat(day.resolve("correction-1")).doesNotExist();
             assertThat(Files.readAllLines(month.resolve("statement/owners.csv")).getLast())
-                    .endsWith("0,,,,,,");
+                    .endsWith("0,,,,,,,0");
         }
         books.report(0, 12, 9_000, 2_000, false, new Counted(CUT_SHORT, 40_000, RECORD_JOULES, 0, 0, 0));
         try (var desk = new Desk(books.replicas)) {
@@ -390,7 +392,7 @@ class BoundsTest {
 
         assertThat(day.resolve("correction-1/owners.csv")).content().contains("delivered_up_kwh_high");
         assertThat(Files.readAllLines(month.resolve("correction-1/owners.csv")).getLast())
-                .matches(".*,0\\.05\\d+,0\\.05\\d+,0,0(\\.\\d+)?,0,0");
+                .matches(".*,0\\.05\\d+,0\\.05\\d+,0,0(\\.\\d+)?,0,0,0");
     }
 
     private static void asIssuedByRelease050(Path issue) throws IOException {

@@ -1,7 +1,5 @@
 package tidewell.settlement;
 
-import java.util.function.Consumer;
-import tidewell.catalog.wire.UnitRow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.UnknownFieldSet;
@@ -22,11 +20,12 @@ import java.util.ServiceLoader;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
+import tidewell.catalog.wire.UnitRow;
 import tidewell.desk.record.http.Logs;
 import tidewell.desk.record.http.QueryPace;
 import tidewell.desk.record.http.SettlementRoutes;

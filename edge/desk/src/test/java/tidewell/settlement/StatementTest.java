@@ -412,13 +412,60 @@ class StatementTest {
 
         assertThat(Files.readAllLines(root.resolve("minutes.csv")).stream().skip(1))
                 .containsExactly(
-                        "p01,2027-01-15T08:00:00Z,u0,Ash,available,-30,55,8000,4000",
-                        "p01,2027-01-15T08:01:00Z,u0,Ash,silent,,,,",
-                        "p01,2027-01-15T08:02:00Z,u0,Ash,withdrawn,-90,,8000,4000",
-                        "p01,2027-01-15T08:03:00Z,u0,Ash,available,-120,,900000,4000");
+                        "p01,2027-01-15T08:00:00Z,u0,Ash,available,-30,55,8000,4000,false",
+                        "p01,2027-01-15T08:01:00Z,u0,Ash,silent,,,,,false",
+                        "p01,2027-01-15T08:02:00Z,u0,Ash,withdrawn,-90,,8000,4000,false",
+                        "p01,2027-01-15T08:03:00Z,u0,Ash,available,-120,,900000,4000,false");
         assertThat(sql("select available_kw_h from '" + root.resolve("owners.csv") + "'"))
                 .as("a minute of 8 and 4 kW, and one of 9 and 4 kW")
                 .containsExactly("0.208333 ");
+    }
+
+    @Test
+    void parquetMarksTheRowsWhoseTimeIsInDoubt() throws Exception {
+        var books = new Books(root.resolve("nodes"), Books.POOL, "Ash");
+        for (int epoch = 1; epoch <= 20; epoch++) {
+            books.revise(Books.epoch(epoch, epoch * 2_000L)
+                    .setTimeInDoubt(epoch % 8 == 1 || epoch == 16)
+                    .setSetpoints(
+                            Setpoints.newBuilder().addSlots(0).addWatts(1_000).addHoldMs(2_000)));
+        }
+        try (var desk = new Desk(books.replicas)) {
+            desk.run("export", "--pool=p01", "--format=parquet", "--out", root.resolve("export"));
+        }
+
+        assertThat(sql("select epoch from '" + root.resolve("export/settlement.parquet") + "' where time_in_doubt"))
+                .containsExactly("1 ", "9 ", "16 ", "17 ");
+    }
+
+    /** Ash follows, Birch stands still, and Cedar is never asked. */
+    @Test
+    void aUnitThatNeverFollowsEarnsNoCapacityShareOnceAnIssueOf070IsCorrected() throws Exception {
+        var books = new Books(root.resolve("nodes"), Books.POOL, "Ash", "Birch", "Cedar");
+        for (int epoch = 1; epoch <= 65; epoch++) {
+            for (int slot = 0; slot < 3; slot++) {
+                var report = Report.newBuilder()
+                        .setSlot(slot)
+                        .setDischargeLimitW(6_000)
+                        .setChargeLimitW(6_000);
+                books.replicas.ledger(0).heard(ReportRow.of(report.build()));
+            }
+            books.command(epoch, epoch * 2_000L, 4_000, 1_000, 1_000);
+            books.report(0, epoch, 1_000, 2_000);
+            books.report(1, epoch, 0, 2_000);
+            books.replicas.pass(2_000);
+        }
+        Path owners = root.resolve("out/p01/2027-01-15_UTC/statement/owners.csv");
+        try (var desk = new Desk(books.replicas)) {
+            desk.run("statement", "--day=2027-01-15", "--out", root.resolve("out"));
+            Files.writeString(owners, Files.readString(owners).replaceAll(",[^,\\n]*\\n", "\n"));
+            desk.run("statement", "--month=2027-01", "--out", root.resolve("out"));
+        }
+
+        assertThat(root.resolve("out/p01/2027-01-15_UTC/correction-1")).exists();
+        assertThat(sql("select owner, capacity_share from '" + root.resolve("out/p01/2027-01_UTC/statement/owners.csv")
+                        + "'"))
+                .containsExactly("Ash 0.5 ", "Birch 0.0 ", "Cedar 0.5 ");
     }
 
     /** Up to 0.3.0 the coordinator's own clock went into the record. */
@@ -475,7 +522,7 @@ class StatementTest {
         assertThat(Files.readAllLines(issued.resolve("owners.csv")).get(1))
                 .isEqualTo(
                         "p01," + first + "," + before
-                                + ",\"'=HYPERLINK(\"\"x\"\")\",25,0,24.166667,0,900,600,0.583333,450,0,0,0,0,0,24.166667,0,0,0,0,24.166667,0,24.1425,24.190834,0,0,0,0");
+                                + ",\"'=HYPERLINK(\"\"x\"\")\",25,0,24.166667,0,900,600,0.583333,450,0,0,0,0,0,24.166667,0,0,0,0,24.166667,0,24.1425,24.190834,0,0,0,0,0");
     }
 
     @Test
@@ -500,7 +547,7 @@ class StatementTest {
             report(replicas, 1, 90_000);
             assertThat(desk.run(issue).text()).contains("correction-1");
 
-            assertThat(first).endsWith(",u0,0,0,0,0,0,0,0,1,1,0,0,0,0,0,0,0,0,0,0,0,0,0.291667,0,0,0,0\n");
+            assertThat(first).endsWith(",u0,0,0,0,0,0,0,0,1,1,0,0,0,0,0,0,0,0,0,0,0,0,0.291667,0,0,0,0,0\n");
             assertThat(issues.resolve("statement/owners.csv")).hasContent(first);
             assertThat(issues.resolve("correction-1/owners.csv")).content().contains(",u0,0.055556,0,0.05,0,2,0,");
             String asOf =

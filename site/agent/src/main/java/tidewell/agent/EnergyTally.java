@@ -380,8 +380,7 @@ final class EnergyTally {
 
     private boolean isPossible(double movedJoules, long nowMillis) {
         double seconds = Math.min(nowMillis - movedMillis, Agent.MAX_HOLD_MILLIS) / 1_000.0;
-        if (Math.abs(movedJoules)
-                > MARGIN * spanWatts() * seconds + Math.max(STEP_JOULES, digitJoules)) {
+        if (Math.abs(movedJoules) > MARGIN * spanWatts() * seconds + Math.max(STEP_JOULES, digitJoules)) {
             warnings.failed("follow the energy counter", "it jumped, so the power readings are used");
             return false;
         }

@@ -25,8 +25,8 @@ final class IdleCounter {
      * @param counter NaN if it could not be read
      */
     double see(double counter, boolean idle, double spanWatts, long nowMillis) {
-        double mostJoules =
-                EnergyTally.MARGIN * spanWatts * (double) (nowMillis - countedMillis) / 1_000 + EnergyTally.COARSEST_JOULES;
+        double mostJoules = EnergyTally.MARGIN * spanWatts * (double) (nowMillis - countedMillis) / 1_000
+                + EnergyTally.COARSEST_JOULES;
         double movedJoules = counter - count;
         count = counter;
         countedMillis = nowMillis;

@@ -1,8 +1,8 @@
 package tidewell.agent;
 
-import tidewell.protocol.unit.Counters.Flag;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Counters;
+import tidewell.protocol.unit.Counters.Flag;
 import tidewell.protocol.unit.DeliveryRecord;
 
 /** Makes one boot's records out of the running total of delivery. */
@@ -179,7 +179,8 @@ final class RecordMeter {
                 .setBridged(bridged);
         double countedDoubtJoules = doubtJoules + ownDoubtJoules;
         // Beside uncounted energy, a record bears no more doubt than its own energy unless it says so.
-        boolean hidden = uncountedJoules > 0 && countedDoubtJoules > upJoules + downJoules + fallUpJoules + fallDownJoules;
+        boolean hidden =
+                uncountedJoules > 0 && countedDoubtJoules > upJoules + downJoules + fallUpJoules + fallDownJoules;
         counters.setFlags(flags | (hidden ? Flag.DOUBTS_EARLIER_VALUE : 0));
         if (bridged || sumsReadings || countedDoubtJoules + uncountedJoules > 0) {
             counters.setDoubtJ(unsigned(Math.ceil(countedDoubtJoules + uncountedJoules)));

@@ -1,6 +1,5 @@
 package tidewell.agent;
 
-import tidewell.protocol.unit.Counters.Flag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -10,6 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.Counters;
+import tidewell.protocol.unit.Counters.Flag;
 import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
 
@@ -136,7 +136,9 @@ class AgentCountersTest implements Inverter {
             give(50, 20_000);
         }
 
-        assertThat(journal.records().stream().mapToInt(record -> record.getCounters().getDoubtJ()).sum())
+        assertThat(journal.records().stream()
+                        .mapToInt(record -> record.getCounters().getDoubtJ())
+                        .sum())
                 .isBetween(8_000 - 3_600, 8_000);
     }
 

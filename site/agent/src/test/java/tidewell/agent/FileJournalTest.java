@@ -1,6 +1,5 @@
 package tidewell.agent;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.protocol.Stamp;
@@ -143,8 +143,12 @@ class FileJournalTest {
 
     @Test
     void soDoesTheFirstWithFlags() throws IOException {
-        DeliveryRecord doubted = record(1).toBuilder().setCounters(Counters.newBuilder().setDoubtJ(-1)).build();
-        DeliveryRecord flagged = record(2).toBuilder().setCounters(Counters.newBuilder().setFlags(10)).build();
+        DeliveryRecord doubted = record(1).toBuilder()
+                .setCounters(Counters.newBuilder().setDoubtJ(-1))
+                .build();
+        DeliveryRecord flagged = record(2).toBuilder()
+                .setCounters(Counters.newBuilder().setFlags(10))
+                .build();
         FileJournal journal = open();
         List.of(doubted, flagged, record(3)).forEach(journal::append);
 

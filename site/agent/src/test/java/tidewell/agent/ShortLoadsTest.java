@@ -31,7 +31,9 @@ class ShortLoadsTest implements Inverter {
         for (int seed = 0; seed < 200; seed++) {
             run(seed);
 
-            assertThat(journal.records()).as("seed %d", seed).noneMatch(record -> record.getCounters().getBridged());
+            assertThat(journal.records())
+                    .as("seed %d", seed)
+                    .noneMatch(record -> record.getCounters().getBridged());
         }
     }
 
@@ -44,7 +46,9 @@ class ShortLoadsTest implements Inverter {
 
             double doubtJoules = sum(Counters::getDoubtJ);
             for (int sign : new int[] {1, -1}) {
-                double trueJoules = told.stream().mapToDouble(watts -> Math.max(0, sign * watts) / 10.0).sum();
+                double trueJoules = told.stream()
+                        .mapToDouble(watts -> Math.max(0, sign * watts) / 10.0)
+                        .sum();
                 double joules = sign > 0
                         ? sum(Counters::getUpJ) + sum(Counters::getFallUpJ)
                         : sum(Counters::getDownJ) + sum(Counters::getFallDownJ);
@@ -81,7 +85,10 @@ class ShortLoadsTest implements Inverter {
     }
 
     private double sum(ToIntFunction<Counters> joules) {
-        return journal.records().stream().map(DeliveryRecord::getCounters).mapToInt(joules).sum();
+        return journal.records().stream()
+                .map(DeliveryRecord::getCounters)
+                .mapToInt(joules)
+                .sum();
     }
 
     @Override
@@ -91,7 +98,11 @@ class ShortLoadsTest implements Inverter {
 
     @Override
     public double deliveredJoules() {
-        return told.stream().limit(Math.max(0, told.size() - DEAD_STEPS - counterLateSteps)).mapToInt(watts -> watts).sum() / 10.0;
+        return told.stream()
+                        .limit(Math.max(0, told.size() - DEAD_STEPS - counterLateSteps))
+                        .mapToInt(watts -> watts)
+                        .sum()
+                / 10.0;
     }
 
     @Override
@@ -102,6 +113,8 @@ class ShortLoadsTest implements Inverter {
 
     @Override
     public void read(Report.Builder report) {
-        report.setDeliveredW(meterWatts().orElseThrow()).setDischargeLimitW(10_000).setChargeLimitW(10_000);
+        report.setDeliveredW(meterWatts().orElseThrow())
+                .setDischargeLimitW(10_000)
+                .setChargeLimitW(10_000);
     }
 }

@@ -160,7 +160,8 @@ public final class CsvExport {
 
     public static void availability(Scan scan, OutputStream out) throws IOException {
         var table = TableWriter.to(
-                out, "pool,minute,unit,owner,state,baseline_w,charge_pct,discharge_limit_w,charge_limit_w,time_in_doubt");
+                out,
+                "pool,minute,unit,owner,state,baseline_w,charge_pct,discharge_limit_w,charge_limit_w,time_in_doubt");
         scan.availability(row -> {
             table.text(scan.pool())
                     .text(Times.text(row.minuteMicros()))

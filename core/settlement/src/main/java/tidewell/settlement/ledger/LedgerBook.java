@@ -79,7 +79,11 @@ final class LedgerBook {
                 Order order = entry.getAllocation().getOrder();
                 if (lastStamp == Stamp.of(order.getNumber(), 0)
                         && !roster.settings().hasShard()) {
-                    keep(List.of(Orders.asChange(order).toBuilder().setTimeInDoubt(entry.getAllocation().getTimeInDoubt()).build()), nowMillis);
+                    keep(
+                            List.of(Orders.asChange(order).toBuilder()
+                                    .setTimeInDoubt(entry.getAllocation().getTimeInDoubt())
+                                    .build()),
+                            nowMillis);
                 }
             }
             case DELIVERIES, NOTICE -> keep(entry, bytes, nowMillis);

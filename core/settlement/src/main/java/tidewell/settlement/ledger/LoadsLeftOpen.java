@@ -71,8 +71,10 @@ final class LoadsLeftOpen {
             long stamp = draft.revisions().stamps()[block.revision()[row]];
             load = block.report()[row] == Block.NO_RECORD ? load : Optional.empty();
             // A late record is not in its row, which passes for one with none.
-            long millis = unreleased && stamp == lateStamp && outlastMillis == 0 ? OpenLoads.FOR_EVER_MILLIS : outlastMillis;
-            Optional<OpenLoad> own = stamp > endedStamp ? OpenLoads.of(draft.revisions(), block, row, millis) : Optional.empty();
+            long millis =
+                    unreleased && stamp == lateStamp && outlastMillis == 0 ? OpenLoads.FOR_EVER_MILLIS : outlastMillis;
+            Optional<OpenLoad> own =
+                    stamp > endedStamp ? OpenLoads.of(draft.revisions(), block, row, millis) : Optional.empty();
             if (own.isPresent()) {
                 load = Optional.of(OpenLoads.both(load.orElse(own.get()), own.get()));
             }

@@ -1,6 +1,5 @@
 package tidewell.settlement.ledger;
 
-import tidewell.protocol.Clock;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import tidewell.protocol.Clock;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Trials;
 import tidewell.protocol.log.Unit;
@@ -164,7 +164,11 @@ final class RollCaller {
             if (handedMinute == minute) {
                 columns.add(handedStates);
             }
-            ByteString head = RollCall.newBuilder().setMinute(minute).setTimeInDoubt(timeInDoubt).build().toByteString();
+            ByteString head = RollCall.newBuilder()
+                    .setMinute(minute)
+                    .setTimeInDoubt(timeInDoubt)
+                    .build()
+                    .toByteString();
             return columns.stream().map(PackedColumn::encoded).reduce(head, ByteString::concat);
         }
     }

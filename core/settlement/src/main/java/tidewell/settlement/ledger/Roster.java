@@ -1,10 +1,5 @@
 package tidewell.settlement.ledger;
 
-import tidewell.protocol.Reverts;
-import tidewell.protocol.log.KeptSetpoint;
-import tidewell.protocol.log.UnreadChanges;
-import tidewell.protocol.log.UnreadUnit;
-import tidewell.settlement.segment.OpenLoads;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
@@ -12,11 +7,16 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Owners;
+import tidewell.protocol.Reverts;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.FormerOwner;
+import tidewell.protocol.log.KeptSetpoint;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
+import tidewell.protocol.log.UnreadChanges;
+import tidewell.protocol.log.UnreadUnit;
 import tidewell.settlement.segment.Block;
+import tidewell.settlement.segment.OpenLoads;
 import tidewell.settlement.segment.RecordLimits;
 import tidewell.settlement.wire.Handover;
 import tidewell.settlement.wire.Names;
@@ -81,9 +81,18 @@ final class Roster {
             }
             // However late a sale comes, what was commanded before it stays its owner's.
             boolean dated = enrolment.hasTaking() && unit.getSlot() < size();
-            Unit owned = dated ? Owners.spliced(unit(unit.getSlot()), unit, enrolment.getTaking().getAtUs()) : unit;
+            Unit owned = dated
+                    ? Owners.spliced(
+                            unit(unit.getSlot()), unit, enrolment.getTaking().getAtUs())
+                    : unit;
             boolean stated = unit.getSlot() < size() && unit(unit.getSlot()).hasStated();
-            put(next, stated ? owned.toBuilder().setStated(unit(unit.getSlot()).getStated()).build() : owned);
+            put(
+                    next,
+                    stated
+                            ? owned.toBuilder()
+                                    .setStated(unit(unit.getSlot()).getStated())
+                                    .build()
+                            : owned);
             size = Math.max(size, unit.getSlot() + 1);
         }
         return new Roster(enrolment.hasSettings() ? enrolment.getSettings() : settings, next);

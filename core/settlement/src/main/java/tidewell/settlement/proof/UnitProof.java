@@ -55,7 +55,7 @@ public final class UnitProof {
             List<long[]> late,
             String seed,
             List<long[]> counters,
- List<long[]> timeInDoubt) {}
+            List<long[]> timeInDoubt) {}
 
     private final String unit;
     private final JsonGenerator json;

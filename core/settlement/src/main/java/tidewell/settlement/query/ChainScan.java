@@ -1,10 +1,5 @@
 package tidewell.settlement.query;
 
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Collectors;
-import tidewell.settlement.wire.Contents;
-import tidewell.settlement.wire.OpenLoad;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,13 +9,16 @@ import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidewell.input.InputException;
@@ -43,6 +41,8 @@ import tidewell.settlement.segment.Revisions;
 import tidewell.settlement.segment.Segment;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.Spans;
+import tidewell.settlement.wire.Contents;
+import tidewell.settlement.wire.OpenLoad;
 import tidewell.settlement.wire.Revision;
 import tidewell.settlement.wire.Terms;
 
@@ -214,7 +214,9 @@ public final class ChainScan {
 
     /** A period from this time on has all rows of the selected segments, and of no earlier one. */
     long segmentsFromMicros() throws IOException {
-        long beforeMicros = chain.head().number() == 0 ? Long.MAX_VALUE : chain.link(lowestConsulted).lastMicros();
+        long beforeMicros = chain.head().number() == 0
+                ? Long.MAX_VALUE
+                : chain.link(lowestConsulted).lastMicros();
         return beforeMicros < selection.fromMicros() ? beforeMicros + 1 : Long.MIN_VALUE;
     }
 
@@ -257,7 +259,9 @@ public final class ChainScan {
     private static void findDoubters(Segment segment, BitSet slots) throws IOException {
         Contents contents = segment.contents();
         contents.getOpenLoadsList().forEach(load -> slots.set(load.getSlot()));
-        IntStream.range(0, contents.getOutlastMsCount()).filter(slot -> contents.getOutlastMs(slot) != 0).forEach(slots::set);
+        IntStream.range(0, contents.getOutlastMsCount())
+                .filter(slot -> contents.getOutlastMs(slot) != 0)
+                .forEach(slots::set);
         Deliveries late = segment.lateRecords();
         if (late.getCounterMarksCount() > 0) {
             Spans spans = Spans.of(contents);
@@ -274,11 +278,13 @@ public final class ChainScan {
 
     /** By segment, within it by slot, and then by stamp. */
     void rows(Slice.RowVisitor visitor) throws IOException {
-        Slice.RowVisitor labelled = selection.among().isEmpty() ? visitor : (slice, unit, row, outcome) -> {
-            if (selection.containsUnit(slice.name(unit), slice.proposedMicros(row))) {
-                visitor.visit(slice, unit, row, outcome);
-            }
-        };
+        Slice.RowVisitor labelled = selection.among().isEmpty()
+                ? visitor
+                : (slice, unit, row, outcome) -> {
+                    if (selection.containsUnit(slice.name(unit), slice.proposedMicros(row))) {
+                        visitor.visit(slice, unit, row, outcome);
+                    }
+                };
         if (selection.unit().isPresent()) {
             rowsOf(new UnitFinder(selection.unit().get()), labelled);
             return;

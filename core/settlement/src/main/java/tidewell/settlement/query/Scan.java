@@ -1,6 +1,5 @@
 package tidewell.settlement.query;
 
-import tidewell.settlement.wire.OpenLoad;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +14,7 @@ import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.settlement.ledger.Tail;
 import tidewell.settlement.segment.Chain;
+import tidewell.settlement.wire.OpenLoad;
 import tidewell.settlement.wire.Revision;
 
 /** A selection of a pool's record, read log by log: the pool's own first, and then each shard's. */

@@ -1,7 +1,6 @@
 package tidewell.settlement.query;
 
 import java.util.Optional;
-import java.util.function.Predicate;
 import tidewell.protocol.Stamp;
 
 /**
@@ -36,11 +35,13 @@ public record Selection(
 
     /** Only the rows of units that have a key at the row's time. */
     public Selection ofUnits(UnitKeys keys) {
-        return new Selection(fromEpoch, throughEpoch, fromMicros, toMicros, unit, Optional.of(keys), withOwners, heedsLeaps);
+        return new Selection(
+                fromEpoch, throughEpoch, fromMicros, toMicros, unit, Optional.of(keys), withOwners, heedsLeaps);
     }
 
     boolean containsUnit(String name, long micros) {
-        return unit.map(name::equals).orElse(true) && (among.isEmpty() || among.get().at(name, micros).isPresent());
+        return unit.map(name::equals).orElse(true)
+                && (among.isEmpty() || among.get().at(name, micros).isPresent());
     }
 
     /** For a reader who may not know who is paid. */

@@ -19,7 +19,8 @@ public final class UnitKeys {
     public int put(String unit, SortedMap<Long, Optional<String>> keyFromMicros) {
         var spells = new ArrayList<Spell>();
         keyFromMicros.forEach((micros, key) -> {
-            if (!key.equals(spells.isEmpty() ? Optional.empty() : spells.getLast().key())) {
+            if (!key.equals(
+                    spells.isEmpty() ? Optional.empty() : spells.getLast().key())) {
                 spells.add(new Spell(micros, key));
             }
         });

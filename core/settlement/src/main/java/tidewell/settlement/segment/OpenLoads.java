@@ -46,7 +46,8 @@ public final class OpenLoads {
                 .setStamp(revisions.stamps()[block.revision()[row]])
                 .setLeastW(Math.min(0, watts))
                 .setMostW(Math.max(0, watts))
-                .setFromMs(Math.min(holdEndsMillis, recorded ? proposedMillis + block.inForceMillis()[row] : holdEndsMillis))
+                .setFromMs(Math.min(
+                        holdEndsMillis, recorded ? proposedMillis + block.inForceMillis()[row] : holdEndsMillis))
                 .setUntilMs(untilMillis(holdEndsMillis, outlastMillis))
                 .build());
     }

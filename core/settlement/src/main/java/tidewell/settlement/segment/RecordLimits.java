@@ -1,11 +1,11 @@
 package tidewell.settlement.segment;
 
-import tidewell.protocol.unit.Counters.Flag;
 import java.util.Optional;
 import tidewell.input.Words;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.Counted;
 import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Counters.Flag;
 
 /** What no unit can have delivered. A record beyond this is kept as it came, and is paid to nobody. */
 public final class RecordLimits {

@@ -52,6 +52,11 @@ final class Backdating implements UnitPower.Sink {
     }
 
     @Override
+    public void noise(long fromMillis, long toMillis, double watts) {
+        sink.noise(fromMillis - lateMillis, toMillis - lateMillis, watts);
+    }
+
+    @Override
     public void miss(long fromMillis, long toMillis, double watts) {
         sink.miss(fromMillis - lateMillis, toMillis - lateMillis, watts);
     }

@@ -1,10 +1,10 @@
 package tidewell.settlement.statement;
 
-import tidewell.protocol.unit.Counters.Flag;
 import java.io.IOException;
 import java.util.OptionalLong;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.Counted;
+import tidewell.protocol.unit.Counters.Flag;
 import tidewell.settlement.query.Outcome;
 import tidewell.settlement.query.Slice;
 import tidewell.settlement.segment.Block;

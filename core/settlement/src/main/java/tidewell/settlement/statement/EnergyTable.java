@@ -1,6 +1,5 @@
 package tidewell.settlement.statement;
 
-import tidewell.settlement.query.Slice;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.format.DateTimeFormatter;
@@ -15,6 +14,7 @@ import tidewell.settlement.query.Outcome;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Scanner;
 import tidewell.settlement.query.Selection;
+import tidewell.settlement.query.Slice;
 
 /** The energy that units gave beyond their baselines in each step of a day, by the rules of the owners' statement. */
 public final class EnergyTable {
@@ -50,7 +50,8 @@ public final class EnergyTable {
     private final CommonDelays delays = new CommonDelays();
 
     /** @param keys gives a unit's row at a time, or none if it is left out */
-    public EnergyTable(Scanner scanner, Quarters day, int stepMinutes, BiFunction<String, Long, Optional<String>> keys) {
+    public EnergyTable(
+            Scanner scanner, Quarters day, int stepMinutes, BiFunction<String, Long, Optional<String>> keys) {
         this.scanner = scanner;
         this.day = day;
         this.stepMinutes = stepMinutes;
@@ -74,7 +75,11 @@ public final class EnergyTable {
         for (int step = -margin; step < (day.count() + 1) * margin; step++) {
             Map<String, Account> accounts = read(step);
             if (step >= 0) {
-                uncounted.in(step).forEach((key, energy) -> accounts.computeIfAbsent(key, _ -> new Account()).more.add(energy));
+                uncounted
+                        .in(step)
+                        .forEach((key, energy) -> accounts.computeIfAbsent(key, _ -> new Account())
+                                .more
+                                .add(energy));
                 accounts.remove(LEFT_OUT);
                 open.addLast(accounts);
             }
@@ -108,10 +113,12 @@ public final class EnergyTable {
         var accounts = new HashMap<String, Account>();
         scanner.scan(Selection.period(fromMicros, fromMicros + stepMicros))
                 .slices(part -> delays.visiting(part.selected(), (slice, unit, row, outcome) -> {
-                    Account account = accounts.computeIfAbsent(keyOf(slice, unit, slice.proposedMicros(row)), _ -> new Account());
+                    Account account =
+                            accounts.computeIfAbsent(keyOf(slice, unit, slice.proposedMicros(row)), _ -> new Account());
                     Command command = Command.of(slice, unit, row, outcome, delays.millis(slice, row), account);
                     account.commands++;
-                    account.timeInDoubt += slice.revisions().timeInDoubt(slice.block().revision()[row]) ? 1 : 0;
+                    account.timeInDoubt +=
+                            slice.revisions().timeInDoubt(slice.block().revision()[row]) ? 1 : 0;
                     account.withoutRecord += command.hasRecord() ? 0 : 1;
                     if (outcome != Outcome.REFUSED) {
                         fleet.add(slice, unit, command);

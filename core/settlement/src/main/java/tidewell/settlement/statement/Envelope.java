@@ -34,6 +34,7 @@ final class Envelope {
     private final float[] belowWatts;
     private final float[] aboveWatts;
     private final float[] scatterWatts;
+    private final float[] noiseWatts;
     private final float[] uncountedUpWatts;
     private final float[] uncountedDownWatts;
     private final List<Energy> uncounted;
@@ -52,12 +53,18 @@ final class Envelope {
         belowWatts = new float[power.ticks()];
         aboveWatts = new float[power.ticks()];
         scatterWatts = new float[power.ticks()];
+        noiseWatts = new float[power.ticks()];
     }
 
     void set(int tick, double below, double above, double stepsWatts, double missesWatts) {
         belowWatts[tick] = (float) below;
         aboveWatts[tick] = (float) above;
         scatterWatts[tick] = (float) (STEPS_SHARE * stepsWatts + MISSES_SHARE * Math.abs(missesWatts));
+    }
+
+    /** Of the units' meters together. */
+    void setNoise(int tick, double watts) {
+        noiseWatts[tick] = (float) watts;
     }
 
     /** Neither is negative. */
@@ -69,7 +76,7 @@ final class Envelope {
     private double scatterWatts(int tick) {
         double watts = power.watts(tick);
         double slopeWatts = Math.max(Math.abs(wattsNear(tick - 1) - watts), Math.abs(wattsNear(tick + 1) - watts));
-        return (scatterWatts[tick] + SLOPE_SHARE * slopeWatts) * margin(tick);
+        return Math.max(noiseWatts[tick], (scatterWatts[tick] + SLOPE_SHARE * slopeWatts) * margin(tick));
     }
 
     private double margin(int tick) {
@@ -79,7 +86,10 @@ final class Envelope {
     Bounds watts(int tick) {
         double watts = power.watts(tick);
         double scatter = scatterWatts(tick);
-        return new Bounds(watts - belowWatts[tick] - uncountedDownWatts[tick] - scatter, watts, watts + aboveWatts[tick] + uncountedUpWatts[tick] + scatter);
+        return new Bounds(
+                watts - belowWatts[tick] - uncountedDownWatts[tick] - scatter,
+                watts,
+                watts + aboveWatts[tick] + uncountedUpWatts[tick] + scatter);
     }
 
     /** The curve has a jag at each record's end, which would take it out of a band that power stayed in. This is without them. */
@@ -124,7 +134,8 @@ final class Envelope {
     }
 
     private Bounds wattMillis(int[] ticks, int sign, double uncountedShare) {
-        return Arrays.stream(ticks).mapToObj(tick -> {
+        return Arrays.stream(ticks)
+                .mapToObj(tick -> {
                     double below = belowWatts[tick] + uncountedShare * uncountedDownWatts[tick];
                     double above = aboveWatts[tick] + uncountedShare * uncountedUpWatts[tick];
                     return sign > 0 ? oneWay(tick, sign, below, above) : oneWay(tick, sign, above, below);
@@ -140,9 +151,7 @@ final class Envelope {
         double rounded = BoundedEnergy.ROUNDED_SHARE * Math.max(0, watts);
         Bounds turn = turning(tick);
         return new Bounds(
-                Math.max(0, watts - lessWatts)
-                        - rounded
-                        - Math.max(acrossZero, -turn.low()),
+                Math.max(0, watts - lessWatts) - rounded - Math.max(acrossZero, -turn.low()),
                 Math.max(0, watts),
                 Math.max(0, watts + moreWatts)
                         + rounded

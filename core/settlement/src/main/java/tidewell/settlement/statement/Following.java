@@ -80,7 +80,9 @@ final class Following {
         } else if (Math.abs((long) command.setpointWatts()) >= TELLING_WATTS) {
             unfollowedFromMillis = Math.min(unfollowedFromMillis, millis);
             unfollowedMillis += command.inForceMillis();
-            failedMillis = unfollowedMillis < FAILED_MILLIS + (hasFollowed ? PAUSE_MILLIS : 0) ? NONE : Math.min(failedMillis, millis);
+            failedMillis = unfollowedMillis < FAILED_MILLIS + (hasFollowed ? PAUSE_MILLIS : 0)
+                    ? NONE
+                    : Math.min(failedMillis, millis);
         }
     }
 
@@ -93,8 +95,7 @@ final class Following {
 
     /** A late meter shows a load under the commands after it. */
     private boolean follows(Command command) {
-        double leastWatts = Math.max(
-                FOLLOWED_SHARE * Math.abs((double) loadWatts), NOISE_SHARE * command.spanWatts());
+        double leastWatts = Math.max(FOLLOWED_SHARE * Math.abs((double) loadWatts), NOISE_SHARE * command.spanWatts());
         return command.proposedMillis() <= loadEndsMillis + Commanding.LONGEST_METER_LAG_MILLIS
                 && Integer.signum(loadWatts) * (double) command.shown().netWattMillis()
                         > leastWatts * Math.max(NOISE_MILLIS, command.inForceMillis());

@@ -91,7 +91,12 @@ public final class PoolStatement {
     /** The same in one direction, with its bounds. */
     Bounds deliveredWattMillis(int quarter, int sign) {
         return envelope.wattMillis(
-quarter, seconds(quarter).filter(t -> !scheduleAlone.get(t)).flatMap(PoolStatement::ticks).toArray(), sign);
+                quarter,
+                seconds(quarter)
+                        .filter(t -> !scheduleAlone.get(t))
+                        .flatMap(PoolStatement::ticks)
+                        .toArray(),
+                sign);
     }
 
     boolean hasSchedule(int quarter) {

@@ -17,10 +17,13 @@ final class UncountedByAccount {
     void add(String account, Uncounted energy) {
         long fromMillis = day.fromMicros() / 1_000;
         int periods = (int) ((day.toMicros() / 1_000 - fromMillis) / periodMillis);
-        energy.share(fromMillis, periodMillis, periods, (period, wattMillis) -> byPeriod
-                .computeIfAbsent(period, _ -> new HashMap<>())
-                .computeIfAbsent(account, _ -> new Energy())
-                .add(wattMillis));
+        energy.share(
+                fromMillis,
+                periodMillis,
+                periods,
+                (period, wattMillis) -> byPeriod.computeIfAbsent(period, _ -> new HashMap<>())
+                        .computeIfAbsent(account, _ -> new Energy())
+                        .add(wattMillis));
     }
 
     Map<String, Energy> in(int period) {

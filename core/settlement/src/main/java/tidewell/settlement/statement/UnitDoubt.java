@@ -38,6 +38,9 @@ final class UnitDoubt {
     /** Of its two ratings together. A mean under this may be its meter's noise. */
     private static final double NOISE_SHARE = 0.01;
 
+    /** Calibrated, of the same. It makes no energy, but one large meter's can be more than a small pool's band. */
+    private static final double METER_NOISE_SHARE = 0.001;
+
     /** The unit may have given anything from nothing to this power, until then. */
     private record Possible(long watts, long untilMillis) {}
 
@@ -78,6 +81,7 @@ final class UnitDoubt {
         unaskedAround(command, startMillis);
         lastSetpointWatts = command.setpointWatts();
         lastEndMillis = endMillis;
+        sink.noise(fromMillis, endMillis, METER_NOISE_SHARE * command.spanWatts());
         leftOver.recorded(command, startMillis, endMillis, sink);
         settle(startMillis);
         slow.endAt(startMillis, sink);

@@ -1,8 +1,8 @@
 package tidewell.settlement.statement;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import tidewell.settlement.segment.Revisions;
 
 /**

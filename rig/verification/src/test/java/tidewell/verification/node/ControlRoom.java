@@ -139,7 +139,8 @@ final class ControlRoom {
         person.insist("pools set " + books.name + " ramp_down_ms=4321");
         long askedMicros = timeline.nowMicros();
         homes().stream().limit(1).forEach(home -> person.insist("units change " + home.name + " group=chosen"));
-        labelling = new Spell(askedMicros - Books.CLOCKS_APART_MICROS, timeline.nowMicros() + Books.CLOCKS_APART_MICROS);
+        labelling =
+                new Spell(askedMicros - Books.CLOCKS_APART_MICROS, timeline.nowMicros() + Books.CLOCKS_APART_MICROS);
     }
 
     void checkChanges() {
@@ -172,10 +173,13 @@ final class ControlRoom {
                 "its group has " + chosen);
         String pool = "/v1/pools/" + books.name;
         List<Books.Key> surely = commandsOfTheChosenUnit(labelling.untilMicros());
-        List<Books.Key> commands = read(pool + "/settlement.csv?group=chosen").stream().map(Row::key).toList();
+        List<Books.Key> commands = read(pool + "/settlement.csv?group=chosen").stream()
+                .map(Row::key)
+                .toList();
         List<Row> energy = read(pool + "/energy.csv?day=2027-03-01&by=group&step=5m&group=chosen");
         require(
-                commands.containsAll(surely) && commandsOfTheChosenUnit(labelling.fromMicros()).containsAll(commands),
+                commands.containsAll(surely)
+                        && commandsOfTheChosenUnit(labelling.fromMicros()).containsAll(commands),
                 Check.RECORDED,
                 "its group has not just those commands of its unit that followed the change");
         require(

@@ -138,7 +138,8 @@ final class RecordChecker {
         long proposedMicros = row.whole("proposed_us") - Network.START_MICROS;
         boolean byAWrongClock = row.text("time_in_doubt").equals("true")
                 && town.clockSteps.entrySet().stream()
-                        .anyMatch(step -> step.getKey() <= sent.sentMicros && fits(proposedMicros - step.getValue(), sent));
+                        .anyMatch(step ->
+                                step.getKey() <= sent.sentMicros && fits(proposedMicros - step.getValue(), sent));
         require(
                 fits(proposedMicros, sent) || byAWrongClock,
                 Check.RECORDED,

@@ -65,8 +65,9 @@ record Issues(Path folder) {
                 Outputs.file(file, out -> tables.write(table, asOf, out));
                 changed = changed || !sameFigures(latest.resolve(table.path()), file);
             }
-            changed = changed || statesAnew(next, latest, Document.STATEMENT, "unmatched_up_kwh", "unmatched_down_kwh")
- || statesAnew(next, latest, Document.OWNERS, MonthTotals.UNFOLLOWED);
+            changed = changed
+                    || statesAnew(next, latest, Document.STATEMENT, "unmatched_up_kwh", "unmatched_down_kwh")
+                    || statesAnew(next, latest, Document.OWNERS, MonthTotals.UNFOLLOWED);
             if (ofADay && changed) {
                 new IssuedGrounds(next).write(tables, asOf);
             }

@@ -80,7 +80,8 @@ final class MonthTotals {
         var text = new OutputStreamWriter(out, UTF_8);
         text.write("pool," + (byOwner ? "owner," : "day,") + String.join(",", SUMMED.subList(0, columns))
                 + (byOwner ? ",capacity_share" : "") + ",energy_share,"
-                + String.join(",", SUMMED.subList(AVAILABLE + 1, SUMMED.size())) + (byOwner ? "," + UNFOLLOWED : "") + "\n");
+                + String.join(",", SUMMED.subList(AVAILABLE + 1, SUMMED.size())) + (byOwner ? "," + UNFOLLOWED : "")
+                + "\n");
         for (var row : totals.entrySet()) {
             BitSet empty = unknown.getOrDefault(row.getKey(), new BitSet());
             String figures = Stream.of(

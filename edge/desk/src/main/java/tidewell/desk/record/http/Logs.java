@@ -1,13 +1,11 @@
 package tidewell.desk.record.http;
 
-import java.util.function.Consumer;
-import tidewell.catalog.wire.UnitRow;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import tidewell.catalog.wire.UnitRow;
 import tidewell.settlement.ledger.PoolLedger;
 import tidewell.web.HttpException;
 import tidewell.web.Request;

@@ -1,18 +1,16 @@
 package tidewell.desk.record.http;
 
-import tidewell.catalog.LabelHistory;
-import tidewell.settlement.query.UnitKeys;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import tidewell.catalog.LabelHistory;
 import tidewell.input.InputException;
 import tidewell.input.Labels;
 import tidewell.protocol.Shards;
@@ -28,6 +26,7 @@ import tidewell.settlement.proof.Checkpoint;
 import tidewell.settlement.proof.UnitProof;
 import tidewell.settlement.proof.WithoutOwners;
 import tidewell.settlement.query.PoolRecord;
+import tidewell.settlement.query.UnitKeys;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.segment.SegmentFile;
@@ -155,11 +154,13 @@ public final class SettlementRoutes {
         logs.labels(request.path("pool"), row -> {
             String unit = row.getUnit().getName();
             var keys = new TreeMap<Long, Optional<String>>();
-            LabelHistory.of(row).forEach((fromMicros, labels) -> keys.put(
-                    fromMicros,
-                    Optional.of(by.map(column -> labels.getOrDefault(column, Labels.NONE)).orElse(unit))
-                            .filter(_ -> Labels.match(labels, wanted))));
-            request.reserve(BYTES_PER_LABELLED_UNIT * units.put(unit, keys));
+            LabelHistory.of(row)
+                    .forEach((fromMicros, labels) -> keys.put(
+                            fromMicros,
+                            Optional.of(by.map(column -> labels.getOrDefault(column, Labels.NONE))
+                                            .orElse(unit))
+                                    .filter(_ -> Labels.match(labels, wanted))));
+            request.reserve((long) BYTES_PER_LABELLED_UNIT * units.put(unit, keys));
         });
         if (by.filter(label -> label.startsWith(Labels.TAG)).isPresent() && units.areAll(Labels.NONE)) {
             throw new InputException("none of these units has the label " + by.get() + ": see `tidewell units list`");
