@@ -1,6 +1,6 @@
 # I120: The certificates of a revoked authority still steered
 
-**Showed.** `ca.pem` had an operator's root and its issuing authority, and the root's list revoked the second as compromised. Its targets were accepted, also after a restart, with no finding. So were those of an expired authority. `openssl verify -crl_check_all` refuses both.
+**Showed.** `ca.pem` had an operator's root and its issuing authority, and the root's list revoked the second as compromised. Its targets were accepted, also after a restart, with no finding. So were those of an expired authority. `openssl verify -crl_check_all` refuses both, and also an expired root and one that its own list names. It accepts a renewed authority beside its expired certificate.
 
 **Cause.** Every certificate in `ca.pem` was a trust anchor, and only the client's own was checked.
 

@@ -7,6 +7,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import tidewell.dispatch.PoolStatus;
+import tidewell.dispatch.Quality;
 import tidewell.planner.Figures;
 import tidewell.testkit.ManySeeds;
 
@@ -92,6 +94,34 @@ class LiveDeliveryTest {
                 assertThat((double) figures.deliveredWatts() / 1e3)
                         .as("kW shown at %d ms", at)
                         .isBetween(had.getMin() - bandKw.applyAsDouble(at), had.getMax() + bandKw.applyAsDouble(at));
+            });
+        });
+    }
+
+    /** Two seconds are a period, and the age that a status may have. */
+    @Test
+    void afterAJumpItIsMarkedUntilTheLateMetersHaveCaughtUp() {
+        ManySeeds.upTo(6).allPass(seed -> {
+            var run = Hearing.of(
+                    "seed: " + seed + ", units: 400, hardware: real, duration_s: 120",
+                    seconds -> seconds < 60 ? 1.6 : -0.15);
+            var unmarkedKw = new TreeMap<Long, Double>();
+            LongStream.range(58, 116)
+                    .map(second -> second * 1_000 + 300)
+                    .forEach(at -> run.at(at, () -> {
+                        PoolStatus status =
+                                run.trial.coordinator().replica.status().orElseThrow();
+                        if (status.quality() == Quality.GOOD) {
+                            unmarkedKw.put(at, status.figures().deliveredWatts() / 1e3);
+                        }
+                    }));
+            run.trial.runPastTheLastTarget(0);
+
+            assertThat(unmarkedKw).hasSizeGreaterThan(5);
+            unmarkedKw.forEach((at, kw) -> {
+                var had = run.kw(at - 2_000, at).summaryStatistics();
+                double slackKw = 2 * run.bandKw((int) (at / 2_000));
+                assertThat(kw).as("kW at %d ms", at).isBetween(had.getMin() - slackKw, had.getMax() + slackKw);
             });
         });
     }

@@ -18,6 +18,7 @@ public final class Headcount {
     private double unreadUpWatts;
     private double unreadDownWatts;
     private double readWatts;
+    private double movedOnWatts;
     private double mayHaveRisenWatts;
     private double mayHaveFallenWatts;
     private double deliveredWatts;
@@ -56,6 +57,7 @@ public final class Headcount {
             leaveOut(table, slot, table.value(slot, UnitTable.METERED_WATTS));
         } else {
             readWatts += reading;
+            movedOnWatts += table.value(slot, UnitTable.METERED_WATTS) - reading;
             if (table.is(slot, UnitTable.SELDOM_HEARD)) {
                 allowForAge(table, slot, reading);
             }
@@ -107,6 +109,11 @@ public final class Headcount {
     /** The sum of the other readings. */
     public double readWatts() {
         return readWatts;
+    }
+
+    /** By how much their units are believed to give more than that, at the times of their reports. */
+    public double movedOnWatts() {
+        return movedOnWatts;
     }
 
     /** How far the units whose readings are old may have moved since, if they follow their setpoints. */
