@@ -7,8 +7,8 @@ package tidewell.replication;
 final class Formats {
     static final int FIRST = 1;
 
-    /** All is written in this one. 0.5.0 wrote 1, and 2 once a voter had been given up. */
-    static final int NEWEST = 3;
+    /** All is written in this one. 0.5.0 wrote 1, and 2 once a voter had been given up. 0.7.0 wrote 3. */
+    static final int NEWEST = 4;
 
     private Formats() {}
 
