@@ -310,8 +310,8 @@ final class Engine implements RaftNodeExecutor, Transport {
         Predicate<Integer> current =
                 member -> followers.matchIndex(member) >= Math.max(1, state.commitIndex() - CURRENT_WITHIN_ENTRIES);
         probeDisksAfterADeath();
-        Predicate<Integer> writes = member -> probe != null && followers.matchIndex(member) >= probe.index();
-        new Membership(group.self(), roster(), wanted, presence::listens, current, writes, this::dead)
+        boolean probed = probe != null && state.commitIndex() >= probe.index();
+        new Membership(group.self(), roster(), wanted, presence::listens, current, this::dead, probed)
                 .next()
                 .ifPresent(step -> {
                     switch (step) {

@@ -13,8 +13,8 @@ import tidewell.replication.format.Roster;
  *
  * @param alive the node was heard just now
  * @param current the node holds the log, or all but its last moments
- * @param writes the node's disk has taken an entry since a voter died
  * @param dead its process is gone, or it has long been silent
+ * @param commitsWithoutTheDead an entry was appended and committed since a voter died
  */
 record Membership(
         int self,
@@ -22,8 +22,8 @@ record Membership(
         Lineup wanted,
         Predicate<Integer> alive,
         Predicate<Integer> current,
-        Predicate<Integer> writes,
-        Predicate<Integer> dead) {
+        Predicate<Integer> dead,
+        boolean commitsWithoutTheDead) {
     sealed interface Step {
         record Change(List<Integer> members, List<Integer> voters) implements Step {}
 
@@ -109,9 +109,9 @@ record Membership(
         List<Integer> voters = roster.getVotersList();
         long others = voters.stream()
                 .filter(node -> node != self)
-                .filter(alive.and(current).and(writes).and(dead.negate()))
+                .filter(alive.and(current).and(dead.negate()))
                 .count();
-        if (voters.size() % 2 == 0 || others < voters.size() / 2) {
+        if (!commitsWithoutTheDead || voters.size() % 2 == 0 || others < voters.size() / 2) {
             return Optional.empty();
         }
         return voters.stream()

@@ -198,18 +198,20 @@ class DeadMemberTest {
         stage.commit(1);
     }
 
-    /** In a quiet log the full disk still has every entry, and could never commit the removal. */
-    @Test
-    void aDeadMemberKeepsItsVoteBesideAFullDisk() {
+    /** In a quiet log the full disk, the leader's or a follower's, still has every entry, and could never commit the removal. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aDeadMemberKeepsItsVoteBesideAFullDisk(int full) {
         var stage = new Stage(3);
-        stage.cluster.volume(2).full(true);
+        stage.cluster.volume(full).full(true);
         stage.time.run(10_000);
         stage.cluster.crash(1);
         stage.time.run(4_000);
         stage.cluster.start(1);
 
+        stage.time.run(12_000);
         stage.commit(3);
-        stage.cluster.volume(2).full(false);
+        stage.cluster.volume(full).full(false);
         stage.assertWell();
     }
 }

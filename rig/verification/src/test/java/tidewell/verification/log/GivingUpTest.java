@@ -204,8 +204,8 @@ class GivingUpTest {
         stage.cluster.kill(0);
         stage.cluster.start(2);
         stage.writeFor(3_000);
-        assertThat(formats).containsExactly(3);
-        assertThat(formatsOnDisk(1)).containsOnly(3);
+        assertThat(formats).containsExactly(4);
+        assertThat(formatsOnDisk(1)).containsOnly(4);
 
         assertThat(stage.log(1).vouch(List.of(0))).isTrue();
         stage.commit(3);
