@@ -37,11 +37,11 @@ import tidewell.desk.record.cli.VerifyCommand;
  * What each release stored opens whole. {@code packaging/sample} had the release itself write the files, and note the
  * digests of its own answers. Its node was killed with sealed segments, a snapshot, and unsealed entries after that.
  * Of 0.4.0 there is an early build, and the release itself: plain, and split in two with awards and a schedule.
- * Those of 0.5.0 and 0.6.0 are split too, and their records have counters.
+ * Those from 0.5.0 on are split too, and their records have counters.
  */
 @Timeout(120)
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.4.0-final", "0.4.0-shards", "0.5.0", "0.6.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.4.0-final", "0.4.0-shards", "0.5.0", "0.6.0", "0.7.0"})
 class ReleasedDataTest {
     private static final int LAST_SEQ = 100;
 

@@ -212,14 +212,14 @@ class GivingUpTest {
         formats.clear();
         stage.commit(1);
 
-        assertThat(formats).containsExactly(3);
-        assertThat(formatsOnDisk(1)).containsOnly(3);
-        assertThat(formatsOnDisk(2)).containsOnly(3);
+        assertThat(formats).containsExactly(4);
+        assertThat(formatsOnDisk(1)).containsOnly(4);
+        assertThat(formatsOnDisk(2)).containsOnly(4);
         stage.commit(2 * Stage.SNAPSHOT_ENTRIES);
         stage.restart(1, () -> {});
         stage.wipe(0);
         stage.assertWell();
-        assertThat(formatsOnDisk(1)).containsOnly(3);
+        assertThat(formatsOnDisk(1)).containsOnly(4);
     }
 
     private List<Integer> formatsOnDisk(int node) {
