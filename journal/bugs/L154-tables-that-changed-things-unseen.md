@@ -6,7 +6,7 @@ Found by: a tester who loaded tables as a desk would save them.
 | --- | --- | --- |
 | Four hourly awards with no `until` became quarter-hours, beside one trade at 07:45. | One row off the half-hour ended the check for the whole table. | Each pool's rows are judged together, then by column, and then by bid. |
 | A second bid of 30 kW in a table of its own gave `1 unchanged`, and 30 kW. | Only sums were kept, and a table replaced them. | The catalog keeps the bids' names. A table that lacks a loaded bid is refused. |
-| Owner `0012345` was sold to `12345`, unit `004711` was enrolled again, and two 18-digit EANs became one. | Second spellings ignored digits. | A file is refused if it has, in place of an enrolled name, what a spreadsheet makes of it. |
+| Owner `0012345` was sold to `12345`, unit `004711` was enrolled again, and two 18-digit EANs became one. | Second spellings ignored digits. | A file is refused if it has, in place of an enrolled name, what a spreadsheet makes of it. Of 180 variants of three tables, one still passed, with `.0` after each name. That is refused too. |
 
 | not built | why |
 | --- | --- |

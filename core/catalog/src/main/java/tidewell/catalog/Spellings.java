@@ -27,7 +27,9 @@ final class Spellings {
     private final Map<String, String> byNumber = new LinkedHashMap<>();
 
     static void refuseIfNumberOf(String enrolled, String name, int line) {
-        if (Names.asNumbers(enrolled).contains(name)) {
+        if (!name.isEmpty()
+                && !name.equals(enrolled)
+                && Names.asNumbers(enrolled).contains(name)) {
             throw Tally.refusal(
                     line,
                     "%s is what a spreadsheet makes of %s. Import that column as text. If it is meant, type it in a command, or list both in one table."

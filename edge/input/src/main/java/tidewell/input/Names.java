@@ -57,16 +57,18 @@ public final class Names {
     }
 
     /**
-     * What else a spreadsheet may save for a name of digits: it drops leading zeros, and cuts or rounds what follows
-     * the fifteenth digit.
+     * What else a spreadsheet may save for a name of digits: it drops leading zeros, cuts or rounds what follows the
+     * fifteenth digit, and may add a decimal.
      */
     public static List<String> asNumbers(String name) {
-        boolean fragile = name.startsWith("0") || name.length() > SPREADSHEET_DIGITS;
-        if (!fragile || !DIGITS.matcher(name).matches()) {
+        if (!DIGITS.matcher(name).matches()) {
             return List.of();
         }
-        return Stream.of(RoundingMode.DOWN, RoundingMode.HALF_UP)
-                .map(mode -> new BigDecimal(name, new MathContext(SPREADSHEET_DIGITS, mode)).toPlainString())
+        Stream<String> shortened = Stream.of(RoundingMode.DOWN, RoundingMode.HALF_UP)
+                .filter(_ -> name.startsWith("0") || name.length() > SPREADSHEET_DIGITS)
+                .map(mode -> new BigDecimal(name, new MathContext(SPREADSHEET_DIGITS, mode)).toPlainString());
+        return Stream.concat(Stream.of(name), shortened)
+                .flatMap(number -> Stream.of(number, number + ".0"))
                 .filter(number -> !number.equals(name))
                 .toList();
     }
