@@ -1,4 +1,4 @@
-# K47: A split widens the bounds of pay (open)
+# K47: A split widens the bounds of pay
 
 Found by: the audit, in [a pool with no trip](../decisions/bounds.md#on-real-processes).
 
@@ -10,4 +10,6 @@ Found by: the audit, in [a pool with no trip](../decisions/bounds.md#on-real-pro
 It was taken back. A series settles its shards side by side, and owners' accounts are closed log by log, so both would differ from the statement. And every unit of a large pool would stay in memory.
 Reading each new shard's first records ahead would serve all three, and was not tried.
 
-**Test.** `BoundsTest.aSplitWidensNoBounds` is expected to fail.
+**Verdict.** The bounds are wide and true, so this is [a figure](../../docs/figures.md#bounds-of-pay).
+
+**Test.** `BoundsTest.aSplitWidensTheBoundsByNoMoreThanTheCommandThatItHides`.

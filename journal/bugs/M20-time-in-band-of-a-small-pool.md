@@ -7,5 +7,10 @@ Found by: `StatedTimeInBandTest`, whose seed 6 began to show it when small pools
 **Fix.** Time in band is judged on the curve smoothed over half a second, by no more than its margin. On 48 fresh runs of 30 real units, the mean error went from -1.5 to -0.3% of the requested time.
 Three runs were over 4% off, and one still is, at 6.3%: no record says where power lay within it. The bounds are for that.
 
-**Open.** After [the bound on overdrive](../decisions/overdrive.md), seed 12 was off by 4.3%, where 4% is allowed. That was no new bias: on 24 fresh seeds the mean error is 0.1%, its deviation 1.2% and the worst 2.5%.
-Later changes moved that seed to 3.3%, so it is held to the limit again. Nothing was mended: a run in some dozens is over 4%, and more are with fewer units. `andIsAsNearTheTruthWithFewerUnits` is expected to fail.
+**Smaller pools.** With 8 units the figure is further off, which is [a figure](../../docs/figures.md#bounds-of-pay) as long as the bounds hold. In 3 runs of 120 they did not, by up to 10 s.
+One had a 200 kW unit whose meter's noise was six times the pool's band, and the bounds of power had no term for noise. They now have the root of the working units' summed squares, each with 0.1% of its ratings.
+That share is the first that was tried. Those 120 runs and 60 more then all held.
+
+**Cost.** A lone unit of 10 kW has 60 W more on each side of a settled second. Energy is not affected.
+
+**Test.** `StatedTimeInBandTest.alsoWithEightUnits`.

@@ -1,4 +1,4 @@
-# M34: Units whose records were late seemed to pull against the rest (partly open)
+# M34: Units whose records were late seemed to pull against the rest
 
 Found by: a tester of pay, once, and then in virtual time.
 
@@ -38,6 +38,13 @@ It was taken to be prompt. With a third of a real pool's 1 or 2 s late, the pool
 
 **Cost.** A new field, of about 4 bytes in a report with records. A few prompt counters pass for late for a while.
 
-**Open.** An agent that does not state the field, as the example agent and those of 0.6.0, has its counter taken for prompt. A tester saw 4 to 6% too little. `evenIfTheirAgentsStateNoLead` is expected to fail.
+## An agent that states no lead
 
-**Test.** `CountedEnergyTest.andAreNoWiderThanTheFigure`, `unitsWithLateReadingsDoNotSeemToPullAgainstTheRest` and `norDoThoseWhoseCountersAreAsLateAsTheirReadings`.
+Its counter was taken for prompt. With a third of them 2 s late, 7 of 16 figures were above `_high`.
+
+**Fix.** The node marks such a record as undated, with the readings' lateness as the most. Each step may then have come that much sooner, but not before its command, so the unit's fitted dead time bounds it too.
+The shipped agent learns its lead from its first loads, and that dates the records just before. On 24 fresh seeds no figure was outside.
+
+**Cost.** The figure is as it was, up to 5.6% low. A pool of such agents has [wider bounds](../decisions/uncounted-energy.md#widths), also if its counters are prompt.
+
+**Test.** `CountedEnergyTest.andAreNoWiderThanTheFigure`, `unitsWithLateReadingsDoNotSeemToPullAgainstTheRest`, `norDoThoseWhoseCountersAreAsLateAsTheirReadings` and `evenIfTheirAgentsStateNoLead`.

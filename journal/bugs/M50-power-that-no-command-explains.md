@@ -1,4 +1,4 @@
-# M50: Power that a unit gave by itself was in no record (partly open)
+# M50: Power that a unit gave by itself was in no record
 
 Found by: a tester of the steering, as a lead, and then in virtual time.
 
@@ -11,6 +11,7 @@ A tester of this fix found that units without counters were still 11% outside, s
 
 **Cost.** Such a unit gets three times the zeros. A pool at rest sends none, and states no delivery.
 
-**Open.** The same tester saw 4 to 22% outside the bounds where such units were silent or deaf, and had stopped before their next command. The agent could state what its counter moved meanwhile as a doubt. That was not tried.
+**While no command reaches it.** Such a unit may have stopped again before its next one. All 16 figures of eight pools then lay outside their bounds, by up to 14%.
+The agent now reads its counter at rest too (`IdleCounter`). Its next record states what that moved as [uncounted energy](../decisions/uncounted-energy.md), once it is more than noise.
 
-**Test.** `CountedEnergyTest.whatUnitsGiveWhateverTheyAreToldIsCounted`, `BoundsTest.powerUnderAZeroMayHaveBegunWhileNothingWasCounted`, and `CountedEnergyTest.andWhatUnitsWithoutCountersGiveByThemselves`. The one after that is expected to fail.
+**Test.** `CountedEnergyTest.whatUnitsGiveWhateverTheyAreToldIsCounted` and the two tests of what units give by themselves, `BoundsTest.powerUnderAZeroMayHaveBegunWhileNothingWasCounted`, and `AgentCountersTest`.

@@ -7,7 +7,16 @@ Found by: the fixer of [M34](M34-a-late-energy-counter.md), in virtual time.
 | With a digit of 10 Wh, 64 of 720 owners were over 2 Wh outside, by up to 19 Wh. | Readings stood in, and count only up to a recent setpoint. A very slow battery gives power for longer. | What they show beyond that is in doubt. |
 | With 1 Wh, 18 were, by up to 4 Wh. | Rounding does not cancel where a counter turns. | Each turn has a doubt of half a digit. |
 
-With 10 Wh one owner of 720 is still 2.8 Wh outside, which is not traced. A few with either are up to 1.6 Wh outside, within the 2 Wh that the test allows for a meter's noise.
+Of 960 owners on other seeds, some were still up to 4.5 Wh outside. Three causes were traced:
+
+| cause | fix |
+| --- | --- |
+| A counter's step was believed, and it was suspected only later. It may have been a digit ahead, and late readings showed again what it had. | Both come into doubt as it is first suspected. |
+| A counter that never turned had no doubt for its two ends. | A digit is in doubt every five minutes of work. |
+| Half a digit is enough only for many turns. | The first eight of those five minutes have a whole one. |
+
+Of 1,920 owners with each digit, the worst is now 0.5 Wh outside with 1 Wh, and 0.9 Wh with 10 Wh. The test's truth is the meter, read ten times a second, and that sums more noise than any counter does.
+So the test allows 1 Wh, where it allowed 2. The two misses over 0.6 Wh were not traced.
 
 **Cost.** Doubts add up, though these errors cancel in a pool. Under a sharp signal its bounds go from about 18 to 30% with 10 Wh, and to about 12% with 1 Wh. The figures are as before.
 

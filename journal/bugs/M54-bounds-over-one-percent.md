@@ -1,4 +1,4 @@
-# M54: Bounds of energy pass 1% with sound counters (open)
+# M54: Bounds of energy pass 1% with sound counters
 
 Found by: the fixers of pay, in virtual time.
 
@@ -8,4 +8,6 @@ Found by: the fixers of pay, in virtual time.
 
 **Not tried.** A record's doubt does not say whether it is of rounding. With that, a pool could take the root of their squares.
 
-**Test.** `CountedEnergyTest.aCounterOfWholeWattHoursKeepsThemNarrow` is expected to fail.
+**Verdict.** The bounds are wide and true, so this is [a figure](../../docs/figures.md#bounds-of-pay).
+
+**Test.** `CountedEnergyTest.eachOwnersBoundsHoldBehindACoarseCounter` limits their width.

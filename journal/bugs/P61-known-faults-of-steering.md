@@ -16,4 +16,4 @@
 | A setpoint 1.1% beyond nameplate | [Fixed](P9b-setpoints-of-weak-units.md). |
 | A new shard leader's empty run-down | [Fixed](P55-a-new-leader-had-no-run-down.md). |
 | Nearly empty units discharge in the German test | Not followed. |
-| Records that differ from power under overload | Not followed. |
+| Records that differ from power under overload | No wrong pay. A record's mean lacks the fall after a setpoint that runs out, and counters have it. With commits of 1 s the means were 1 to 5% short, and the statement within 0.4% (`CountedEnergyTest.alsoWhereTheSumOfTheRecordsFallsShort`). The 14% of a real run was not made again. |

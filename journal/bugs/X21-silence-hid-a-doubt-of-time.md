@@ -18,4 +18,4 @@ Any other row is held to true time. With this change alone the seed still fails.
 
 A target that was filled into a sealed page's gap had no mark either. It now has (`soIsOneThatIsFilledIntoASealedPage`).
 
-**Left.** The world's other checks of time heed no mark, so another seed may fail on a time that is rightly marked.
+The other tables [have the mark too](M140-rows-with-no-mark-of-time.md).

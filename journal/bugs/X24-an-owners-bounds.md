@@ -1,4 +1,4 @@
-# X24: An owner's energy can lie outside its bounds (partly open)
+# X24: An owner's energy can lie outside its bounds
 
 Found by: the node world, once it judged owners.
 
@@ -9,7 +9,15 @@ In five seeds of 374 since then, an owner's `_low` was above the truth, by up to
 
 **Fix.** What a unit's first records show beyond their setpoints is in doubt (`LeftOver`). The node world's allowance of 2.8 Wh is gone.
 
-**Open.** Seed 1000700010 has another cause: an owner gave 1.4 Wh downward, and its `_low` is 2.4. Its agent went by late readings from its second load on, though its counter was sound, and several records under an upward setpoint show downward energy with next to no doubt.
-Our guess is that one short first load made the counter pass for late, and that the corrections of the sum are in no doubt. Three tries to show that with a lone agent all passed, so only that seed shows it (`RareNodeSeedsTest`, expected to fail). Seed 178, with a unit under test, was [a fall across a restore](M55-a-fall-after-a-restore.md).
+**Behind late readings.** In seeds 1000700010 and 1000910013 an owner's `_low` was up to 1 Wh too high. There were two causes.
 
-**Test.** `BoundsTest.whatIsLeftOfAnEarlierLoadIsInDoubt`, and every seed of the node world.
+| cause | fix |
+| --- | --- |
+| A prompt counter was taken for late. It had to count 6 kJ to pass, and a meter that held one reading of a 342 ms load for a second showed three times its energy first. | A counter that shows a load before the readings do is prompt. |
+| Where readings stand in, the counter's correction can turn the total back. That counted in both directions, with no doubt. | Twice such a correction is in doubt. |
+
+Both seeds passed with this fix, before other changes gave them another course. Seed 178, with a unit under test, was [a fall across a restore](M55-a-fall-after-a-restore.md).
+
+**Cost.** Behind counters that are 8 s late, owners' bounds go from 16 to 20% apart.
+
+**Test.** `ShortLoadsTest`, `BoundsTest.whatIsLeftOfAnEarlierLoadIsInDoubt`, and every seed of the node world.
