@@ -220,59 +220,17 @@ public final class ChainScan {
         return beforeMicros < selection.fromMicros() ? beforeMicros + 1 : Long.MIN_VALUE;
     }
 
-    void rowsThatBearOnOtherTimes(Scan.LoadVisitor carried, Slice.RowVisitor visitor) throws IOException {
-        var slots = new BitSet();
+    /** @param endMicros of the period that they are wanted for */
+    void rowsThatBearOnOtherTimes(long endMicros, Scan.LoadVisitor carried, Slice.RowVisitor visitor) throws IOException {
+        var doubters = new Doubters(endMicros, carried, visitor);
         for (long number : segments()) {
-            findDoubters(open(number), slots);
+            doubters.findIn(open(number));
         }
         if (tail.isPresent()) {
-            findDoubters(tail.get().draft(range(tail.get())), slots);
+            doubters.findIn(tail.get().draft(range(tail.get())));
         }
-        if (slots.isEmpty()) {
-            return;
-        }
-        var begun = new AtomicBoolean();
-        slices(
-                part -> {
-                    boolean[] selected = part.selected();
-                    Map<Integer, OpenLoad> loads = begun.getAndSet(true)
-                            ? Map.of()
-                            : part.segment().contents().getOpenLoadsList().stream()
-                                    .collect(Collectors.toMap(OpenLoad::getSlot, load -> load));
-                    return slice -> {
-                        for (int unit = 0; unit < slice.block().units(); unit++) {
-                            if (slots.get(slice.slot(unit))) {
-                                OpenLoad load = loads.get(slice.slot(unit));
-                                if (load != null) {
-                                    carried.visit(slice, unit, load);
-                                }
-                                slice.visit(unit, selected, visitor);
-                            }
-                        }
-                    };
-                },
-                block -> !slots.get(block * Block.MAX_UNITS, (block + 1) * Block.MAX_UNITS)
-                        .isEmpty());
-    }
-
-    /** A record that bears on other times is sealed among the late ones. */
-    private static void findDoubters(Segment segment, BitSet slots) throws IOException {
-        Contents contents = segment.contents();
-        contents.getOpenLoadsList().forEach(load -> slots.set(load.getSlot()));
-        IntStream.range(0, contents.getOutlastMsCount())
-                .filter(slot -> contents.getOutlastMs(slot) != 0)
-                .forEach(slots::set);
-        Deliveries late = segment.lateRecords();
-        if (late.getCounterMarksCount() > 0) {
-            Spans spans = Spans.of(contents);
-            for (int i = 0; i < late.getCounterMarksCount(); i++) {
-                Counted counted = Counted.of(late, i);
-                if (counted.hasLaterMarks()
-                        && RecordLimits.bearsOnOtherTimes(
-                                spans.wattsAt(late.getSlots(i), late.getStamps(i)), late.getInForceMs(i), counted)) {
-                    slots.set(late.getSlots(i));
-                }
-            }
+        if (!doubters.isEmpty()) {
+            slices(doubters, doubters::wantsBlock);
         }
     }
 

@@ -118,14 +118,14 @@ public final class Scan {
 
     /**
      * All rows of the units that may have energy or a doubt outside their own records' times. They begin with the period's
-     * first segment, and so a little before it, and go on until no word of the period can come any more.
+     * first segment, and so a little before it, and go on for as long as they can say anything of it.
      *
      * @param carried first gets each load that was open before that segment
      */
     public void rowsThatBearOnOtherTimes(LoadVisitor carried, Slice.RowVisitor visitor) throws IOException {
         for (String log : slicedLogs()) {
             var longer = Selection.period(scanOf(log).segmentsFromMicros(), selection.toMicros() + LATEST_DOUBT_MICROS);
-            new Scan(record, longer).scanOf(log).rowsThatBearOnOtherTimes(carried, visitor);
+            new Scan(record, longer).scanOf(log).rowsThatBearOnOtherTimes(selection.toMicros(), carried, visitor);
         }
     }
 
