@@ -18,6 +18,6 @@ In five seeds of 374 since then, an owner's `_low` was above the truth, by up to
 
 Both seeds passed with this fix, before other changes gave them another course. Seed 178, with a unit under test, was [a fall across a restore](M55-a-fall-after-a-restore.md).
 
-**Cost.** Behind counters that are 8 s late, owners' bounds go from 16 to 20% apart.
+**Cost.** Behind counters that are 8 s late, owners' bounds go from 16 to 17% apart.
 
 **Test.** `ShortLoadsTest`, `BoundsTest.whatIsLeftOfAnEarlierLoadIsInDoubt`, and every seed of the node world.

@@ -3,29 +3,23 @@ package tidewell.settlement.query;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeSet;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidewell.input.InputException;
-import tidewell.protocol.Counted;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
-import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.settlement.ledger.Tail;
@@ -36,13 +30,9 @@ import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.Draft;
 import tidewell.settlement.segment.LateBudget;
 import tidewell.settlement.segment.Link;
-import tidewell.settlement.segment.RecordLimits;
 import tidewell.settlement.segment.Revisions;
 import tidewell.settlement.segment.Segment;
 import tidewell.settlement.segment.SegmentFile;
-import tidewell.settlement.segment.Spans;
-import tidewell.settlement.wire.Contents;
-import tidewell.settlement.wire.OpenLoad;
 import tidewell.settlement.wire.Revision;
 import tidewell.settlement.wire.Terms;
 
@@ -221,7 +211,8 @@ public final class ChainScan {
     }
 
     /** @param endMicros of the period that they are wanted for */
-    void rowsThatBearOnOtherTimes(long endMicros, Scan.LoadVisitor carried, Slice.RowVisitor visitor) throws IOException {
+    void rowsThatBearOnOtherTimes(long endMicros, Scan.LoadVisitor carried, Slice.RowVisitor visitor)
+            throws IOException {
         var doubters = new Doubters(endMicros, carried, visitor);
         for (long number : segments()) {
             doubters.findIn(open(number));

@@ -55,7 +55,9 @@ final class Doubters implements Scan.PartReader {
             if (RecordLimits.bearsOnOtherTimes(spanWatts, late.getInForceMs(i), counted)) {
                 unfinished.set(slot);
                 flagging.set(slot);
-                if (counted.has(Flag.DOUBTS_EARLIER) || (!counted.doubtsGap() && RecordLimits.doubtsBeyondItself(spanWatts, late.getInForceMs(i), counted))) {
+                if (counted.has(Flag.DOUBTS_EARLIER)
+                        || (!counted.doubtsGap()
+                                && RecordLimits.doubtsBeyondItself(spanWatts, late.getInForceMs(i), counted))) {
                     doubtingEarlier.set(slot);
                 }
             }
@@ -67,7 +69,8 @@ final class Doubters implements Scan.PartReader {
     }
 
     boolean wantsBlock(int block) {
-        return !wanted.get(block * Block.MAX_UNITS, (block + 1) * Block.MAX_UNITS).isEmpty();
+        return !wanted.get(block * Block.MAX_UNITS, (block + 1) * Block.MAX_UNITS)
+                .isEmpty();
     }
 
     @Override
