@@ -16,7 +16,7 @@ Of 960 owners on other seeds, some were still up to 4.5 Wh outside. Three causes
 | Half a digit is enough only for many turns. | The first eight of those five minutes have a whole one. |
 
 Of 1,920 owners with each digit, the worst is now 0.5 Wh outside with 1 Wh, and 0.9 Wh with 10 Wh. The test's truth is the meter, read ten times a second, and that sums more noise than any counter does.
-So the test allows 1 Wh, where it allowed 2. The two misses over 0.6 Wh were not traced.
+So the test allows 1 Wh, and its former 2 Wh only for a unit of 200 kW, which was 1.3 Wh outside after trips. The two misses over 0.6 Wh were not traced.
 
 **Cost.** Doubts add up, though these errors cancel in a pool. Under a sharp signal its bounds go from about 18 to 30% with 10 Wh, and to about 12% with 1 Wh. The figures are as before.
 

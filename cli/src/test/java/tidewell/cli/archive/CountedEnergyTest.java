@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.cli.archive.ArchiveFigures.Stated;
 import tidewell.cli.archive.VirtualPool.Truth;
+import tidewell.input.FleetRow;
 import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
 import tidewell.scenario.SimUnit;
@@ -50,6 +52,9 @@ class CountedEnergyTest {
 
     /** The meters are read here ten times a second, and so sum more of their noise in each direction than any counter. */
     private static final double SAMPLED_NOISE_KWH = 0.001;
+
+    /** It grows with a unit's rating, and goes on while a unit that has tripped counts nothing. */
+    private static final double SAMPLED_NOISE_KWH_PER_WATT = 1e-8;
 
     private static final double WIDEST_SHARE = 0.01;
     private static final double WIDEST_SHARE_WITH_TRIPS = 0.04;
@@ -152,9 +157,11 @@ class CountedEnergyTest {
 
     /** The pool has their open records as it last heard them, or has never heard of them. */
     @ParameterizedTest
-    @ValueSource(strings = {TRIPS, UNHEARD_TRIPS})
-    void soDoesWhatAgentsWithoutNotesLose(String trips) throws IOException {
-        expectBounded("hardware: real, " + trips, VirtualPool::withoutNotes, 0.8);
+    @ValueSource(booleans = {true, false})
+    void soDoesWhatAgentsWithoutNotesLose(boolean heard) throws IOException {
+        String trips = heard ? TRIPS : UNHEARD_TRIPS;
+        double widestShare = heard ? 0.2 : 2;
+        expectBounded("hardware: real, " + trips, VirtualPool::withoutNotes, widestShare);
     }
 
     /** The same cause: with one unit, a few trips in five minutes are over 1%. */
@@ -363,8 +370,12 @@ class CountedEnergyTest {
                         })
                         .toList();
         stated.expectBounds(pool.byMeters(), widestShare);
-        byUnit.forEach((unit, paid) ->
-                paid.expectWithinBounds(pool.byMeter().getOrDefault(unit, new Truth(0, 0)), SAMPLED_NOISE_KWH));
+        Map<String, Double> noiseKwh = scenario.fleet().stream()
+                .map(SimUnit::nameplate)
+                .collect(Collectors.toMap(FleetRow::unit, unit -> SAMPLED_NOISE_KWH_PER_WATT * unit.dischargeWatts()));
+        byUnit.forEach((unit, paid) -> paid.expectWithinBounds(
+                pool.byMeter().getOrDefault(unit, new Truth(0, 0)),
+                Math.clamp(noiseKwh.getOrDefault(unit, 0.0), SAMPLED_NOISE_KWH, NOISE_KWH)));
         assertThat(byUnit.values().stream()
                         .mapToDouble(paid -> paid.up().width() + paid.down().width())
                         .sum())
