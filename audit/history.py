@@ -50,6 +50,8 @@ class Pool(NamedTuple):
     replicas: int
     # As `--agents` has them.
     agents: str = "notes"
+    # How long after an instant its latest meter's reading of it is reported.
+    oldest_reading_s: float = 0.5
 
 
 class Node(NamedTuple):

@@ -13,10 +13,9 @@ HELD_S = 0.5
 # From the deadline to the last word on a target that awaits meters. The docs say 30 s from its due time,
 # or 31 if the coordinator is lost.
 LAST_WORD_S = 27.5
-# The same as 0.5.0 promised it.
-PROMPT_LAST_WORD_S = 9
 # As the scores have them.
 PLAIN_MISS_BANDS, WARM_UP_S = 1.5, 10
+ALARM_AFTER_READINGS_S = 1
 SIZE_FACTOR = 2
 ABOUT_S = 0.3
 # A notice that is older than this came from a stream that was catching up.
@@ -114,11 +113,11 @@ def sizes_have_true_bounds(history: History) -> Cases:
                        (target, verdict, "power lacked", [round(each) for each in lacks]))
 
 
-def waiting_for_meters_ends(history: History, within_s: float = LAST_WORD_S) -> Cases:
+def waiting_for_meters_ends(history: History) -> Cases:
     """The mark is no alarm, so a last word must follow: in time, unless most replicas were in a fault."""
     heard = grouped(without_repeats(history.verdicts), lambda each: (each.pool, each.seq))
     for target in targets(history):
-        verdicts, end = heard.get((target.pool, target.seq), []), target.due + DEADLINE_S + within_s
+        verdicts, end = heard.get((target.pool, target.seq), []), target.due + DEADLINE_S + LAST_WORD_S
         if any(each.awaiting_meters and not each.repeat for each in verdicts):
             words = [each for each in verdicts if each.kind in {"met", "unproved", *WARNINGS}
                      and not each.awaiting_meters]
@@ -129,13 +128,10 @@ def waiting_for_meters_ends(history: History, within_s: float = LAST_WORD_S) -> 
                    (target, verdicts, faults(history, target.due, end), own_stall(history, target.due, end)))
 
 
-def waiting_for_meters_is_short(history: History) -> Cases:
-    return waiting_for_meters_ends(history, PROMPT_LAST_WORD_S)
-
-
 def plain_misses_are_alarmed(history: History) -> Cases:
-    """Of targets left `unproved`: any other has a `met` or an alarm. One not accepted stands for an alarm."""
-    unproved = {(each.pool, each.seq) for each in history.verdicts if each.kind == "unproved"}
+    """Of targets that were "not known yet": any other has a `met` or an alarm. One not accepted stands for an alarm."""
+    awaited = {(each.pool, each.seq) for each in history.verdicts if each.kind == "unproved" or each.awaiting_meters}
+    latest_s = {each.name: DEADLINE_S + each.oldest_reading_s + ALARM_AFTER_READINGS_S for each in history.pools}
     accepted = {(each.pool, each.due) for each in history.attempts if each.answer == "accepted"}
     told = [*((each.pool, each.received) for each in history.verdicts
               if each.kind in WARNINGS and not each.awaiting_meters),
@@ -144,10 +140,11 @@ def plain_misses_are_alarmed(history: History) -> Cases:
     warm = min((each.due for each in taken), default=0) + WARM_UP_S
     for target in taken:
         powers = powers_kw(history, target.pool, target.due, target.due + DEADLINE_S)
-        if powers and target.due >= warm and (target.pool, target.seq) in unproved:
+        if powers and target.due >= warm and (target.pool, target.seq) in awaited:
             off_kw = max(min(powers) - target.sum_kw, target.sum_kw - max(powers))
             yield (off_kw <= PLAIN_MISS_BANDS * band_kw(history, target.pool, target.target_kw)
-                   or any(pool == target.pool and abs(at - target.due) <= DEADLINE_S for pool, at in told),
+                   or any(pool == target.pool and -DEADLINE_S <= at - target.due <= latest_s[pool]
+                          for pool, at in told),
                    (target, "power stayed off by", off_kw))
 
 

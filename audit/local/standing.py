@@ -21,6 +21,8 @@ HOLD_S = 10
 LONELY_S = 25
 # A unit that failed is tried again slowly.
 RECOVERY_S = 60
+# It waits for readings that prove the target: see docs/figures.md.
+RESTORED_S = 25
 # A notice's size lags a little, and counts silent units with a margin.
 SIZE_SHARE = 0.25
 
@@ -144,7 +146,7 @@ class Standing:
         self._weaken(1, admitted=True)
         if await_true(partial(self._on_target, target), RECOVERY_S):
             self.probe(f"when {why} and has recovered, restored is told", True,
-                       await_true(lambda: self._heard(target, start + LAPSE_S, {"restored"}), 2 * DEADLINE_S))
+                       await_true(lambda: self._heard(target, start + LAPSE_S, {"restored"}), RESTORED_S))
         time.sleep(DEADLINE_S)
 
     def _on_target(self, target: Target) -> bool:

@@ -1,4 +1,4 @@
-# I74: A pool was at rest by the clock, whatever its power (partly open)
+# I74: A pool was at rest by the clock, whatever its power
 
 Found by: a tester of clients' histories.
 
@@ -31,6 +31,16 @@ All such readings could count. But a draw that is not yet known for one then rai
 **A false alarm that this brought.** A tester found sound small pools with ten times the nameplate that they sold in alarm at zero power. One reading of noise, rounded up to 100 W, had counted.
 A reading under a tenth of nameplate now counts only once it has stood for 3.5 s (`WatchedAtRestTest.theNoiseOfASmallPoolThatSoldLittleIsNoPower`).
 
-**Left.** A new planner takes that long for any reading, and until then goes by its forecast. So one gap between its warnings can be 6.4 s, and the first sizes are too small. `UnrestTest.fromItsFirstReportOn` is expected to fail.
-To count readings at once would raise an alarm for slow units after each ramp. Telling the two apart was not tried.
-It also takes the noise of its first readings for power. So 4 of that tester's 12 pools with ten times the nameplate still had one false warning after a restart (`theNoiseOfItsFirstReadingsRaisesNoAlarm`, marked).
+## A new or woken node spoke as if it knew
+
+A new planner takes 3.5 s for any reading, and went by its forecast meanwhile. So one gap between its warnings could be 6.4 s, its first sizes were too small, and the noise of its first readings was told as power.
+A node that woke showed figures of 4.5 to 6.5 s ago as `good` ([N77](N77-known-bugs-of-the-verdicts.md), N99). A timer that had heard no coordinator gave the whole target as what was missing, which can have the wrong sign.
+
+**Rule.** Until it has 3.5 s of its own readings, a node says `unconfirmed` with no size, and its figures are `unknown`. A replica counts from its start or a standstill of 2 s, and a planner from its first report. That planner gives no all-clear for 3 s more, in which a reading that counts would raise its alarm.
+A pool that never had an epoch is spared, or each new one would begin with an alarm.
+
+**Option that lost.** To count readings at once would raise an alarm for slow units after each ramp.
+
+**Cost.** A warning when all of a pool's nodes restart, or its coordinator wakes. The series has no live figures for those seconds. A shard's leader that has just woken does not mark the pool's figures.
+
+**Tests.** `JustWokenTest`, `UnrestTest.fromItsFirstReportOn`.

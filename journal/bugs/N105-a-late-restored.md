@@ -1,4 +1,4 @@
-# N105: `restored` comes late on real hardware (open)
+# N105: `restored` comes late on real hardware
 
 Found by: the audit's check `standing`, in a real pool of 120 units.
 
@@ -8,4 +8,4 @@ Found by: the audit's check `standing`, in a real pool of 120 units.
 
 **Not tried.** To give it by the estimate would be quick, but could be false. The alarm itself does end by the estimate.
 
-**Test.** `StaysUsefulTest.aRealPoolIsSaidToBeRestoredWithinTwoDeadlines`, marked.
+**Test.** It is late and true, so it is [a figure](../../docs/figures.md#alarms): `StaysUsefulTest.aRealPoolIsSaidToBeRestoredWithinTwentyFiveSeconds`.

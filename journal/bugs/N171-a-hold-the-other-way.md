@@ -17,3 +17,7 @@ Found by: the node world, seed 910019 on d09c1768.
 ## The alarm with two ids
 
 Seed 910033 was the checker's fault. Ids rise, so after a clock that was 16 hours ahead each new episode had the last id plus one. The checker took ids for start times, and so two episodes that began 11.6 s apart for one. It now compares their starts.
+
+## Two seeds that no longer replay
+
+Seeds 500003 and 2000000058 once had false bounds too. Both pass on d09c1768, and on the commits that first wrote of them, so the code that they ran on is lost. They are not traced. The first may have been this bug. The second had too small a lack, and so was not.

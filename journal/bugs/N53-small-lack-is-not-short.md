@@ -12,7 +12,7 @@ Leaving the retests' doubt out gave 2 to 11, which is not worth a bound that may
 
 **Test.** `ShortSizeTest.soIsASmallOne` again demands a `short` of every seed.
 
-**Still open.** A lack that is nearer to the band still gets only `unconfirmed` alarms, since readings cannot rule the band out. `aLastingLackOfAnySizeGetsItsShort` is expected to fail.
+**A figure.** A lack that is nearer to the band still gets only `unconfirmed` alarms, since readings cannot rule the band out. `aLastingLackOfOverThreeBandsGetsItsShort` holds [the figure](../../docs/figures.md#alarms).
 
 **Why not every lack can get one.** Silent units send the same whether they hear or are cut off. In `TwinFleetsTest` two such fleets get the very same notices, while one is on its target and the other lacks about five bands.
 So a `short` would be false of one. The bound that holds, and is tested there, is an alarm for each target. That does not show that the rest of the bound's width, from retests and repeated zeros, is needed. No narrower one was found.

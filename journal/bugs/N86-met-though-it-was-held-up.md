@@ -18,7 +18,7 @@ Targets that come within half a period now count as making up for the gap before
 **Cost.** A target that comes off the pool's beat has up to half of its deadline less for its proof. So an operator who keeps no beat gets `unproved` for many that were reached. That is no alarm.
 So does the next target of one that sends nothing for a while as the coordinator changes.
 
-**Not seen.** A hold-up of whole periods with no target just behind it, or of a pool's very first one. Only an honest `age_ms` shows that.
+**Not seen.** A hold-up of whole periods with no target just behind it, or of a pool's very first one. So the `met` of a target that had none a period before it says `time_unconfirmed` (`aMetSaysIfNoTargetCameAPeriodBeforeIt`). That goes by the beat and not by whether `age_ms` was given, since an age is stated before the wait that it cannot know of.
 
 **Tests.** `MetOnlyInTimeTest.notIfItWasHeldUpOnItsWayToTheFirstNode` and `evenForLessThanAPeriod`. Seed 520207 had taken another course before the second fix, and passes with or without it.
 

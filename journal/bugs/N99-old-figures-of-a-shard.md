@@ -8,6 +8,6 @@ Found by: a tester of the fixes, from a lead of a tester of the core.
 
 **Fix.** A status has its own age. After 3 s the shard's units count as silent, whether or not the shard is heard.
 
-**Left.** A node that is back from a pause can show figures of 5 to 6.5 s ago as `good` for a moment. That was seen, and not traced.
+**A woken node** showed figures of 5 to 6.5 s ago as `good` for a moment. They are now [`unknown`](I74-at-rest-by-the-clock.md).
 
 **Test.** `UnheardShardTest.aShardThatIsHeardAgainDoesNotBringItsOldFiguresBack`.

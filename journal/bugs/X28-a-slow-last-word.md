@@ -1,4 +1,4 @@
-# X28: The last word on a marked notice takes three times as long as it did (open)
+# X28: The last word on a marked notice takes three times as long as it did
 
 Found by: a tester of the known issues, and the audit's check `last-word`.
 
@@ -6,4 +6,4 @@ Found by: a tester of the known issues, and the audit's check `last-word`.
 
 **Cause.** [One judge](../decisions/one-judge.md) keeps a target open for 30 s, so that late readings can still prove it. No fix was tried. Closing it sooner would turn those `met` into `unproved`.
 
-**Test.** `LateVerdictTest.theLastWordComesWithinNineSecondsOfTheDeadline`, marked.
+**Test.** It is late and true, so it is [a figure](../../docs/figures.md#alarms): `LateVerdictTest.theLastWordComesWithinTwentySevenSecondsOfTheDeadline`.

@@ -1,26 +1,45 @@
 package tidewell.dispatch;
 
+import java.util.function.LongPredicate;
+import tidewell.dispatch.notices.Watchdog;
+import tidewell.planner.Outlook;
+
 /** When a replica last may have missed its units' reports: it started, stood still, was cut off or was behind. */
 final class Breaks {
     /** A replica that stands still for this long has missed a report of each unit. Twice the gap of a resting one's ticks. */
     private static final int STANDSTILL_MILLIS = 800;
 
+    private final LongPredicate hadEpochBy;
+    private long wokeMillis;
     private long tickedMillis;
     private long lastMillis;
 
-    Breaks(long startedMillis) {
-        tickedMillis = lastMillis = startedMillis;
+    /** @param hadEpochBy whether the pool may have had an epoch by a time */
+    Breaks(long startedMillis, LongPredicate hadEpochBy) {
+        this.hadEpochBy = hadEpochBy;
+        wokeMillis = tickedMillis = lastMillis = startedMillis;
     }
 
     /** @param inTouch it hears a majority, and is not behind */
     void tick(long nowMillis, boolean inTouch) {
         lastMillis = inTouch ? lastMillis(nowMillis) : nowMillis;
+        wokeMillis = wokeMillis(nowMillis);
         tickedMillis = nowMillis;
     }
 
     /** Some units were unheard until this time, for another reason. */
     void missed(long untilMillis) {
         lastMillis = Math.max(lastMillis, untilMillis);
+    }
+
+    /** When it started, or last woke from a pause. */
+    private long wokeMillis(long nowMillis) {
+        return nowMillis - tickedMillis >= Watchdog.PAUSE_MILLIS ? nowMillis : wokeMillis;
+    }
+
+    /** It has too few readings of its own since then to know the power of a pool that was in service. */
+    boolean hasJustWoken(long nowMillis) {
+        return nowMillis < wokeMillis(nowMillis) + Outlook.FIRST_READINGS_MILLIS && hadEpochBy.test(wokeMillis(nowMillis));
     }
 
     long lastMillis(long nowMillis) {

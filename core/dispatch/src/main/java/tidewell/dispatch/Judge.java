@@ -26,9 +26,13 @@ final class Judge {
      *
      * @param leadMillis how long before a deadline its notice must be raised
      * @param recovering this replica, or a shard's leader, has lately missed reports, and may take sound units for lost
+     * @param justWoken it has started or woken beside a pool that was running, and has too few readings to give a size
      */
-    record Sitting(long nowMillis, long leadMillis, boolean recovering) {
+    record Sitting(long nowMillis, long leadMillis, boolean recovering, boolean justWoken) {
         Outlook temper(Outlook own) {
+            if (justWoken && (own instanceof Outlook.Shortfall || own instanceof Outlook.Unconfirmed)) {
+                return Outlook.Unconfirmed.tooSoon(TargetVerdicts.isOnTrack(own));
+            }
             return recovering && own instanceof Outlook.Shortfall lack
                     ? new Outlook.Unconfirmed(lack.size(), "as far as this node can tell, " + lack.cause(), false)
                     : own;
@@ -99,7 +103,8 @@ final class Judge {
                 // The word must reach the farthest timer, whose deadlines are early by the way there.
                 LAST_CALL_LEAD_MILLIS + allowanceMillis + Math.max(0, peers.longestRoundTripMillis() - NEAR_MILLIS),
                 // Before a pool's first epoch there is nothing to miss.
-                nowMillis < breakMillis + RECOVERING_MILLIS && target.anyDueBy(breakMillis));
+                nowMillis < breakMillis + RECOVERING_MILLIS && target.anyDueBy(breakMillis),
+ breaks.hasJustWoken(nowMillis));
         verdicts.judge(sitting);
         power.judge(sitting);
         watchdog.takeRefusal().ifPresent(reason -> answered(new Answer.Refused(Answer.Cause.INVALID, reason)));

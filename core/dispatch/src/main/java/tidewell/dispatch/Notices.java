@@ -68,6 +68,7 @@ final class Notices {
             case Outlook.Shortfall(Size size, String cause) -> sized(epoch, Notice.Kind.SHORT, size, cause);
             case Outlook.Unconfirmed(Size size, String cause, boolean onTrack) ->
                 sized(epoch, doubt, size, cause).setAwaitingMeters(onTrack);
+            case Outlook.ReadOff read -> warning(revision, read.asDoubt());
             case Outlook.Open _, Outlook.Met _ ->
                 draft(epoch, doubt, Aim.of(revision).watts(), "the meters have not shown the target to be met");
         };

@@ -1,5 +1,6 @@
 package tidewell.dispatch;
 
+import tidewell.planner.Verdicts;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -33,8 +34,7 @@ import tidewell.protocol.log.Shard;
 final class OpenTargets {
     /** How long after its due time a target's verdict waits for readings. */
     private static final int OPEN_MILLIS = 30_000;
-    /** The slowest meters have spoken this long after a deadline. */
-    static final int METERS_AWAITED_MILLIS = 8_000;
+    static final int METERS_AWAITED_MILLIS = Verdicts.METERS_AWAITED_MILLIS;
     /** Twice the targets that the settings allow within one deadline. */
     private static final int MAX_OPEN = 4_096;
 
@@ -51,6 +51,8 @@ final class OpenTargets {
         long doubtMillis;
         /** The most that this can be, which it is if the operator has skipped no beat. */
         long behindMillis;
+        /** The target before it shows that it is no older than that. */
+        boolean timeConfirmed;
         /** The first revision that cut it to the award, if one has. The planner can then only prove the cut value. */
         Allocation cut;
 
@@ -195,6 +197,7 @@ final class OpenTargets {
         if (bunched) {
             next.doubtMillis = Math.max(next.doubtMillis, next.behindMillis % periodMillis);
         }
+        next.timeConfirmed = gapMillis - next.doubtMillis < periodMillis * 3L / 2 && (before.timeConfirmed || !bunched);
         if (before.doubtMillis > 0) {
             before.doubtMillis = Math.max(before.doubtMillis, periodMillis - gapMillis);
         }

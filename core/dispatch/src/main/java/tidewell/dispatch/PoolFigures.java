@@ -21,6 +21,7 @@ final class PoolFigures {
 
     private final PoolState state;
     private final PoolPlanner planner;
+    private final Breaks breaks;
     private final Consumer<Figures> listener;
 
     private final Wholeness wholeness = new Wholeness();
@@ -28,10 +29,12 @@ final class PoolFigures {
     private Quality quality = Quality.SILENT;
     private long enrolmentVersion = -1;
     private boolean told;
+    private boolean justWoken;
     private long dueMillis = Long.MIN_VALUE;
     private long knownUntilMillis = Long.MIN_VALUE;
 
-    PoolFigures(PoolState state, PoolPlanner planner, Consumer<Figures> listener) {
+    PoolFigures(PoolState state, PoolPlanner planner, Breaks breaks, Consumer<Figures> listener) {
+        this.breaks = breaks;
         this.listener = listener;
         this.state = state;
         this.planner = planner;
@@ -41,6 +44,7 @@ final class PoolFigures {
     void workOutIfDue(long nowMillis) {
         if (nowMillis >= dueMillis && state.roster().defined()) {
             take(planner.figures(nowMillis), state.roster().version(), nowMillis, nowMillis);
+            justWoken = breaks.hasJustWoken(nowMillis);
             dueMillis = nowMillis + lifeMillis();
             told = false;
         }
@@ -56,6 +60,7 @@ final class PoolFigures {
                 leaders.getEnrolmentVersion(),
                 nowMillis,
                 sentMillis + 2L * stretchMillis);
+        justWoken = leaders.getJustWoken();
     }
 
     private void take(Figures newer, long version, long nowMillis, long agingFromMillis) {
@@ -80,7 +85,10 @@ final class PoolFigures {
     }
 
     Quality quality(long nowMillis) {
-        return areKnown(nowMillis) ? quality : Quality.SILENT;
+        if (!areKnown(nowMillis) || quality == Quality.SILENT) {
+            return Quality.SILENT;
+        }
+        return justWoken || breaks.hasJustWoken(nowMillis) ? Quality.UNKNOWN : quality;
     }
 
     /** Of the roster that they describe. */
@@ -91,7 +99,7 @@ final class PoolFigures {
     /** Like the next, only on a leader with a planner. */
     ShardStatus.Builder status(long nowMillis) {
         workOutIfDue(nowMillis);
-        return Statuses.of(figures).setEnrolmentVersion(enrolmentVersion);
+        return Statuses.of(figures).setEnrolmentVersion(enrolmentVersion).setJustWoken(justWoken);
     }
 
     /** For its summaries: the figures, if the followers have not had them yet. */

@@ -62,7 +62,7 @@ public record PoolStatus(
 
     /** The same, once power may have moved on since it was taken. */
     public PoolStatus outdated() {
-        return quality == Quality.SILENT ? this : with(Quality.LACKS_POWER, lingering);
+        return quality == Quality.SILENT || quality == Quality.UNKNOWN ? this : with(Quality.LACKS_POWER, lingering);
     }
 
     private PoolStatus with(Quality ofSums, Lingering.Troubles troubles) {

@@ -100,7 +100,7 @@ final class PowerVerdict {
         }
         lookMillis = nowMillis + LOOK_EVERY_MILLIS;
         if (atRest) {
-            judgeRest(nowMillis, leadMillis);
+            judgeRest(sitting, leadMillis);
             return;
         }
         Outlook own = look(sitting);
@@ -125,8 +125,12 @@ final class PowerVerdict {
         }
     }
 
-    private void judgeRest(long nowMillis, long leadMillis) {
-        Optional<Outlook> unrest = planner.unrest(nowMillis);
+    private void judgeRest(Sitting sitting, long leadMillis) {
+        long nowMillis = sitting.nowMillis();
+        Outlook tooSoon = Outlook.Unconfirmed.tooSoon(false);
+        // A pool that never had an epoch has no load to leave behind.
+        Optional<Outlook> unrest = (sitting.justWoken() ? Optional.of(tooSoon) : planner.unrest(nowMillis))
+                .filter(outlook -> state.last().getEpoch() > 0 || !outlook.equals(tooSoon));
         dark = false;
         onTrack = unrest.isEmpty();
         unrest.ifPresentOrElse(outlook -> alarm(outlook, nowMillis, leadMillis), this::endWarnings);
@@ -217,7 +221,7 @@ final class PowerVerdict {
             Aim aim = Aim.of(last);
             return !sitting.recovering() && Math.abs(aim.watts()) > aim.bandWatts(state.settings())
                     ? new Outlook.Shortfall(aim.watts(), Unfollowed.AGE_UNKNOWN)
-                    : new Outlook.Unconfirmed(aim.watts(), Unfollowed.AGE_UNKNOWN);
+                    : new Outlook.Unconfirmed(sitting.justWoken() ? 0 : aim.watts(), Unfollowed.AGE_UNKNOWN);
         }
         Standing standing = planner.standing(sitting.nowMillis());
         astray = standing.astray();

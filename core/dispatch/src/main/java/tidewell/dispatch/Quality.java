@@ -7,6 +7,8 @@ public enum Quality {
     LACKS_UNITS,
     /** They may lack more power than a band. */
     LACKS_POWER,
+    /** The node that sums them has just started or woken, so its readings may be seconds old. */
+    UNKNOWN,
     /** No unit answers. */
     SILENT;
 
@@ -15,6 +17,7 @@ public enum Quality {
         return switch (this) {
             case GOOD -> "good";
             case LACKS_UNITS, LACKS_POWER -> "partial";
+            case UNKNOWN -> "unknown";
             case SILENT -> "silent";
         };
     }

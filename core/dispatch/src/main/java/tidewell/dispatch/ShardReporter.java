@@ -40,8 +40,8 @@ final class ShardReporter {
     /** Longer than the pool judges a target without renewing the grants. */
     private static final int PROVING_AFTER_GRANT_MILLIS = 20_000;
 
-    /** A proof reads every unit. Between deadlines it only has to keep the watch for lapses quiet. */
-    private static final int PROOF_AFTER_MILLIS = 950;
+    /** A proof reads every unit. Late readings that show a miss must raise the pool's alarm within a second. */
+    private static final int PROOF_AFTER_MILLIS = 350;
 
     /** The last ticks whose proofs reach the pool before its verdict stops waiting for meters, and before its last call. */
     private static final List<Integer> PROOFS_BEFORE_DEADLINE_MILLIS = List.of(480, 680);

@@ -24,7 +24,8 @@ final class ShownSeconds {
         if (wallSecond != lastSecond && wallSecond - last.getProposedUs() / 1_000_000 <= Seconds.LONGEST_WAIT) {
             lastSecond = wallSecond;
             dropOld(wallSecond);
-            statuses.ofPool().ifPresent(pool -> note(wallSecond, pool, statuses));
+            // A second that is left out is unknown in the series.
+            statuses.ofPool().filter(pool -> pool.quality() != Quality.UNKNOWN).ifPresent(pool -> note(wallSecond, pool, statuses));
         }
     }
 
@@ -50,7 +51,7 @@ final class ShownSeconds {
                 .setAnswering(
                         switch (quality) {
                             case GOOD -> Second.Answering.MOST;
-                            case LACKS_UNITS, LACKS_POWER -> Second.Answering.SOME;
+                            case LACKS_UNITS, LACKS_POWER, UNKNOWN -> Second.Answering.SOME;
                             case SILENT -> Second.Answering.NONE;
                         });
     }

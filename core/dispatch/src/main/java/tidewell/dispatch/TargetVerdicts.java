@@ -18,8 +18,8 @@ import tidewell.protocol.log.Notice;
 
 /** Whether each target was reached in time: a notice by its last call, and a last word once the meters have had their time. */
 final class TargetVerdicts {
-    /** Each look at a target that is past its deadline reads every unit. */
-    private static final int LOOK_EVERY_MILLIS = 450;
+    /** Each look at a target that is past its deadline reads every unit. A crowded node has one at each tick. */
+    private static final int LOOK_EVERY_MILLIS = 350;
 
     /** What this term has done about a target. */
     private static final class Progress {
@@ -116,15 +116,15 @@ final class TargetVerdicts {
         target.judged |= lastCall;
         Outlook outlook = outlook(target, sitting, progress.called);
         progress.onTrack = isOnTrack(outlook);
-        // Any bad news of its own time has come by now. What fails later says nothing of it.
+        // By now only readings of its own time are news. What fails later says nothing of it.
         boolean stale = nowMillis > target.latestDeadlineMillis() + OpenTargets.METERS_AWAITED_MILLIS
-                && !(outlook instanceof Outlook.Met)
+                && !(outlook instanceof Outlook.Met || outlook instanceof Outlook.ReadOff)
                 && outlet.hasSpokenOf(target.epoch());
         if (stale && !closes) {
             return false;
         }
         if (!stale && target.wasCut()) {
-            tellOfFollowedPart(target, outlook);
+            tellOfFollowedPart(target, outlook instanceof Outlook.ReadOff read ? read.asDoubt() : outlook);
         } else if (!stale) {
             tell(target, progress, outlook, sitting);
         }
@@ -170,11 +170,11 @@ final class TargetVerdicts {
             notices.raise(Notices.withSeqOf(
                     first,
                     notices.draft(epoch, Notice.Kind.MET, 0, "the meters show the target to be met")
-                            .setUnheardW(unheardWatts)));
+                            .setUnheardW(unheardWatts).setTimeUnconfirmed(!target.timeConfirmed)));
             power.met(target);
         } else if (outlook instanceof Outlook.Shortfall
                 || (progress.called && !outlet.hasSpokenOf(epoch))
-                || (alarm && !outlet.hasFinished(epoch) && mayDoubt(target))) {
+                || (alarm && !outlet.hasFinished(epoch) && (outlook instanceof Outlook.ReadOff || mayDoubt(target)))) {
             warn(target, progress.gapWaits && !outlet.hasSpokenOf(epoch) ? withGap(outlook, gapWatts) : outlook);
         }
     }

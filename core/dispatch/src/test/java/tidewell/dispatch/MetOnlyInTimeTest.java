@@ -56,6 +56,20 @@ class MetOnlyInTimeTest {
         assertThat(kinds()).contains(Notice.Kind.MET);
     }
 
+    @Test
+    void aMetSaysIfNoTargetCameAPeriodBeforeIt() {
+        int seq = 0;
+        for (int gapMillis : List.of(2_000, 2_000, 6_000, 2_000, 2_000)) {
+            bench.node(0).offer(++seq, 0, 0);
+            bench.run(gapMillis);
+        }
+
+        assertThat(bench.node(0).verdicts)
+                .filteredOn(notice -> notice.getKind() == Notice.Kind.MET)
+                .extracting(Notice::getTimeUnconfirmed)
+                .containsExactly(true, false, false, true, false);
+    }
+
     /** The readings come after the deadline. */
     private void reachAForwardedTargetAfter(int millis) {
         bench.delayMillis = 400;

@@ -2,6 +2,9 @@ package tidewell.planner;
 
 /** What can be said so far of one target. */
 public sealed interface Outlook {
+    /** A reading under no command counts once it has stood for so long. Until then a new or woken node knows no size. */
+    int FIRST_READINGS_MILLIS = 3_500;
+
     /**
      * The meters show that the pool's power reached the band in time.
      *
@@ -15,6 +18,13 @@ public sealed interface Outlook {
 
     /** Not on track yet, and too early to say more. Never the answer to a last call. */
     record Open() implements Outlook {}
+
+    /** Its readings stay outside the band, though not by more than they may err. That is an alarm, whatever was estimated. */
+    record ReadOff(Size size) implements Outlook {
+        public Unconfirmed asDoubt() {
+            return new Unconfirmed(size, "by the meters, the pool did not get there by the deadline", false);
+        }
+    }
 
     /** The target will not be met. */
     record Shortfall(Size size, String cause) implements Outlook {
@@ -39,6 +49,11 @@ public sealed interface Outlook {
 
         public Unconfirmed(long doubtfulWatts, String cause) {
             this(doubtfulWatts, cause, false);
+        }
+
+        /** Of a node that has had less than {@link #FIRST_READINGS_MILLIS}. */
+        public static Unconfirmed tooSoon(boolean onTrack) {
+            return new Unconfirmed(0, "the node has just started or woken, and has too few readings of its own", onTrack);
         }
 
         public long doubtfulWatts() {

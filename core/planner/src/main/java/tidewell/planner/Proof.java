@@ -262,6 +262,30 @@ public final class Proof {
         return new Extremes(highWatts, lowWatts);
     }
 
+    /**
+     * How far the readings of a span stay from a target, taken at their word: by the middle of the bounds, but for units that
+     * are silent or yet to be read. It is 0 if the span is not covered.
+     */
+    double readGapWatts(double targetWatts, long fromMillis, long toMillis) {
+        long first = Math.ceilDiv(fromMillis - startMillis, TICK_MILLIS);
+        long last = Math.floorDiv(toMillis - startMillis, TICK_MILLIS);
+        if (first < 0 || first > last || last >= ticks()) {
+            return 0;
+        }
+        double highWatts = Double.NEGATIVE_INFINITY;
+        double lowWatts = Double.POSITIVE_INFINITY;
+        for (int tick = (int) first; tick <= last; tick++) {
+            double middleWatts = (leastWatts[tick] + mostWatts[tick]) / 2;
+            double openWatts = mostWatts[tick] - middleWatts;
+            if (startMillis + (long) tick * TICK_MILLIS <= readMillis) {
+                openWatts = Math.min(openWatts, unheardWatts[tick]);
+            }
+            highWatts = Math.max(highWatts, middleWatts + openWatts);
+            lowWatts = Math.min(lowWatts, middleWatts - openWatts);
+        }
+        return Math.max(0, targetWatts - highWatts) + Math.min(0, targetWatts - lowWatts);
+    }
+
     /** It is not finite if it is not known. */
     double countedAt(long millis) {
         return millis < startMillis || millis > endMillis()

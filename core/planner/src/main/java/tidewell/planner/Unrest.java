@@ -40,6 +40,12 @@ final class Unrest {
         return Optional.of(new Outlook.Unconfirmed(Size.unbounded(-Math.round(worstWatts)), cause, false));
     }
 
+    /** A new planner gives no size until its readings count, and no all-clear until those would have raised an alarm. */
+    static Optional<Outlook> afterReadingFor(double millis, Optional<Outlook> found) {
+        boolean sure = millis > Outlook.FIRST_READINGS_MILLIS + (found.isPresent() ? 0 : 2 * Lapses.OFF_MILLIS);
+        return sure ? found : Optional.of(Outlook.Unconfirmed.tooSoon(false));
+    }
+
     private static double beyondDraw(double watts, Stray stray) {
         return watts - Math.clamp(watts, (double) -stray.drawWatts(), 0);
     }

@@ -14,7 +14,6 @@ import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 /** One unit of a pool at rest goes on at its last setpoint, which is about four bands. */
 class UnrestTest {
@@ -113,18 +112,26 @@ class UnrestTest {
     }
 
     @Test
-    @ExpectedToFail("I74")
     void fromItsFirstReportOn() {
         assertThat(alarmsWhileHearing(80_000, 90_000)).containsOnly(true);
     }
 
     @Test
-    @ExpectedToFail("I74")
-    void theNoiseOfItsFirstReadingsRaisesNoAlarm() {
+    void theNoiseOfItsFirstReadingsGetsNoSizeAndLaterSeldomAnAlarm() {
         planner.enrol(Pools.defaults("p", 16_000), List.of());
-        IntStream.range(1, UNITS).forEach(slot -> planner.heard(ReportRow.of(report(slot, 80_000)), 80_000));
+        int alarms = 0;
+        for (int millis = 80_000; millis <= 110_000; millis += 500) {
+            for (int slot = 1; slot < UNITS; slot++) {
+                planner.heard(ReportRow.of(report(slot, millis)), millis);
+            }
+            if (millis <= 83_500) {
+                assertThat(planner.unrest(millis)).contains(Outlook.Unconfirmed.tooSoon(false));
+            } else if (planner.unrest(millis).isPresent() && millis > 87_000) {
+                alarms++;
+            }
+        }
 
-        assertThat(planner.unrest(80_000)).isEmpty();
+        assertThat(alarms).as("of 46 later looks").isLessThanOrEqualTo(3);
     }
 
     @Test

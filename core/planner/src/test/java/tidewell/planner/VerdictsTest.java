@@ -154,7 +154,7 @@ class VerdictsTest {
 
         assertThat(verdicts.outlook(1, 5_000, true, proof, sums(30_000, 0, 0), 0))
                 .isInstanceOfSatisfying(
-                        Outlook.Unconfirmed.class,
+                        Outlook.ReadOff.class,
                         doubt -> assertThat(doubt.size().mostWatts()).isGreaterThanOrEqualTo(10_000));
     }
 

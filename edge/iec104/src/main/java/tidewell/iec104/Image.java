@@ -96,7 +96,7 @@ final class Image {
             return INVALID;
         }
         boolean partial =
-                lacksSilentUnits ? feed.quality() != Quality.GOOD : sumsMeters && feed.quality() == Quality.LACKS_POWER;
+                lacksSilentUnits ? feed.quality() != Quality.GOOD : sumsMeters && (feed.quality() == Quality.LACKS_POWER || feed.quality() == Quality.UNKNOWN);
         return partial || (!feed.ready() && point != Point.READY) ? NOT_TOPICAL : 0;
     }
 

@@ -37,7 +37,7 @@ import tidewell.replication.ReplicaStatus;
  * @param targetStands the pool follows its last target.
  * @param atRest the pool has wound down, and commands nothing.
  * @param whole the replica holds every sealed segment
- * @param quality of delivery and baseline: good, partial or silent
+ * @param quality of delivery and baseline: good, partial, unknown or silent
  */
 public record PoolView(
         String pool,

@@ -1519,6 +1519,7 @@ components:
         least_kw: {type: number, description: "With most_kw, what was possible. Both are absent where no estimate gave kw."}
         most_kw: {type: number}
         unheard_kw: {type: number, description: "In each met: the nameplates of the units that had no reading. The proof takes them to have given no power of their own."}
+        time_unconfirmed: {const: true, description: "In a met whose target had none a period before it. It counts from its arrival less its age_ms, and nothing shows that it was not held up on its way."}
         as_of: {type: string, format: date-time, description: "The time of the sizes, or of a restored's proof."}
         cause: {type: string}
         node: {type: integer, description: "The node that raised it."}
@@ -1608,7 +1609,7 @@ components:
         band_kw: {type: number}
         delivered_kw: {type: number}
         baseline_kw: {type: number}
-        quality: {enum: [good, partial, silent], description: "Of those two sums, as in the series."}
+        quality: {enum: [good, partial, unknown, silent], description: "Of those two sums, as in the series."}
         held_kw: {type: number}
         uncovered_kw:
           type: number

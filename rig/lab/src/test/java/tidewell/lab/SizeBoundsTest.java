@@ -66,6 +66,7 @@ class SizeBoundsTest {
         Size size = switch (outlook) {
             case Outlook.Shortfall lack -> lack.size();
             case Outlook.Unconfirmed doubt -> doubt.size();
+            case Outlook.ReadOff read -> read.size();
             case Outlook.Met _, Outlook.Open _ -> null;
         };
         if (size != null) {

@@ -1,5 +1,6 @@
 package tidewell.lab;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -10,7 +11,7 @@ import tidewell.checker.AlarmScore;
 import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
-/** A target from which power stays over one and a half bands away has an alarm within a deadline. */
+/** A target from which power stays over one and a half bands away has an alarm: nearly always by its deadline, and else with its readings. */
 class UnalarmedMissTest {
     private static Hearing runOfASignalThatJumps(int units, int seed) {
         return Hearing.of("seed: " + seed + ", units: " + units + ", duration_s: 120, hardware: real, shape: sharp")
@@ -63,16 +64,42 @@ class UnalarmedMissTest {
         });
     }
 
-    @Test
-    @ExpectedToFail("N30")
-    void alsoInASmallRealPoolUnderASignalThatJumps() {
-        for (int seed = 1; seed <= 500; seed++) {
-            assertThat(ofASignalThatJumps(120, seed).unalarmedMisses())
-                    .as("seed %d", seed)
-                    .isZero();
-            assertThat(ofASignalThatJumps(40, seed).unalarmedMisses())
-                    .as("seed %d, 40 units", seed)
-                    .isZero();
-        }
+    @ParameterizedTest
+    @ValueSource(ints = {40, 120})
+    void eachHasAnAlarmWithinASecondOfItsReadings(int units) {
+        ManySeeds.upTo(500).allPass(seed -> assertAlarms(seed, "duration_s: 120, shape: sharp, units: " + units, false));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 1", "false, 3", "true, 3"})
+    void alsoBehindLateCountersInFailoversAndOnCrowdedNodes(boolean crowded, int shards) {
+        String keys = """
+                units: 60, duration_s: 110, shape: sharp, shards: %s,
+                columns: {sim_counter_ms: 2000, sim_counter_lag_ms: 2000, sim_counter_step_wh: 1},
+                events: [{at_s: 19.95, do: kill, node: 0, for_s: 6}, {at_s: 42.01, do: pause, node: 0, for_s: 6},
+                {at_s: 63.6, do: partition, node: 0, for_s: 6}, {at_s: 85.8, do: kill, node: 0, for_s: 6}]""".formatted(shards);
+
+        ManySeeds.upTo(20).allPass(seed -> assertAlarms(seed, keys, crowded));
+    }
+
+    /** Nothing shows the loss but meters that are 9 s late, and the target that it spoils must be named. */
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 1", "false, 3", "true, 3"})
+    void aLossThatOnlyVeryLateMetersShowHasAnAlarmOfItsOwn(boolean crowded, int shards) {
+        String keys = """
+                seed: 1, units: 150, duration_s: 50, drops_per_h: 0, shards: %s, columns: {sim_meter_ms: 1000, meter_lag_ms: 9000},
+                events: [{at_s: 31.3, do: ignore, units: {share: 0.2}}]""".formatted(shards);
+
+        assertThat(new PlainMisses(Agents.WITH_NOTHING_BUT_READINGS.of(keys, _ -> 0.9), crowded).all())
+                .isNotEmpty()
+                .allMatch(miss -> miss.hasOwnAlarmWithin(1_000));
+    }
+
+    private static void assertAlarms(int seed, String keys, boolean crowded) {
+        var misses = new PlainMisses(Hearing.of("hardware: real, seed: " + seed + ", " + keys), crowded);
+
+        assertThat(misses.run.falseMet()).isEmpty();
+        assertThat(misses.run.silentMisses()).isEmpty();
+        assertThat(misses.all()).allMatch(miss -> miss.hasAlarmWithin(1_000));
     }
 }

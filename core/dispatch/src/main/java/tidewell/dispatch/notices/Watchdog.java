@@ -1,5 +1,6 @@
 package tidewell.dispatch.notices;
 
+import tidewell.planner.Outlook;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,9 @@ import tidewell.protocol.log.Notice;
  * time however long the pool's own thread is held up.
  */
 public final class Watchdog {
+    /** A gap between ticks of twice the longest shows a pause. */
+    public static final int PAUSE_MILLIS = 2_000;
+
     /** It speaks this long before a deadline: after the coordinator, and in time to reach the operator. */
     private static final int LEAD_MILLIS = 270;
     /** A proof's time is not in step with the ticks, so without this the timer could come first. */
@@ -107,6 +111,7 @@ public final class Watchdog {
     /** Until then a process that has just started, or a pool that is not in service yet, owes nothing. */
     private long graceMillis;
 
+    private long wokeMillis;
     private long tickedMillis;
     private long poolsAllowanceMillis;
     /** Empty if only the pool's thread ticks this. */
@@ -120,7 +125,7 @@ public final class Watchdog {
         this.clock = clock;
         this.outlet = outlet;
         episode = new Episode(clock);
-        startedMillis = tickedMillis = clock.nowMillis();
+        startedMillis = wokeMillis = tickedMillis = clock.nowMillis();
         graceMillis = startedMillis + deadlineMillis;
     }
 
@@ -297,6 +302,7 @@ public final class Watchdog {
     /** While the coordinator is heard, it will speak in time itself, and the pool's lateness only shows a slow way out. */
     private void look(long ownAllowanceMillis, long poolsMillis) {
         long nowMillis = clock.nowMillis();
+        wokeMillis = nowMillis - tickedMillis >= PAUSE_MILLIS ? nowMillis : wokeMillis;
         if (alarmIsMild
                 && alarmedMillis > wordMillis
                 && isAbandoned()
@@ -385,8 +391,11 @@ public final class Watchdog {
                 .build());
     }
 
-    /** What was last known to be missing holds for as long as the units' setpoints can. */
+    /** What was last known to be missing holds for as long as the units' setpoints can. A node that has just started or woken knows nothing. */
     private long lackWatts(Subject subject) {
+        if (wordMillis < wokeMillis && clock.nowMillis() < wokeMillis + Outlook.FIRST_READINGS_MILLIS) {
+            return 0;
+        }
         if (clock.nowMillis() - wordMillis > Commanding.LONGEST_HOLD_MILLIS) {
             return subject.watts() + untakenWatts;
         }

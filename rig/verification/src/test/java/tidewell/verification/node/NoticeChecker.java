@@ -16,6 +16,9 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
     /** From the operator to a node, and from the node back. */
     static final long WAY_MICROS = 20_000;
 
+    /** The latest meter's lag and refresh, a report's period, and the second that an alarm may take. */
+    private static final long READ_AND_ALARMED_MICROS = 3_700_000;
+
     private static final long HELD_MICROS = 500_000;
     private static final double PLAIN_MISS_BANDS = 1.5;
 
@@ -47,8 +50,12 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
 
     /** A node with no replica cannot name the target. */
     private boolean isInTime(Told told, Asked target) {
+        return isInTime(told, target, 0);
+    }
+
+    private boolean isInTime(Told told, Asked target, long laterMicros) {
         return told.atMicros() >= target.dueMicros
-                && told.atMicros() <= books.deadlineMicros(target) + WAY_MICROS
+                && told.atMicros() <= books.deadlineMicros(target) + laterMicros + WAY_MICROS
                 && (told.seq() == null || told.isOf(target));
     }
 
@@ -141,12 +148,12 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
         }
     }
 
-    /** One of its own, or the pool's alarm stood between its due time and its deadline. */
-    private boolean hadAnAlarm(Asked target) {
-        return books.notices.stream().anyMatch(told -> told.isAlarm() && isInTime(told, target))
+    /** One of its own, or the pool's alarm stood between its due time and so long after its deadline. */
+    private boolean hadAnAlarm(Asked target, long laterMicros) {
+        return books.notices.stream().anyMatch(told -> told.isAlarm() && isInTime(told, target, laterMicros))
                 || books.alarmedMicros.stream()
                         .anyMatch(micros ->
-                                micros >= target.dueMicros && micros <= books.deadlineMicros(target) + WAY_MICROS);
+                                micros >= target.dueMicros && micros <= books.deadlineMicros(target) + laterMicros + WAY_MICROS);
     }
 
     private void judge(Asked target, long scheduledWatts, boolean warningIsLogged) {
@@ -194,11 +201,12 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
             timeline.require(warned, Check.NEVER_SILENT, "%s, with no warning in time: %s", miss, said);
             if (Math.abs(gapWatts) > PLAIN_MISS_BANDS * books.widestBandWatts(target.watts)) {
                 town.count("plain misses");
-                // N30 is open: behind late meters, a plain miss can get only a marked notice in time.
+                // Behind late meters it may be "not known yet" in time, and have its alarm with the readings.
                 boolean awaitedMeters = town.makersWithLateMeters > 0
-                        && said.stream().anyMatch(told -> told.marked() && isInTime(told, target));
+                        && said.stream().anyMatch(told -> told.marked() && isInTime(told, target))
+                        && hadAnAlarm(target, READ_AND_ALARMED_MICROS);
                 timeline.require(
-                        hadAnAlarm(target) || awaitedMeters,
+                        hadAnAlarm(target, 0) || awaitedMeters,
                         Check.NEVER_SILENT,
                         "%s, with no alarm in time: %s",
                         miss,
