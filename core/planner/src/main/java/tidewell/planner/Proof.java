@@ -278,7 +278,8 @@ public final class Proof {
             double middleWatts = (leastWatts[tick] + mostWatts[tick]) / 2;
             double openWatts = mostWatts[tick] - middleWatts;
             if (startMillis + (long) tick * TICK_MILLIS <= readMillis) {
-                openWatts = Math.min(openWatts, unheardWatts[tick]);
+                // A silent unit has given between nothing and what it was told.
+                openWatts = Math.min(openWatts, unheardWatts[tick] / 2);
             }
             highWatts = Math.max(highWatts, middleWatts + openWatts);
             lowWatts = Math.min(lowWatts, middleWatts - openWatts);
