@@ -39,7 +39,8 @@ final class Breaks {
 
     /** It has too few readings of its own since then to know the power of a pool that was in service. */
     boolean hasJustWoken(long nowMillis) {
-        return nowMillis < wokeMillis(nowMillis) + Outlook.FIRST_READINGS_MILLIS && hadEpochBy.test(wokeMillis(nowMillis));
+        return nowMillis < wokeMillis(nowMillis) + Outlook.FIRST_READINGS_MILLIS
+                && hadEpochBy.test(wokeMillis(nowMillis));
     }
 
     long lastMillis(long nowMillis) {

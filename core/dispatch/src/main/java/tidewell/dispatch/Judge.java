@@ -104,7 +104,7 @@ final class Judge {
                 LAST_CALL_LEAD_MILLIS + allowanceMillis + Math.max(0, peers.longestRoundTripMillis() - NEAR_MILLIS),
                 // Before a pool's first epoch there is nothing to miss.
                 nowMillis < breakMillis + RECOVERING_MILLIS && target.anyDueBy(breakMillis),
- breaks.hasJustWoken(nowMillis));
+                breaks.hasJustWoken(nowMillis));
         verdicts.judge(sitting);
         power.judge(sitting);
         watchdog.takeRefusal().ifPresent(reason -> answered(new Answer.Refused(Answer.Cause.INVALID, reason)));

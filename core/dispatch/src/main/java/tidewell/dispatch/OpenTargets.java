@@ -1,6 +1,5 @@
 package tidewell.dispatch;
 
-import tidewell.planner.Verdicts;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.notices.Outlet;
 import tidewell.dispatch.notices.Watchdog;
 import tidewell.dispatch.wire.Assurance;
+import tidewell.planner.Verdicts;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Orders;
 import tidewell.protocol.Pools;
@@ -34,6 +34,7 @@ import tidewell.protocol.log.Shard;
 final class OpenTargets {
     /** How long after its due time a target's verdict waits for readings. */
     private static final int OPEN_MILLIS = 30_000;
+
     static final int METERS_AWAITED_MILLIS = Verdicts.METERS_AWAITED_MILLIS;
     /** Twice the targets that the settings allow within one deadline. */
     private static final int MAX_OPEN = 4_096;

@@ -25,7 +25,9 @@ final class ShownSeconds {
             lastSecond = wallSecond;
             dropOld(wallSecond);
             // A second that is left out is unknown in the series.
-            statuses.ofPool().filter(pool -> pool.quality() != Quality.UNKNOWN).ifPresent(pool -> note(wallSecond, pool, statuses));
+            statuses.ofPool()
+                    .filter(pool -> pool.quality() != Quality.UNKNOWN)
+                    .ifPresent(pool -> note(wallSecond, pool, statuses));
         }
     }
 

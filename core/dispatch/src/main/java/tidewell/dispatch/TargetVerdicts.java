@@ -170,7 +170,8 @@ final class TargetVerdicts {
             notices.raise(Notices.withSeqOf(
                     first,
                     notices.draft(epoch, Notice.Kind.MET, 0, "the meters show the target to be met")
-                            .setUnheardW(unheardWatts).setTimeUnconfirmed(!target.timeConfirmed)));
+                            .setUnheardW(unheardWatts)
+                            .setTimeUnconfirmed(!target.timeConfirmed)));
             power.met(target);
         } else if (outlook instanceof Outlook.Shortfall
                 || (progress.called && !outlet.hasSpokenOf(epoch))

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import tidewell.planner.Outlook;
 import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.log.Notice;
-import tidewell.testkit.ExpectedToFail;
 
 /** A target whose readings are late is unconfirmed at its last call, and gets its verdict when they have come. */
 class LateVerdictTest {

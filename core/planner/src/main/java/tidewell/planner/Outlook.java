@@ -53,7 +53,8 @@ public sealed interface Outlook {
 
         /** Of a node that has had less than {@link #FIRST_READINGS_MILLIS}. */
         public static Unconfirmed tooSoon(boolean onTrack) {
-            return new Unconfirmed(0, "the node has just started or woken, and has too few readings of its own", onTrack);
+            return new Unconfirmed(
+                    0, "the node has just started or woken, and has too few readings of its own", onTrack);
         }
 
         public long doubtfulWatts() {

@@ -95,8 +95,9 @@ final class Image {
         if (sumsMeters && figures.read() == 0) {
             return INVALID;
         }
-        boolean partial =
-                lacksSilentUnits ? feed.quality() != Quality.GOOD : sumsMeters && (feed.quality() == Quality.LACKS_POWER || feed.quality() == Quality.UNKNOWN);
+        boolean partial = lacksSilentUnits
+                ? feed.quality() != Quality.GOOD
+                : sumsMeters && (feed.quality() == Quality.LACKS_POWER || feed.quality() == Quality.UNKNOWN);
         return partial || (!feed.ready() && point != Point.READY) ? NOT_TOPICAL : 0;
     }
 

@@ -1,15 +1,15 @@
 package tidewell.lab;
 
-import java.util.function.Predicate;
-import tidewell.protocol.Shards;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tidewell.dispatch.Metronome;
 import tidewell.protocol.NoticeKinds;
+import tidewell.protocol.Shards;
 import tidewell.protocol.unit.Report;
 import tidewell.scenario.Hardware;
 
@@ -23,7 +23,13 @@ final class PlainMisses {
      * @param alarmMillis of the pool's first alarm since the target was due
      * @param ownAlarmMillis of the first that names the target
      */
-    record Miss(int target, double bands, long deadlineMillis, long readMillis, OptionalLong alarmMillis, OptionalLong ownAlarmMillis) {
+    record Miss(
+            int target,
+            double bands,
+            long deadlineMillis,
+            long readMillis,
+            OptionalLong alarmMillis,
+            OptionalLong ownAlarmMillis) {
         boolean hasOwnAlarmWithin(int millis) {
             return ownAlarmMillis.orElse(Long.MAX_VALUE) <= readMillis + millis;
         }

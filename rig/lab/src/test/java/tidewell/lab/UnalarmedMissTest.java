@@ -1,14 +1,13 @@
 package tidewell.lab;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.checker.AlarmScore;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** A target from which power stays over one and a half bands away has an alarm: nearly always by its deadline, and else with its readings. */
@@ -67,7 +66,8 @@ class UnalarmedMissTest {
     @ParameterizedTest
     @ValueSource(ints = {40, 120})
     void eachHasAnAlarmWithinASecondOfItsReadings(int units) {
-        ManySeeds.upTo(500).allPass(seed -> assertAlarms(seed, "duration_s: 120, shape: sharp, units: " + units, false));
+        ManySeeds.upTo(500)
+                .allPass(seed -> assertAlarms(seed, "duration_s: 120, shape: sharp, units: " + units, false));
     }
 
     @ParameterizedTest

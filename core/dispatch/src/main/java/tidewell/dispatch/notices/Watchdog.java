@@ -1,6 +1,5 @@
 package tidewell.dispatch.notices;
 
-import tidewell.planner.Outlook;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.dispatch.wire.Assurance;
+import tidewell.planner.Outlook;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.Pools;

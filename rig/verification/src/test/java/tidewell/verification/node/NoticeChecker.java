@@ -152,8 +152,8 @@ record NoticeChecker(Town town, Books books, Map<Long, Row> firstByEpoch) {
     private boolean hadAnAlarm(Asked target, long laterMicros) {
         return books.notices.stream().anyMatch(told -> told.isAlarm() && isInTime(told, target, laterMicros))
                 || books.alarmedMicros.stream()
-                        .anyMatch(micros ->
-                                micros >= target.dueMicros && micros <= books.deadlineMicros(target) + laterMicros + WAY_MICROS);
+                        .anyMatch(micros -> micros >= target.dueMicros
+                                && micros <= books.deadlineMicros(target) + laterMicros + WAY_MICROS);
     }
 
     private void judge(Asked target, long scheduledWatts, boolean warningIsLogged) {
