@@ -126,7 +126,9 @@ final class TrialPlanner implements Planner {
         }
         touched.xor(tested);
         changed.forEach(unit -> touched.set(unit.getSlot()));
-        pool.enrol(settings, touched.stream().mapToObj(this::asThePoolSeesIt).toList());
+        long testedUnfencedWatts = settings.getUnfencedW() * tested.cardinality() / Math.max(1, roster.size());
+        PoolSettings ofTested = settings.toBuilder().setUnfencedW(testedUnfencedWatts).build();
+        pool.enrol(settings.toBuilder().setUnfencedW(settings.getUnfencedW() - testedUnfencedWatts).build(), touched.stream().mapToObj(this::asThePoolSeesIt).toList());
 
         if (tested.isEmpty()) {
             run = null;
@@ -135,7 +137,7 @@ final class TrialPlanner implements Planner {
         if (run == null || trialFromSecond != settings.getTrial().getFromS()) {
             trialFromSecond = settings.getTrial().getFromS();
             run = new TrialRun(new Understudy(() -> planners.get().forTrial(), checkpoint, clock));
-            run.enrol(settings, tested.stream().mapToObj(roster::unit).toList());
+            run.enrol(ofTested, tested.stream().mapToObj(roster::unit).toList());
             run.planner.loggedUnread(state.unread());
             if (poolHasPlanner) {
                 run.planner.learn(
@@ -144,7 +146,7 @@ final class TrialPlanner implements Planner {
             }
         } else {
             touched.and(tested);
-            run.enrol(settings, touched.stream().mapToObj(roster::unit).toList());
+            run.enrol(ofTested, touched.stream().mapToObj(roster::unit).toList());
         }
     }
 

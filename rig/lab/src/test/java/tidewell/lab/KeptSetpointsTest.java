@@ -12,7 +12,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Figures;
 import tidewell.planner.Planner;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Steps;
 
 /** Some agents die at 30 s, and their inverters keep the last setpoints. */
 class KeptSetpointsTest {
@@ -112,6 +115,21 @@ class KeptSetpointsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1 << 20})
+    void aRestoredPoolAllowsForWhatItsLostLogMayHaveSent(long leap) {
+        PoolCase pool = pool("revert_ms: 60000", "", _ -> 0.6);
+        Hearing run = new Hearing(pool, pool.settings().toBuilder().setLeap(leap).build(), Planner::create);
+        run.trial.sockets.firmware = reports -> reports.toBuilder()
+                .clearReports()
+                .addAllReports(reports.getReportsList().stream().filter(report -> report.getSlot() >= 10).toList())
+                .build();
+        run.run();
+
+        assertThat(IntStream.range(10, 25)).allMatch(target -> isMet(run, target) == (leap == 0));
+        assertThat(IntStream.range(50, 85)).allMatch(target -> isMet(run, target));
+    }
+
     @Test
     void aLoadThatMayHaveEndedIsNeverCancelled() {
         Hearing run = hearing(pool(MINUTE, "{at_s: 30, do: silence, units: {share: 0.15}}", at -> at < 40 ? 0.6 : 0), 0)
@@ -187,6 +205,28 @@ class KeptSetpointsTest {
 
         assertThat(run.kw(0, 200_000).max().orElseThrow()).isLessThan(1.02 * unfencedKw);
         assertThat(run.kw(160_000, 178_000)).allMatch(kw -> kw > 0.8 * unfencedKw);
+    }
+
+    @Test
+    void aPrequalificationTestSharesThatWithItsPool() {
+        PoolCase pool = pool(NEVER, "", _ -> 0.5);
+        long fromSecond = 1_800_000_050;
+        PoolSettings.Builder settings = pool.settings().toBuilder().setUnfencedW(200_000);
+        settings.getTrialBuilder()
+                .setGroup("half")
+                .addAllSlots(IntStream.range(0, 100).boxed().toList())
+                .setUnits(100)
+                .setFromS(fromSecond)
+                .setUntilS(fromSecond + 40)
+                .setSteps(Steps.newBuilder().addFromS(0).addWatts(300_000))
+                .addPartsBuilder()
+                .setShard(Shards.NONE)
+                .setUp(1)
+                .setDown(1);
+        Hearing run = new Hearing(pool, settings.build(), Planner::create).run();
+
+        assertThat(run.kw(0, 180_000).max().orElseThrow()).isLessThan(204);
+        assertThat(run.kw(65_000, 80_000)).allMatch(kw -> kw > 150);
     }
 
     @ParameterizedTest

@@ -49,6 +49,9 @@ public final class KeptLoad {
     /** It comes from a parent log, which has yet to say what it may keep. */
     private boolean untaught;
 
+    /** Its pool was restored, and the lost log may have loaded it. */
+    private boolean restored;
+
     private @Nullable KeptSetpoint logged;
 
     /** An entry may be on its way after which the log allows no load. */
@@ -152,6 +155,10 @@ public final class KeptLoad {
         returned();
     }
 
+    void restored() {
+        restored = true;
+    }
+
     /** An enrolment has no time, so what it brought is dated by the next question. */
     void date(double nowSeconds) {
         unlistedSeconds = Math.min(unlistedSeconds, nowSeconds);
@@ -166,7 +173,7 @@ public final class KeptLoad {
     /** The furthest setpoint in the direction of the sign that its inverter may have. */
     double setpointWatts(int sign) {
         double knownWatts = sign > 0 ? upWatts : downWatts;
-        if (untaught || (lacksOrders() && logged != null && logged.getLoadable())) {
+        if (untaught || (lacksOrders() && (logged == null ? restored : logged.getLoadable()))) {
             return Math.max(knownWatts, unit.ratingWatts(sign));
         }
         return lacksOrders() && logged != null
@@ -187,7 +194,7 @@ public final class KeptLoad {
     private double lastHoldEndSeconds() {
         double unknownSeconds =
                 Math.max(all.missedSeconds(), steeredElsewhere ? unlistedSeconds : Double.NEGATIVE_INFINITY);
-        return lacksOrders() && (untaught || logged != null)
+        return lacksOrders() && (untaught || restored || logged != null)
                 ? Math.max(holdsEndSeconds, unknownSeconds + SentCommands.LONGEST_HOLD_SECONDS)
                 : holdsEndSeconds;
     }

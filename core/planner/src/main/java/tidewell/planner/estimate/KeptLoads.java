@@ -29,6 +29,7 @@ public final class KeptLoads {
 
     private double unfencedWatts;
     private int inheritedSlots;
+    private boolean restored;
 
     private double firstSeconds = Double.POSITIVE_INFINITY;
     private double nowSeconds = Double.NEGATIVE_INFINITY;
@@ -41,7 +42,7 @@ public final class KeptLoads {
         this.changed = changed;
     }
 
-    /** A log has the part of the pool's unfenced power that it has of the slots. A test's units share it with the rest. */
+    /** A log has the part of the pool's unfenced power that it has of the slots. */
     public void settings(PoolSettings settings) {
         Shard own = Shards.slotsOf(settings);
         double share = 1.0 / own.getModulus()
@@ -50,6 +51,7 @@ public final class KeptLoads {
                         .mapToDouble(heir -> 1.0 / heir.getModulus())
                         .sum();
         unfencedWatts = Math.floor(Math.max(0, share) * (double) settings.getUnfencedW());
+        restored = settings.getLeap() > 0;
         inheritedSlots = own.getStage() == Shard.Stage.OWNING ? 0 : Shards.slotsAmong(own, own.getInheritedSlots());
     }
 
@@ -57,8 +59,11 @@ public final class KeptLoads {
     public void enrolled(TrackedUnit unit) {
         boolean isNew = unit.kept == null;
         lengthen(unit, 0, 0);
-        if (isNew && unit.kept != null && unit.slot < inheritedSlots) {
-            unit.kept.awaitsHeritage();
+        KeptLoad kept = unit.kept;
+        if (isNew && kept != null && unit.slot < inheritedSlots) {
+            kept.awaitsHeritage();
+        } else if (isNew && kept != null && restored && !unit.isGivenAnew() && mayHaveLoads(kept)) {
+            kept.restored();
         }
     }
 
@@ -210,8 +215,12 @@ public final class KeptLoads {
     /** Whether the log should allow it a load. That ends only once no command to it can be on its way. */
     boolean mayBeLoaded(TrackedUnit unit, double listenedSeconds) {
         return unit.isActive()
-                && (unfencedWatts > 0 || !of(unit).isUnfenced())
+                && mayHaveLoads(of(unit))
                 && silentSeconds(unit, listenedSeconds) <= 2 * LOST_SECONDS;
+    }
+
+    private boolean mayHaveLoads(KeptLoad kept) {
+        return unfencedWatts > 0 || !kept.isUnfenced();
     }
 
     /** Whether it has been silent for too long to be sent a setpoint that nothing may end. */
