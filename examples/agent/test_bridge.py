@@ -191,6 +191,8 @@ def run(folder: Path, ports: list[str], tidewell: list[str], stack: contextlib.E
         assert not told(pool, "met", killed_s + PERIOD_S, kept_until_s), f"{pool} has a met that nothing showed"
         assert told(pool, "unconfirmed", killed_s, stopped_s), f"{pool} has no alarm"
         assert most_kw < 1.15 * TARGET_KW, f"{pool} delivered a kept load twice"
+    with urllib.request.urlopen(f"http://127.0.0.1:{ports[3]}/v1/pools/ever/roster.csv") as roster:
+        assert roster.read().count(b",never,100\n") == UNITS, "the record lacks the stated times"
 
 
 if __name__ == "__main__":

@@ -35,8 +35,9 @@ Where agents die, a quarter of the sound targets get an alarm, since nothing sho
 - Counting a kept load only in its own log's steering. A parent that has handed its share on has no target to count it toward, and the pool was 13% over for 24 s. A shard's share now begins with it.
 - Letting an heir count from when it owns its units. Its sums from just before were still in use, and one target was falsely `met`. The same gap was open for unread units.
 - Ending the parent's count at that same moment. For a second nobody steered by it, and power was 9% over.
+- Restoring only the enrolled times. Seed 4,000,000,080 of the node world had an agent die just before its cluster, and a false `met` after the restore. A restore now takes the stated times from the newest segments.
 - `ends_holds` was first overruled by any stated time, which would have kept each unread SunSpec site in doubt for ever. A time other than 0 and never now ends that doubt itself.
 
 ## What is left
 
-A backup has no stated times, so a restored pool allows only for enrolled ones. A shard that is lost counts what it last knew to be kept, and not agents that die meanwhile: those get an alarm, and are delivered twice.
+A restored pool knows no time that was first stated after its backup. A shard that is lost counts what it last knew to be kept, and not agents that die meanwhile: those get an alarm, and are delivered twice.

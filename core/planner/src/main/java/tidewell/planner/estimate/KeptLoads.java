@@ -58,7 +58,7 @@ public final class KeptLoads {
     /** Comes after each change of what is enrolled. */
     public void enrolled(TrackedUnit unit) {
         boolean isNew = unit.kept == null;
-        lengthen(unit, 0, 0);
+        lengthen(unit, isNew && !unit.link.everHeard() ? unit.restoredRevertMillis() : 0, 0);
         KeptLoad kept = unit.kept;
         if (isNew && kept != null && unit.slot < inheritedSlots) {
             kept.awaitsHeritage();

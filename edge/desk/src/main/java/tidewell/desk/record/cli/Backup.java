@@ -9,9 +9,11 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import tidewell.input.TextFiles;
+import tidewell.protocol.Reverts;
 import tidewell.protocol.Shards;
 import tidewell.protocol.saved.BackupMark;
 import tidewell.protocol.saved.SavedPool;
+import tidewell.protocol.saved.SavedSlot;
 import tidewell.settlement.proof.AuditFailure;
 import tidewell.settlement.proof.ChainAudit;
 import tidewell.settlement.proof.Checkpoint;
@@ -24,6 +26,7 @@ import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.segment.Hash;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentFolder;
+import tidewell.settlement.wire.Contents;
 import tidewell.settlement.wire.ShardHead;
 
 /** One pool in a backup. {@code verify} and {@code restore} both read it here. */
@@ -122,6 +125,37 @@ record Backup(SegmentFolder folder, BackupList.Entry entry) {
             // The check of the record names it. Until then the backup counts as older than any other.
         }
         return mark.build();
+    }
+
+    /**
+     * The catalog lacks what agents have stated of their timers, and the record has it. A restored pool needs it for a unit
+     * whose agent died before the cluster did.
+     */
+    SavedPool withStatedTimers(SavedPool fleet) throws IOException {
+        var pool = fleet.toBuilder();
+        for (var log : entry.logs().entrySet()) {
+            Contents contents = newestContents(log.getKey(), log.getValue());
+            for (int own = 0; own < contents.getOutlastMsCount(); own++) {
+                int slot = Shards.poolSlot(Shards.slotsOf(contents.getSettings()), own);
+                if (contents.getOutlastMs(own) != 0 && slot < pool.getSlotsCount()) {
+                    var saved = SavedSlot.parseFrom(pool.getSlots(slot)).toBuilder();
+                    var stated = saved.getUnitBuilder().getStatedBuilder();
+                    stated.setRevertMs(Reverts.longer(stated.getRevertMs(), contents.getOutlastMs(own)));
+                    pool.setSlots(slot, saved.build().toByteString());
+                }
+            }
+        }
+        return pool.build();
+    }
+
+    private Contents newestContents(String log, Extent extent) throws IOException {
+        try {
+            SegmentFile newest = extent.segments() == 0 ? null : folderOf(log).open(extent.segments());
+            return newest == null || newest.isStub() ? Contents.getDefaultInstance() : newest.contents();
+        } catch (DamageException _) {
+            // The check of the record names it.
+            return Contents.getDefaultInstance();
+        }
     }
 
     /** A restore would give the slots that the table lacks to other units. */

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import tidewell.catalog.LabelHistory;
 import tidewell.input.InputException;
 import tidewell.input.Labels;
+import tidewell.protocol.Reverts;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Unit;
 import tidewell.settlement.Document;
@@ -89,7 +90,7 @@ public final class SettlementRoutes {
                 SEGMENTS, "application/zip", Question.OF_ROWS + " as_of after shard links", SettlementRoutes::segments);
         routes.get("roster.csv", Response.CSV, "", (asked, out) -> {
             asked.needOwners("the roster");
-            CsvExport.units(asked.record().pool(), asked.record().units(), out);
+            CsvExport.units(asked.record().pool(), asked.record().units().stream().map(unit -> Reverts.withStated(unit, unit.getStated())).toList(), out);
         });
         routes.get("moves.bin", "application/octet-stream", "", (asked, out) -> {
             asked.needOwners("the list of moves");
