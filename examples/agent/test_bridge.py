@@ -1,7 +1,7 @@
 """test_bridge.py FOLDER PORT... -- TIDEWELL...: kills bridges whose batteries keep their setpoints.
 
-Three nodes run on the nine ports, from the command TIDEWELL. Each of two pools has six batteries behind a mock cloud, and a
-steady target. In one pool a battery keeps a setpoint for a minute, and in the other for ever.
+Three nodes run on the nine ports, from the command TIDEWELL. Each of two pools has six batteries behind a mock cloud,
+and a steady target. In one pool a battery keeps a setpoint for a minute, and in the other for ever.
 """
 from __future__ import annotations
 

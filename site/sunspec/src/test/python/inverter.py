@@ -1,5 +1,6 @@
-"""inverter.py [percent|124|stuck]: a 5 kW SunSpec battery inverter on pymodbus's server. It prints the port that it took.
+"""inverter.py [percent|124|stuck]: a 5 kW SunSpec battery inverter on pymodbus's server.
 
+It prints the port that it took.
 Its owner draws 300 W. Its meter is in tens of watts, and its setpoint in tenths. With `percent` it has no WSet.
 With `124` it has the older models, and any request restarts its timer.
 It is tripped while the file exists that the variable TRIP names.

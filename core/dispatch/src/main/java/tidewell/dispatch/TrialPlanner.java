@@ -127,8 +127,13 @@ final class TrialPlanner implements Planner {
         touched.xor(tested);
         changed.forEach(unit -> touched.set(unit.getSlot()));
         long testedUnfencedWatts = settings.getUnfencedW() * tested.cardinality() / Math.max(1, roster.size());
-        PoolSettings ofTested = settings.toBuilder().setUnfencedW(testedUnfencedWatts).build();
-        pool.enrol(settings.toBuilder().setUnfencedW(settings.getUnfencedW() - testedUnfencedWatts).build(), touched.stream().mapToObj(this::asThePoolSeesIt).toList());
+        PoolSettings ofTested =
+                settings.toBuilder().setUnfencedW(testedUnfencedWatts).build();
+        pool.enrol(
+                settings.toBuilder()
+                        .setUnfencedW(settings.getUnfencedW() - testedUnfencedWatts)
+                        .build(),
+                touched.stream().mapToObj(this::asThePoolSeesIt).toList());
 
         if (tested.isEmpty()) {
             run = null;

@@ -119,10 +119,13 @@ class KeptSetpointsTest {
     @ValueSource(longs = {0, 1 << 20})
     void aRestoredPoolAllowsForWhatItsLostLogMayHaveSent(long leap) {
         PoolCase pool = pool("revert_ms: 60000", "", _ -> 0.6);
-        Hearing run = new Hearing(pool, pool.settings().toBuilder().setLeap(leap).build(), Planner::create);
+        Hearing run =
+                new Hearing(pool, pool.settings().toBuilder().setLeap(leap).build(), Planner::create);
         run.trial.sockets.firmware = reports -> reports.toBuilder()
                 .clearReports()
-                .addAllReports(reports.getReportsList().stream().filter(report -> report.getSlot() >= 10).toList())
+                .addAllReports(reports.getReportsList().stream()
+                        .filter(report -> report.getSlot() >= 10)
+                        .toList())
                 .build();
         run.run();
 

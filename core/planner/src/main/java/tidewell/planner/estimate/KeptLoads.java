@@ -214,9 +214,7 @@ public final class KeptLoads {
 
     /** Whether the log should allow it a load. That ends only once no command to it can be on its way. */
     boolean mayBeLoaded(TrackedUnit unit, double listenedSeconds) {
-        return unit.isActive()
-                && mayHaveLoads(of(unit))
-                && silentSeconds(unit, listenedSeconds) <= 2 * LOST_SECONDS;
+        return unit.isActive() && mayHaveLoads(of(unit)) && silentSeconds(unit, listenedSeconds) <= 2 * LOST_SECONDS;
     }
 
     private boolean mayHaveLoads(KeptLoad kept) {

@@ -90,7 +90,12 @@ public final class SettlementRoutes {
                 SEGMENTS, "application/zip", Question.OF_ROWS + " as_of after shard links", SettlementRoutes::segments);
         routes.get("roster.csv", Response.CSV, "", (asked, out) -> {
             asked.needOwners("the roster");
-            CsvExport.units(asked.record().pool(), asked.record().units().stream().map(unit -> Reverts.withStated(unit, unit.getStated())).toList(), out);
+            CsvExport.units(
+                    asked.record().pool(),
+                    asked.record().units().stream()
+                            .map(unit -> Reverts.withStated(unit, unit.getStated()))
+                            .toList(),
+                    out);
         });
         routes.get("moves.bin", "application/octet-stream", "", (asked, out) -> {
             asked.needOwners("the list of moves");
