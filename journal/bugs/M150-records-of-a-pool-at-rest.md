@@ -21,3 +21,4 @@ A shard's followers also took those for still owed, since a shard's holds are cu
 
 **Ruled out.** By reading: the simulator's links and slots after a cut, a link's allowance in the inbox, the budget of records, and `RecordsUnderWay`. Each recovers with the next report.
 Three drills of 4,000 to 5,000 units had a cut from peers and clients, and all drained. In one, 24 pools came to rest 1.5 s apart, so that the cut met every stage of a wind-down.
+Two more were to have the spreading begin during the wait for records. It did not begin in time, so the failed promise itself was not seen again.
