@@ -8,13 +8,12 @@ import io.netty.handler.codec.mqtt.MqttConnectReturnCode;
 import io.netty.handler.codec.mqtt.MqttMessage;
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttProperties;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import tidewell.protocol.Background;
+import tidewell.web.Handshakes;
 import tidewell.web.identity.Identity;
 
 /** A connection until its CONNECT is answered, when a {@link Session} takes its place. */
@@ -47,13 +46,9 @@ final class Handshake extends SimpleChannelInboundHandler<MqttMessage> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, MqttMessage message) {
         packets.decoded();
-        SslHandler tls = context.pipeline().get(SslHandler.class);
-        if (tls != null && tls.handshakeFuture().cause() != null) {
-            // What had arrived by then is still decoded, and nobody is known to have sent it.
-            server.host.rejected(
-                    context.channel(),
-                    "its TLS handshake was given up, as on a busy node, before its certificate was judged: "
-                            + cause(tls.handshakeFuture().cause()));
+        Optional<String> failure = Handshakes.failureOf(context.channel());
+        if (failure.isPresent()) {
+            server.host.rejected(context.channel(), failure.get());
             close(context.channel());
         } else if (message.decoderResult().isFailure()) {
             exceptionCaught(context, message.decoderResult().cause());
@@ -125,6 +120,6 @@ final class Handshake extends SimpleChannelInboundHandler<MqttMessage> {
     /** The innermost one: the JDK wraps a client's giving up on its handshake as an "Unexpected exception". */
     private static String cause(Throwable problem) {
         Throwable inner = problem.getCause();
-        return inner == null ? Objects.requireNonNullElse(problem.getMessage(), problem.toString()) : cause(inner);
+        return inner == null ? String.valueOf(problem.getMessage()) : cause(inner);
     }
 }

@@ -8,7 +8,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -74,6 +76,14 @@ public final class Handshakes implements AutoCloseable {
      */
     Executor inTurn(Channel connection) {
         return new Handshake(connection, false);
+    }
+
+    /** What had arrived behind a failed handshake is still decoded. It has no identity, which says nothing of its certificate. */
+    public static Optional<String> failureOf(Channel connection) {
+        return Optional.ofNullable(connection.pipeline().get(SslHandler.class))
+                .map(tls -> tls.handshakeFuture().cause())
+                .map(cause -> "its TLS handshake was given up, as on a busy node, before its certificate was judged: "
+                        + cause);
     }
 
     public int waiting() {

@@ -17,6 +17,7 @@ import tidewell.node.runtime.Pace;
 import tidewell.node.runtime.Sockets;
 import tidewell.node.runtime.Tally;
 import tidewell.protocol.Clock;
+import tidewell.web.Handshakes;
 import tidewell.web.identity.Identity;
 import tidewell.web.identity.Role;
 
@@ -108,8 +109,9 @@ public final class SocketPeers extends Peers {
 
     void checkIdentity(Channel channel, int node) {
         if (sockets.secure() && !sockets.identify(channel).equals(Optional.of(Identity.node(node)))) {
-            throw new DecoderException("its certificate is not a valid one of node " + node
-                    + ", or its authority is missing from cluster-ca.pem");
+            throw new DecoderException(Handshakes.failureOf(channel)
+                    .orElse("its certificate is not a valid one of node " + node
+                            + ", or its authority is missing from cluster-ca.pem"));
         }
     }
 }
