@@ -58,7 +58,7 @@ class GridLimitsTest {
     void aSetpointThatOutlivesItsAgentStillCounts(int limitSecond) {
         String keys = "columns: {sim_revert_ms: 60000}, events: [{at_s: 65, do: agent_dies, units: {share: 0.5}}]";
         var limits = new Limits(10, 2, 0.1, -2, limitSecond, Integer.MAX_VALUE);
-        var limited = new LimitedRun(pool(140, keys), limits);
+        var limited = new LimitedRun(Hearing.withTargets(pool(140, keys), at -> at < 80 ? 0.8 : 1.6), limits);
 
         limited.run();
 

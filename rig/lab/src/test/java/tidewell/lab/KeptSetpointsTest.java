@@ -62,6 +62,9 @@ class KeptSetpointsTest {
         Hearing run = run(columns, DEATH);
 
         assertTrueAndNeverDouble(run);
+        assertThat(run.recording.claims.falseOnes(run.recording.samples))
+                .as("false bounds")
+                .isZero();
         assertThat(IntStream.range(6, 12)).allMatch(target -> isMet(run, target));
         assertThat(IntStream.range(18, 42)).allMatch(target -> hasAlarm(run, target) && !isMet(run, target));
         assertThat(run.kw(40_000, 85_000)).allMatch(kw -> kw > run.targetKw(0) - 2 * run.bandKw(0));
