@@ -88,9 +88,13 @@ final class Lapses {
         double watts = estimate.watts()[0];
         double missingWatts = target.watts - watts;
         int wayBack = corridor.wayBack(watts, nowMillis - RULED_OUT_MILLIS);
+        // Where readings that are set aside would make up most of the lack, the estimate is no size for a short.
+        boolean sized =
+                (wayBack > 0 ? estimate.stray().downWatts() : estimate.stray().upWatts())
+                        <= Math.max(target.bandWatts, Math.abs(missingWatts));
         if (supply.isBeyondRated()
                 || (wayBack == supply.sign() && supply.isBeyondAll())
-                || (wayBack != 0 && wasLastReadOutside(proof, wayBack, insideMillis))) {
+                || (wayBack != 0 && sized && wasLastReadOutside(proof, wayBack, insideMillis))) {
             // The estimate of a pool that is steered blind has its silent units follow.
             double lackWatts = Sizes.larger(
                     unreportedWatts(missingWatts, target, proof),

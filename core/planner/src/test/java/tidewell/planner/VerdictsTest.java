@@ -222,6 +222,24 @@ class VerdictsTest {
                 .isEqualTo(onTrack);
     }
 
+    /** The estimate lacks 2 kW, and a reading that is set aside shows 20 kW less. */
+    @Test
+    void aWarningHasTheLackThatAReadingWhichIsSetAsideShows() {
+        verdicts.aim(POOL, 1, new Aim(40_000, 0), 0);
+        var stray = new Stray(0, 20_000, 0, 0, Stray.NONE.kept());
+        Aggregate.Side ample = sums(0, 0, 0).up();
+        var sums = new Aggregate(ample, ample, 0, List.of(38_000L), List.of(), 0, 0, 0, 0, stray);
+        double[] watts = new double[41];
+        Arrays.fill(watts, 38_000);
+        Proof proof = new Proof(0, watts, watts, new double[41], new double[41]).with(stray);
+        standingThrough(0, 9_900, sums);
+
+        assertThat(verdicts.standing(POOL, 10_000, proof, sums, 0).otherwise())
+                .isInstanceOfSatisfying(
+                        Outlook.Unconfirmed.class,
+                        doubt -> assertThat(doubt.doubtfulWatts()).isEqualTo(22_000));
+    }
+
     private static Aggregate sums(long watts, long unexplainedWatts, long countedOffWatts) {
         var ample = new Aggregate.Side(100_000, 100_000, 100_000, 0, 0, 100_000, 100_000);
         return new Aggregate(ample, ample, 0, List.of(watts), List.of(unexplainedWatts), countedOffWatts, 0);
