@@ -13,10 +13,13 @@ In five seeds of 374 since then, an owner's `_low` was above the truth, by up to
 
 | cause | fix |
 | --- | --- |
-| A prompt counter was taken for late. It had to count 6 kJ to pass, and a meter that held one reading of a 342 ms load for a second showed three times its energy first. | A counter that shows a load before the readings do is prompt. |
+| A prompt counter was taken for late. It had to count 6 kJ to pass, and a meter that held one reading of a 342 ms load for a second showed three times its energy first. | A counter is prompt if it has shown over a digit and twice its noise by 0.3 s after the readings first do. |
 | Where readings stand in, the counter's correction can turn the total back. That counted in both directions, with no doubt. | Twice such a correction is in doubt. |
 
-Both seeds passed with this fix, before other changes gave them another course. Seed 178, with a unit under test, was [a fall across a restore](M55-a-fall-after-a-restore.md).
+A first form of that rule left out the counter's largest step, and fresh seed 3001410040 had a load of 113 ms in just one. The second took the step from before the load for part of it, and late counters passed for prompt.
+Doubts of readings that stand in are still calibrated, so a run of very short loads behind a counter that is really late may exceed them.
+
+All three seeds passed with this fix, before other changes gave them another course. Seed 178, with a unit under test, was [a fall across a restore](M55-a-fall-after-a-restore.md).
 
 **Cost.** Behind counters that are 8 s late, owners' bounds go from 16 to 17% apart.
 

@@ -295,7 +295,7 @@ final class EnergyTally {
             // A coarse counter can step after any part of a digit, before it was seen to stand still.
             suspect(nowMillis);
         }
-        double unseenJoules = late.judge(movedJoules, readJoules, ratedSpanWatts);
+        double unseenJoules = late.judge(movedJoules, readJoules, digitJoules, ratedSpanWatts);
         if (late.isLate()) {
             if (nowMillis >= suspectUntilMillis) {
                 arrears.add(unseenJoules + (bridging ? 0 : readJoules));

@@ -26,9 +26,14 @@ final class LateCounter {
     private double readJoules;
     private double countedJoules;
     private double mostReadWatts;
-    private double largestStepJoules;
+    /** For how long the readings have shown the load. */
+    private double readSeconds;
     /** What noise and the power at rest explain of the counter's steps. */
     private double restJoules;
+    /** Its step as the load is applied is of the time before. */
+    private double beforeJoules;
+    /** What the counter had shown well beyond that, by about when the readings first showed the load. */
+    private double promptJoules;
 
     private double aheadJoules;
     private double mostApartJoules;
@@ -41,7 +46,8 @@ final class LateCounter {
         } else if (toWatts != 0 && nowMillis >= restedFromMillis) {
             judging = true;
             restWatts = Math.abs((double) readingWatts);
-            readJoules = countedJoules = mostReadWatts = largestStepJoules = restJoules = aheadJoules = 0;
+            readJoules = countedJoules =
+                    mostReadWatts = readSeconds = beforeJoules = promptJoules = restJoules = aheadJoules = 0;
         }
     }
 
@@ -49,38 +55,40 @@ final class LateCounter {
         if (judging && seconds > 0) {
             double sureWatts = Math.max(0, Math.abs(joules) / seconds - restWatts - BLUR_SHARE * spanWatts);
             readJoules += sureWatts * seconds;
+            readSeconds += readJoules > 0 ? seconds : 0;
             restJoules += (restWatts + BLUR_SHARE * spanWatts) * seconds;
             mostReadWatts = Math.max(mostReadWatts, Math.abs(joules) / seconds);
         }
     }
 
     /** Takes a step of the counter. If that first shows it late, it gives what the readings had shown before and the counter not. */
-    double judge(double movedJoules, double byReadingsJoules, double spanWatts) {
+    double judge(double movedJoules, double byReadingsJoules, double digitJoules, double spanWatts) {
         if (!judging) {
             return 0;
         }
         countedJoules += Math.abs(movedJoules);
-        largestStepJoules = Math.max(largestStepJoules, Math.abs(movedJoules));
+        if (restJoules == 0) {
+            beforeJoules = countedJoules;
+        } else if (readSeconds <= LEAST_LATE_SECONDS) {
+            promptJoules = Math.max(promptJoules, countedJoules - beforeJoules - 2 * restJoules);
+        }
+        // A reading that is held for a second can show far more of a short load than there was, so their sums then tell
+        // nothing.
+        if (promptJoules > digitJoules) {
+            judging = late = false;
+            return 0;
+        }
         if (readJoules - EnergyTally.MARGIN * countedJoules > LEAST_LATE_SECONDS * mostReadWatts) {
             double missedJoules = late ? 0 : aheadJoules;
             judging = false;
             late = true;
             return missedJoules;
         }
-        if (showsTheLoadFirst()
-                || countedJoules > Math.max(EnergyTally.STEP_JOULES, TELLING_SECONDS * BLUR_SHARE * spanWatts)) {
+        if (countedJoules > Math.max(EnergyTally.STEP_JOULES, TELLING_SECONDS * BLUR_SHARE * spanWatts)) {
             judging = late = false;
         }
         aheadJoules += byReadingsJoules - movedJoules;
         return 0;
-    }
-
-    /**
-     * A reading that is held for a second can show far more of a short load than there was, so their sums tell nothing after
-     * that. One step may be a coarse counter's rounding.
-     */
-    private boolean showsTheLoadFirst() {
-        return readJoules == 0 && countedJoules - largestStepJoules > 2 * restJoules && restJoules > 0;
     }
 
     /**

@@ -26,10 +26,11 @@ class ShortLoadsTest implements Inverter {
     private int counterLateSteps;
     private MemoryJournal journal = new MemoryJournal(1);
 
+    /** A load of a tenth of a second can be as little as a meter's noise. */
     @Test
     void aPromptCounterIsNeverTakenForLate() {
-        for (int seed = 0; seed < 200; seed++) {
-            run(seed);
+        for (int seed = 0; seed < 500; seed++) {
+            run(seed, 2);
 
             assertThat(journal.records())
                     .as("seed %d", seed)
@@ -38,11 +39,11 @@ class ShortLoadsTest implements Inverter {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {20, 50})
-    void behindALateOneEachDirectionIsTrueWithinTheDoubt(int lateSteps) {
+    @ValueSource(ints = {0, 20, 50})
+    void noDirectionIsOverstatedBeyondTheDoubt(int lateSteps) {
         counterLateSteps = lateSteps;
-        for (int seed = 0; seed < 200; seed++) {
-            run(seed);
+        for (int seed = 0; seed < 500; seed++) {
+            run(seed, 1);
 
             double doubtJoules = sum(Counters::getDoubtJ);
             for (int sign : new int[] {1, -1}) {
@@ -57,7 +58,7 @@ class ShortLoadsTest implements Inverter {
         }
     }
 
-    private void run(int seed) {
+    private void run(int seed, int shortestSteps) {
         told.clear();
         journal = new MemoryJournal(1_000);
         var agent = new Agent(1, this, journal);
@@ -74,7 +75,7 @@ class ShortLoadsTest implements Inverter {
                         .setSetpointW(rests ? 0 : random.nextInt(1_000, 5_000) * (random.nextInt(4) == 0 ? -1 : 1))
                         .setHoldMs(3_000);
                 agent.handle(1, Stamp.of(step, 0), command.build(), nowMillis);
-                nextStep += step > 600 ? 100 : random.nextInt(4, rests ? 30 : 12);
+                nextStep += step > 600 ? 100 : random.nextInt(shortestSteps, rests ? 30 : 12);
             }
             agent.look(nowMillis);
             if (step % 5 == 0 && agent.takeTurn(nowMillis)) {
