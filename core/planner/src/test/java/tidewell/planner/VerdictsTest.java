@@ -240,6 +240,21 @@ class VerdictsTest {
                         doubt -> assertThat(doubt.doubtfulWatts()).isEqualTo(22_000));
     }
 
+    /** The units state 20 kW. A target that may have been held up has its last call at once. */
+    @ParameterizedTest
+    @CsvSource({"100, false", "3650, true"})
+    void statedLimitsRuleATargetOutOnlyNearItsDeadline(long lastCallMillis, boolean isShort) {
+        verdicts.aim(POOL, 1, new Aim(40_000, 0), 0);
+        var limited = new Aggregate.Side(20_000, 20_000, 20_000, 0, 0, 100_000, 20_000);
+        var sums = new Aggregate(limited, limited, 0, List.of(20_000L), List.of(), 0, 0);
+        standingThrough(0, lastCallMillis - 50, sums);
+
+        Outlook outlook = verdicts.outlook(1, lastCallMillis, true, Proof.NONE, sums, 0);
+
+        assertThat(outlook).isInstanceOf(isShort ? Outlook.Shortfall.class : Outlook.Unconfirmed.class);
+        assertThat(isOnTrack(outlook)).isFalse();
+    }
+
     private static Aggregate sums(long watts, long unexplainedWatts, long countedOffWatts) {
         var ample = new Aggregate.Side(100_000, 100_000, 100_000, 0, 0, 100_000, 100_000);
         return new Aggregate(ample, ample, 0, List.of(watts), List.of(unexplainedWatts), countedOffWatts, 0);
