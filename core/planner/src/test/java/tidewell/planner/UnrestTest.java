@@ -1,5 +1,6 @@
 package tidewell.planner;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -126,12 +127,14 @@ class UnrestTest {
             }
             if (millis <= 83_500) {
                 assertThat(planner.unrest(millis)).contains(Outlook.Unconfirmed.tooSoon(false));
-            } else if (planner.unrest(millis).isPresent() && millis > 87_000) {
+            } else if (millis > 87_000
+                    ? planner.unrest(millis).isPresent()
+                    : planner.unrest(millis).filter(not(Outlook.Unconfirmed.tooSoon(false)::equals)).isPresent()) {
                 alarms++;
             }
         }
 
-        assertThat(alarms).as("of 46 later looks").isLessThanOrEqualTo(3);
+        assertThat(alarms).as("of 53 later looks").isLessThanOrEqualTo(3);
     }
 
     @Test
