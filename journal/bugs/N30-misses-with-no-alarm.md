@@ -65,7 +65,8 @@ The table has 24 seeds of 120 real units with late counters, of which a tenth to
 | --- | --- | --- |
 | nothing but the proof (40 seeds) | 17 of 156 | 1.4% |
 | the bounds with no margin for noise (40 seeds) | 17 of 155 | 1.4% |
-| **their middle, but for silent units** | 3 of 93 | 0.9% |
+| their middle, but for silent units' nameplates | 3 of 93, and one of 114 with shards that had no alarm at all | 0.9% |
+| **their middle, but for half of those nameplates** | 3 of 94, and none of 117 with shards | 0.9% |
 | their middle | 4 of 97 | 5.5% |
 
 Those three missed by 1.5 to 1.8 bands. A unit that has stopped repeats a zero, which may be a frozen meter, so its readings do not show the whole miss.

@@ -44,14 +44,18 @@ class UnreadLoadTest {
                     Stamp.of(1, millis / 500), setpoints.addHoldMs(HOLD_MILLIS).build(), millis);
         }
 
-        assertThat(planner.proof(27_000).possible(LOADED_MILLIS, UNLOADED_MILLIS).lowWatts())
+        assertThat(planner.proof(27_000)
+                        .possible(LOADED_MILLIS, UNLOADED_MILLIS)
+                        .lowWatts())
                 .isBetween(1.2 * LOAD_WATTS, 1.0 * LOAD_WATTS);
     }
 
     /** It follows the command of half a second before. */
     private static Report report(int millis) {
         return Report.newBuilder()
-                .setBootId(1).setLeastPeriodMs(PERIOD_MILLIS).setPeriodMs(PERIOD_MILLIS)
+                .setBootId(1)
+                .setLeastPeriodMs(PERIOD_MILLIS)
+                .setPeriodMs(PERIOD_MILLIS)
                 .setClockMs(millis)
                 .setEpoch(millis > 500 ? 1 : 0)
                 .setRevision(millis / 500 - 1)

@@ -129,7 +129,9 @@ class UnrestTest {
                 assertThat(planner.unrest(millis)).contains(Outlook.Unconfirmed.tooSoon(false));
             } else if (millis > 87_000
                     ? planner.unrest(millis).isPresent()
-                    : planner.unrest(millis).filter(not(Outlook.Unconfirmed.tooSoon(false)::equals)).isPresent()) {
+                    : planner.unrest(millis)
+                            .filter(not(Outlook.Unconfirmed.tooSoon(false)::equals))
+                            .isPresent()) {
                 alarms++;
             }
         }
