@@ -82,6 +82,8 @@ None of these has a fix or a test.
 
 ## Fresh seeds that fail
 
+The seeds of 0.8.0 whose verdicts are wrong are in [N176](N176-fresh-seeds-with-false-bounds.md): 1720003 on 13bdd416, 2001520006 on 439d766c, and 1410123, 1410138, 1410150 and 2001400031 on earlier commits. On 13bdd416, seed 1730014 also breaks `RECORDED`: a second that is marked `time_in_doubt` has a target that never stood. That is not traced.
+
 Before this release's last fixes, 5 of 300 node seeds failed, from 600000 on. That is one in 60. After most of those fixes only 35 were run, from 700000 on, and one failed. A search of the market's world was ended before it had a result.
 
 | check | seed | what showed | what is known |
