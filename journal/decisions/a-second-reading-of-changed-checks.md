@@ -57,3 +57,70 @@ Since 0.6.0, earlier baselines also took in less `met`: 64 to 51% in `real-failo
 | [N33](../bugs/N33-first-short-of-a-jump.md) | Accepted for a sized `short` within 1.9 s, which is what its test asks. The twins part at 2 s, so they do not show that it must take 7. |
 | [N53](../bugs/N53-small-lack-is-not-short.md) | Not shown. Its twins have silent units, and those of the marked test answer. |
 | [P60](../bugs/P60-a-late-limit-of-zero.md) | Accepted: one supported home breaks the promise whatever it is told. The marked case is another, of plain lag in large areas, and for that the page has reasons but no proof. |
+
+## The checks that changed after 0.7.0
+
+This reading is of the differences from d09c1768, and ran no test. "Ordered" means that the plan to end the known wrong answers asked for the change.
+That plan also made a figure of each miss that is truly told, each needless alarm, and each bound that is wide but true.
+
+### Looser than was ordered
+
+| change | what can now pass |
+| --- | --- |
+| `ShortSizeTest` lets any 10 of 600 jumps lack an early `short` of the right size | Six more than before, when all but four named seeds had to pass. [N33](../bugs/N33-first-short-of-a-jump.md) was to become a figure, but four is the only count on record. Each still needs an alarm in time whose bounds hold the lack. |
+| `UnalarmedMissTest` and the audit's `3s`, for the new promise C53 | An alarm that comes later than the promise says. Its second runs from the first readings that show a miss. The test waits for the slowest answering unit's reading of the deadline. The audit allows the slowest meter's lag, and so 5.5 s or more where it asked for 4. As before, any alarm of the pool counts. A thousand pools are only imitated, by long ticks. |
+| The node world's `FleetDesk.changeSign` | A pool that was once restored may change its sign for good, even after new targets. The attempt is counted as refused either way. |
+| The tests of a sign that has turned are gone from `NoticeRouteTest`, `FollowingTest`, the node world and the audit | Their removal was ordered, with the sign fixed. But a restore's table still turns it, as `BackupTest` shows, and no world checks the notices after that. |
+| The audit's `last-word` is gone | The 26.5 s are an ordered figure, and `3l` still holds the manual's promise. But C115 went from broken to "unchecked" with no run and no fix. It is withdrawn. |
+| `UnrestTest`, of a new planner's noise | Any alarm between 3.5 and 7 s, which it does not look at. Three later false alarms pass, where one was measured. Its former test never passed. |
+
+### Ordered
+
+| change | verdict |
+| --- | --- |
+| `StaysUsefulTest` and the audit wait 25 s for `restored`, and not 8. `LateVerdictTest` waits 26.5 s, and not 9. | Figures, which the manual gives. The seeds are the same. |
+| `ShortSizeTest` asks for a `short` from three bands of lack, and not one | A figure, on the same 400 seeds. |
+| `StatedTimeInBandTest` lets 8 units be 30% off, and not 4 | A figure. It now also holds the truth within the bounds, and the mean to 3%. |
+| `BoundsTest` on a split, and `CountedEnergyTest` on coarse counters and on agents that state no lead | Figures of width: one command's energy, 15% for 1, and 22% for 15. The truth must still lie within the bounds. The test that was deleted has a twin with its scenario. |
+| `SeriesTest` expects bounds around a settled figure | Wider and true. Each row is still exact. |
+| `FeedInLimitTest` holds the median behind a late meter to 15 s | A figure. All 41 agents are now held to 32 s there, where one was. |
+| `GridLimitsTest` judges a late limit from when it is confirmed | Ordered. That leaves out 55 s, in which another test still asks that the units are stopped. The node world takes exit status 1 of `limits` for success, and still holds the limit from its loading. |
+| The SunSpec bench states that no load follows the meter | Ordered. Most of its tests so no longer run the default. `SurplusHeaterTest` and one case of `BusySiteTest` do, and that one allows 90% of doubt, where [77% was measured](../bugs/S32-a-heater-on-surplus.md). |
+| The node world's `RecordChecker` excuses a wrong date | Ordered, and narrow: the row must be marked, and be off by just a clock's step. |
+| `MovedUnitsTest` and the node world's `ControlRoom` go by a row's label of the time | Ordered. Both also ask that earlier rows stay out. |
+| `PageTest` and the audit's C24 say "not known yet" | Ordered. |
+| [The promises](../../docs/concepts/promises.md) | Two new assumptions, on `revert_ms` and `command_delay_ms`, and the new C53. All three were ordered, and nothing else promises less. |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| The marks of I74, M50, M51, N49, N106, S32 and X24 came off | Their limits and seeds are unchanged. |
+| The node world's `NoticeChecker` wants an alarm after a marked notice | Stricter. The excuses for a sign that is changing are gone too. |
+| Its `AlarmChecker` compares two episodes by their starts, and not their ids | As strict. The window is the same, and ids are no times after a clock that was ahead. |
+| Its restore makes a pool anew of which nothing was saved | As strict. It takes the product's word for that, but `RecordChecker` still demands all that preceded the last whole backup. |
+| `CountedEnergyTest` lets an owner be 1 to 2 Wh outside its bounds, and not 2 | Stricter. It is still an allowance, which the reference meter's noise is said to need. |
+| `TestCluster`, `SunSpecAgentTest`, `RevokedSerialsTest`, `PacedUnitsTest`, `GrowthSeedsTest` | Stricter, by an assertion or a seed. |
+| New columns, format numbers and type names in expected values, and `RestTest`'s filter | As strict. |
+| The simulator and `rig/checker` | No kinder. Units may now keep a setpoint or take it late, and the former ones behave as they did. The checker excuses a reboot only for the new fault that causes one. The tests' own inverters state that a setpoint ends with its agent. |
+
+## The checks that were eased for 0.7.0
+
+These changed between 94d1a1ab and d09c1768. None hides a wrong answer, but three would hide a decline.
+
+| change | verdict |
+| --- | --- |
+| The gate's baseline was stored four times | **Looser.** Each loss became the norm, as [above](#the-gates-baseline). It also accepts runs with over 3% of unasked power, which is a known breach and no figure. |
+| The ceilings were not lowered after gains | **Looser in effect.** Ringing units could go from 9.2 to 70%, and a schedule's step from 5.8 to 42%, unseen. |
+| P1's `aFallToZeroAsCommandsTurnLateDoesNotPassIt` excuses power that is still falling | **Looser,** though rightly changed: late power is a miss, and the test asks that it is told, never rises by 3%, and reaches the band. But nothing bounds how much is late, which is about 5% of what was sold. The mark came off under the new measure. |
+| `InTimePowerTest`: covered after 180 s, and one case not covered | Rightly changed. The product claims less. What it offers must still come in time, and a new case shows that pool covered once it has worked both ways. |
+| `ExamLoadsTest`: no alarm, where it was no warning | Rightly changed. Each warning must be marked, all 50 targets must be `met`, and the loads may add no warning. |
+| `FeedInLimitTest`: a limit for the median | Looser on width alone. Every second of every agent must still hold the truth within its doubt. |
+| `ShortSizeTest` skipped four seeds of 600, and not one of 99 | Stricter. The first 99 kept their one exception, and the four had to give an alarm with true bounds. |
+| The audit passes more repeated `short` notices | Rightly changed. Power must never have been in the band, and no later target may have been proposed. Such a `short` is true. |
+| The audit compares bare notices by node, pool and time alone | Rightly changed. A bare one has nothing more to compare. The same excuse for copies with no size is gone. |
+| The audit lets a fresh stream skip older notices | Rightly changed. The manual says that it starts 10 s back. A resumed stream must still be exact. |
+| The node world excuses a wrong clock in the series | Stricter. Such runs were not checked at all. The row must be marked, and fit the clock's step. |
+| It excuses `unknown` seconds between two coordinators | Looser, and no wrong answer. The record must show the change of coordinator. |
+| It excuses commands of a node that was added to a starved cluster | Rightly changed. That node has no backlog, and only its own tokens are excused. |
+| It excuses a test that a restore ended | Rightly changed. The product must say that it was stopped, and its load must still end. |
