@@ -19,7 +19,10 @@ In five seeds of 374 since then, an owner's `_low` was above the truth, by up to
 A first form of that rule left out the counter's largest step, and fresh seed 3001410040 had a load of 113 ms in just one. The second took the step from before the load for part of it, and late counters passed for prompt.
 Doubts of readings that stand in are still calibrated, so a run of very short loads behind a counter that is really late may exceed them.
 
-All three seeds passed with this fix, before other changes gave them another course. Seed 178, with a unit under test, was [a fall across a restore](M55-a-fall-after-a-restore.md).
+In seed -1510063 what the readings had shown ahead was in doubt when it was found, but was added to records 100 s later, after a sale. It is now in doubt there too.
+Doubting every correction as well took the bounds behind late counters from 16 to 30%, and was taken back.
+
+All four seeds passed with these fixes, before other changes gave them another course. Seed 178, with a unit under test, was [a fall across a restore](M55-a-fall-after-a-restore.md).
 
 **Cost.** Behind counters that are 8 s late, owners' bounds go from 16 to 17% apart.
 

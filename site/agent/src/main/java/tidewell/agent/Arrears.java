@@ -19,11 +19,12 @@ final class Arrears {
         doubted = false;
     }
 
-    /** Gives what comes into doubt: all that is left when the load ends, since there may be no other. */
+    /** Gives what comes into doubt: what is added, which is of another time, and all that is left when the load ends, since there may be no other. */
     double payWith(double newJoules) {
         if (newJoules * joules > 0) {
-            joules -= Math.copySign(Math.min(Math.abs(joules), SHARE * Math.abs(newJoules)), joules);
-            return 0;
+            double addedJoules = Math.min(Math.abs(joules), SHARE * Math.abs(newJoules));
+            joules -= Math.copySign(addedJoules, joules);
+            return addedJoules;
         }
         double doubtJoules = doubted ? 0 : Math.abs(joules);
         doubted = true;

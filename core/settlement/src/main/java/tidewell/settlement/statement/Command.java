@@ -21,6 +21,7 @@ import tidewell.settlement.segment.RecordLimits;
 record Command(
         long proposedMillis,
         long leap,
+        boolean timeInDoubt,
         int commonDelayMillis,
         int setpointWatts,
         int holdMillis,
@@ -60,6 +61,7 @@ record Command(
         return new Command(
                 slice.revisions().proposedMicros()[block.revision()[row]] / 1_000,
                 slice.settings(row).getLeap(),
+                slice.revisions().timeInDoubt(block.revision()[row]),
                 commonDelayMillis,
                 block.setpointWatts()[row],
                 block.holdMillis()[row],
@@ -69,6 +71,11 @@ record Command(
                 slice.spanWatts(unit, row),
                 metered ? block.counters().get(row) : Counted.NONE,
                 payee);
+    }
+
+    /** Through the unit's clock, one proposal that a wrong clock has dated would move its whole run. */
+    boolean mayDate(Command other) {
+        return !timeInDoubt || other.timeInDoubt;
     }
 
     /** When it would arrive at a unit that is as late as the rest. */
