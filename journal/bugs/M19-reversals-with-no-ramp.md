@@ -12,6 +12,9 @@ of a meter. They allowed a share of the energy in its place, which is too little
 
 **Tests.** `StatedEnergyTest`, and the node world's check `PAID`.
 
+**A lone unit.** In seed 52 a load of 421 ms turned within one count, and its pool lay 86 J above `_high`. The bounds of a turn come from the curve, which lacked what had cancelled.
+They now reach at least to the root of the summed squares of what each unit's jump can cancel. Pools of 120 units are as wide as before (`BoundsTest.soDoThoseOfAPoolThatOneUnitTurns`).
+
 ## A modelled fall that went past zero
 
 Found by: seed 92 of the node world, at 2a1a5ec8.

@@ -1,15 +1,15 @@
 package tidewell.settlement;
 
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import tidewell.protocol.Counted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tidewell.protocol.Counted;
 import tidewell.protocol.log.Change;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
@@ -26,14 +26,17 @@ class TimeInDoubtTest {
             boolean disputed = epoch == 15;
             books.revise(Books.epoch(epoch, epoch * 2_000L + (disputed ? 900 : 0))
                     .setTimeInDoubt(disputed)
-                    .setSetpoints(Setpoints.newBuilder().addSlots(0).addWatts(watts).addHoldMs(4_000)));
+                    .setSetpoints(
+                            Setpoints.newBuilder().addSlots(0).addWatts(watts).addHoldMs(4_000)));
             books.report(0, epoch, watts, 2_000, epoch == 1, new Counted(1, epoch * 2_000, 2 * watts, 0, 0, 0));
         }
-        var seconds = new Question(Map.of("from", "2027-01-15T08:00:00Z", "to", "2027-01-15T08:01:00Z", "resettle", "true"));
+        var seconds =
+                new Question(Map.of("from", "2027-01-15T08:00:00Z", "to", "2027-01-15T08:01:00Z", "resettle", "true"));
         var rows = books.rows(Document.SERIES, seconds);
 
         assertThat(List.of(rows.get(10), rows.get(50)))
-                .allSatisfy(row -> assertThat(Double.valueOf(row.getOrDefault("settled_kw", ""))).isGreaterThan(7));
+                .allSatisfy(row -> assertThat(Double.valueOf(row.getOrDefault("settled_kw", "")))
+                        .isGreaterThan(7));
     }
 
     @ParameterizedTest

@@ -85,6 +85,24 @@ class BoundsTest {
                 .isBetween(20.0 * RECORD_JOULES, 21.0 * RECORD_JOULES);
     }
 
+    /** It follows 200 ms late. Its fourth record is one count, in which 671 J of each direction have cancelled. */
+    @Test
+    void soDoThoseOfAPoolThatOneUnitTurns() {
+        var books = new Books(root.resolve("nodes"), Books.POOL, "Ash");
+        int[] watts = {-4_608, -3_500, -3_295, 4_504, 4_504, 4_504, 4_504, 0};
+        int[] millis = {204, 73, 144, 371, 713, 1_290, 1_517, 3_000};
+        int[] joules = {-18, -337, -644, 102, 3_211, 5_810, 6_833, 901};
+        int clockMillis = 2_000;
+        for (int i = 0; i < watts.length; i++) {
+            var counted = new Counted(COUNTED, clockMillis, Math.max(0, joules[i]), Math.max(0, -joules[i]), 0, 0);
+            books.command(i + 1, clockMillis, 3_000, watts[i]);
+            books.report(0, i + 1, joules[i] * 1_000 / millis[i], millis[i], i == 0, counted);
+            clockMillis += millis[i];
+        }
+
+        assertThat(books.sum(STATEMENT, "delivered_down_kwh_high") * 3.6e6).isBetween(1_670.0, 3_000.0);
+    }
+
     /** It follows a second late, so the test's first record has 9 kJ that the pool was given. */
     @Test
     void theFallIntoATestIsInNoLaterRecord() {

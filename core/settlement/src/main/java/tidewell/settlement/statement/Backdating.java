@@ -52,6 +52,11 @@ final class Backdating implements UnitPower.Sink {
     }
 
     @Override
+    public void cancelled(long fromMillis, long toMillis, double watts) {
+        sink.cancelled(fromMillis - lateMillis, toMillis - lateMillis, watts);
+    }
+
+    @Override
     public void noise(long fromMillis, long toMillis, double watts) {
         sink.noise(fromMillis - lateMillis, toMillis - lateMillis, watts);
     }

@@ -35,6 +35,7 @@ final class Envelope {
     private final float[] aboveWatts;
     private final float[] scatterWatts;
     private final float[] noiseWatts;
+    private final float[] cancelledWatts;
     private final float[] uncountedUpWatts;
     private final float[] uncountedDownWatts;
     private final List<Energy> uncounted;
@@ -54,6 +55,7 @@ final class Envelope {
         aboveWatts = new float[power.ticks()];
         scatterWatts = new float[power.ticks()];
         noiseWatts = new float[power.ticks()];
+        cancelledWatts = new float[power.ticks()];
     }
 
     void set(int tick, double below, double above, double stepsWatts, double missesWatts) {
@@ -62,9 +64,10 @@ final class Envelope {
         scatterWatts[tick] = (float) (STEPS_SHARE * stepsWatts + MISSES_SHARE * Math.abs(missesWatts));
     }
 
-    /** Of the units' meters together. */
-    void setNoise(int tick, double watts) {
-        noiseWatts[tick] = (float) watts;
+    /** Of the units together: their meters' noise, and what their counters may have lost at a turn, which the curve then lacks too. */
+    void setMeters(int tick, double noise, double cancelled) {
+        noiseWatts[tick] = (float) noise;
+        cancelledWatts[tick] = (float) cancelled;
     }
 
     /** Neither is negative. */
@@ -156,7 +159,7 @@ final class Envelope {
                 Math.max(0, watts + moreWatts)
                         + rounded
                         + acrossZero
-                        + (turn.high() > 0 ? Math.max(turn.high(), scatter) : 0));
+                        + (turn.high() > 0 ? Math.max(turn.high(), Math.max(scatter, cancelledWatts[tick])) : 0));
     }
 
     /**

@@ -179,7 +179,7 @@ final class UnitDoubt {
     }
 
     /** The setpoint changed, and what the unit gave both ways may have cancelled within its record. */
-    void changed(Command command, int fromWatts, int toWatts, StepResponse response) {
+    void changed(Command command, long atMillis, int fromWatts, int toWatts, StepResponse response) {
         if ((long) fromWatts * toWatts > 0 || fromWatts == 0) {
             return;
         }
@@ -190,6 +190,10 @@ final class UnitDoubt {
                 : Math.round(Math.abs((double) fromWatts) * response.lagMillis());
         command.payee().mayBeMore(wattMillis);
         command.payee().mayBeMore(-wattMillis);
+        sink.cancelled(
+                atMillis - Math.round(UNCOUNTED_MILLIS),
+                atMillis + Math.round(response.lagMillis() + UNCOUNTED_MILLIS),
+                (double) cancelledInAJump(fromWatts, toWatts, response) / UNCOUNTED_MILLIS);
     }
 
     /** A jump can come just where both sides cancel between two counts. The longer a unit takes to turn, the less can. */
