@@ -54,7 +54,7 @@ final class Desk implements Logs, AutoCloseable {
     private final HttpClient client = NodeClient.httpClient(null);
     private final WebServer server;
     volatile boolean catalogIsUp = true;
-    volatile String release = "0.7.0";
+    volatile String release = "0.8.0";
     volatile boolean poolIsUp = true;
     volatile Runnable beforeAnswer = () -> {};
 

@@ -34,10 +34,13 @@ record BackupList(int format, boolean updating, SortedMap<String, Entry> pools, 
     /** No pool's name starts so. */
     static final String FILE = "_backup.json";
 
-    /** In 2, the fleet may have the times of changes and the slots that were given anew. In 3, a revocation may name its issuer. */
-    private static final int FORMAT = 3;
+    /**
+     * In 2, the fleet may have the times of changes and the slots that were given anew. In 3, a revocation may name its issuer.
+     * In 4, units may have revert times and dated labels, which an earlier release would drop.
+     */
+    private static final int FORMAT = 4;
 
-    private static final Version FIRST_RELEASE_OF_FORMAT = Version.parse("0.7.0");
+    private static final Version FIRST_RELEASE_OF_FORMAT = Version.parse("0.8.0");
 
     private static final String CHECKSUM = "checksum";
     private static final String FLEET = "fleet-";
