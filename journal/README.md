@@ -1,7 +1,7 @@
 # Journal
 
 A page for each key decision: the problem, the options with their numbers, what failed, and why one was chosen. Pages keep the names and
-figures of their time. The [docs](../docs/README.md) describe today.
+figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs/README.md) have a list of their own.
 
 ## Delivery
 
@@ -21,6 +21,10 @@ figures of their time. The [docs](../docs/README.md) describe today.
 - [Coarse steps](decisions/coarse-steps.md)
 - [A grid limit becomes a quota for each unit](decisions/grid-limits.md)
 - [Slow units first](decisions/slow-first.md)
+- [A bound on loads that no target asks for](decisions/a-bound-on-opposed-loads.md)
+- [A revision that may be the last](decisions/harmless-as-the-last.md)
+- [A unit may give more than it was told](decisions/unasked-power.md)
+- [A bound on overdrive, and errors toward zero](decisions/overdrive.md)
 
 ## Real batteries
 
@@ -36,6 +40,10 @@ figures of their time. The [docs](../docs/README.md) describe today.
 - [Every family of the lab](decisions/lab-families.md)
 - [SunSpec claims only what a second source bears out](decisions/second-source.md)
 - [What no load has shown is `untested`](decisions/untested.md)
+- [A hybrid is sure only of power that it has been seen to give](decisions/unseen-ceilings.md)
+- [Only the installer can rule out a heater on surplus](decisions/a-house-under-load.md)
+- [A setpoint can outlive its agent](decisions/kept-setpoints.md)
+- [Kinds of hardware in the catalog](decisions/kinds-in-the-catalog.md)
 
 ## Verdicts and notices
 
@@ -69,6 +77,9 @@ figures of their time. The [docs](../docs/README.md) describe today.
 - [Shared files that are missing, and a slow disk beside a dead node](decisions/missing-and-slow-syncs.md)
 - [One measure of strain, and a fixed order of shedding](decisions/shedding.md)
 - [Old targets on starved nodes](decisions/no-old-target.md)
+- [How the catalog knows that a log may have a record](decisions/log-ids.md)
+- [Nothing that a leader planned outlives its term](decisions/nothing-outlives-a-term.md)
+- [A handover ends without the catalog](decisions/unaided-handover.md)
 
 ## Shards and scale
 
@@ -107,6 +118,7 @@ figures of their time. The [docs](../docs/README.md) describe today.
 - [A survey that follows what changed](decisions/running-survey.md)
 - [Full size](decisions/full-size.md)
 - [One bucket for a small pool, and what a starved node spends](decisions/one-bucket.md)
+- [Under overload, some pools are served in full](decisions/triage.md)
 
 ## The record and money
 
@@ -125,6 +137,10 @@ figures of their time. The [docs](../docs/README.md) describe today.
 - [A correction has every command and record of the issue before it](decisions/corrections-rest-on-the-same-record.md)
 - [The record of changes, and labels](decisions/record-of-changes.md)
 - [A record of every second](decisions/series.md)
+- [The age of a segment](decisions/age-of-a-segment.md)
+- [What a log remembers of stored records](decisions/runs-of-records.md)
+- [Only a failure takes a unit's capacity share](decisions/capacity-share.md)
+- [Energy that no counter dates widens every period that it may touch](decisions/uncounted-energy.md)
 
 ## Operating
 
@@ -141,6 +157,7 @@ figures of their time. The [docs](../docs/README.md) describe today.
 - [The control room's orders](decisions/orders.md)
 - [The cluster runs a test, and the clock ends it](decisions/prequalification.md)
 - [Where grid limits are kept](decisions/limits-in-the-catalog.md)
+- [Rights are those of now, and fail closed](decisions/rights-of-now.md)
 
 ## Interfaces
 
@@ -165,702 +182,5 @@ figures of their time. The [docs](../docs/README.md) describe today.
 - [The quality of control is a figure with a ceiling](decisions/ceilings.md)
 - [Figures of earlier code](decisions/earlier-figures.md)
 - [Losing power on real machines](decisions/real-machines.md)
-
-## Bugs of 0.4.0
-
-A page for each: how it showed, its cause, the fix, what failed, the test and the cost. An id that ends in a letter was found while the fix of that number was tested.
-
-### The log and the catalog
-
-- [L1: A true vouch lost accepted targets](bugs/L1-true-vouch.md)
-- [L1b: A true word for a disk founded a pool a second time](bugs/L1b-word-for-a-copy.md)
-- [L1c: A voter that was given up could merge back through 0.4.0](bugs/L1c-given-up-among-releases.md)
-- [L1d: Giving voters up lost entries that a running voter held](bugs/L1d-voter-that-had-not-answered.md)
-- [L1e: A late answer made a dead replica seem back, and entries were lost](bugs/L1e-late-answer.md)
-- [L2: A group that grew from one replica led alone](bugs/L2-grown-from-one.md)
-- [L2b: A sole voter waited for ever for a former member](bugs/L2b-caller-that-left.md)
-- [L2c: A drained founder on an old disk led alone while the others ran](bugs/L2c-drained-founder.md)
-- [L2d: The former home of an only replica leads alone on an old disk](bugs/L2d-former-home-on-an-old-disk.md)
-- [L3: A pool that grew to five accepted targets with three dead](bugs/L3-two-of-five.md)
-- [L4: A node of the old cluster overwrote a restored one](bugs/L4-old-node-after-restore.md)
-- [L5: One death during a move stopped all mending](bugs/L5-death-during-a-move.md)
-- [L5b: A pool that shrank to one replica never let its only voter go](bugs/L5b-only-voter-leaves.md)
-- [L5c: Draining all nodes of a pool at once never ended](bugs/L5c-all-replicas-leave.md)
-- [L6: An empty disk never rejoined once the other founders were replaced](bugs/L6-empty-disk.md)
-- [L7: Losing one site during a move stopped the pool](bugs/L7-site-lost-in-a-move.md)
-- [L8: vouch refused the deadlock that it is for](bugs/L8-vouch-refused.md)
-- [L9: A pool or shard that was placed on a dead node never started](bugs/L9-never-founded.md)
-- [L10: A replica was released before its removal was committed](bugs/L10-early-release.md)
-- [L11: Each new leader of the catalog began the three minutes anew](bugs/L11-dead-clock.md)
-- [L12: A cut-off node listed old pools, and a new pool got 404](bugs/L12-current-listings.md)
-- [L13: A majority on sound disks had no coordinator](bugs/L13-majority-without-a-coordinator.md)
-- [L13b: Two histories of the catalog were merged](bugs/L13b-two-histories.md)
-- [L13c: The rebuild never began if the node that knew more started late](bugs/L13c-rebuild-never-began.md)
-- [L13d: A former member's log broke the rebuilt catalog](bugs/L13d-former-members-log.md)
-- [L13e: Members on old disks confirmed changes while a node that knew more was silent](bugs/L13e-changes-on-old-disks.md)
-- [L13f: Two sound disks of three wait for a full one (open)](bugs/L13f-two-full-disks.md)
-- [L13g: An old catalog was changed and backed up before a pool's log was heard](bugs/L13g-only-a-log-knows-more.md)
-- [L13h: After a power cut, the catalog and a damaged log waited for each other](bugs/L13h-damaged-log-after-a-blackout.md)
-- [L13i: An old catalog that lacked a whole pool was changed and backed up](bugs/L13i-pool-on-no-list.md)
-- [L13j: An old catalog overlooked a log that had moved](bugs/L13j-log-that-had-moved.md)
-- [L13k: A leftover log held up all changes after a restart of all](bugs/L13k-leftover-log.md)
-- [L14: A returning node behind a slow link got the same data again and again](bugs/L14-narrow-link.md)
-- [L14b: A snapshot on a slow link was begun anew for ever](bugs/L14b-a-snapshot-begun-anew.md)
-- [L15: A start that hung](bugs/L15-start-that-hung.md)
-- [L16: Bytes of a failed sync were believed by the next process](bugs/L16-failed-sync.md)
-- [L17: Targets were refused for up to a minute after several nodes restarted](bugs/L17-refusals-after-restarts.md)
-- [L18: A change that its client had given up undid later ones](bugs/L18-overtaken-change.md)
-- [L18b: A change that lay in its client's link undid a later one](bugs/L18b-held-in-the-clients-link.md)
-- [L18c: A held change undid a later one that had changed nothing](bugs/L18c-forgotten-with-its-leader.md)
-- [L19: A confirmed change was not followed by a pool that was cut off](bugs/L19-confirmed-and-not-followed.md)
-- [L19b: A unit on a move was suspended or sold without its old pool](bugs/L19b-unit-on-a-move.md)
-- [L19c: A sale was refused while units were enrolled one by one](bugs/L19c-sale-in-a-busy-pool.md)
-- [L19d: A moving unit's rating was lowered without its old pool](bugs/L19d-rating-of-a-moving-unit.md)
-- [L19e: The repeat of a change of sign was confirmed while a node lacked it](bugs/L19e-repeat-of-a-change-of-sign.md)
-- [L19f: A rating that its pool had missed was confirmed once the unit was on a move](bugs/L19f-repeat-for-a-moving-unit.md)
-- [L19g: A node on an old disk took setpoints with the wrong sign, or for the wrong pool](bugs/L19g-sign-on-an-old-disk.md)
-
-### Notices and verdicts
-
-- [N1: One report of one unit stopped every replica of its pool](bugs/N1-one-report.md)
-- [N2: `repeat` numbers were used again](bugs/N2-repeats.md)
-- [N2b: An alarm was dropped as the copy of a marked notice](bugs/N2b-marked-and-alarm.md)
-- [N2c: "The schedule is not followed" had the key of a verdict](bugs/N2c-schedule-and-verdict.md)
-- [N3: Replicas that were behind warned of nothing](bugs/N3-blind-replicas.md)
-- [N3b: A waiting replica's first warning came late](bugs/N3b-first-warning.md)
-- [N3c: An old `met` ended the warning of a replica that was behind](bugs/N3c-old-met.md)
-- [N3d: An old target's verdict put off the warning of a lapse](bugs/N3d-old-verdict-hid-a-lapse.md)
-- [N3e: A restarted coordinator said `restored` far off the target](bugs/N3e-target-that-seemed-young.md)
-- [N3f: With no replica running, the other nodes streamed only heartbeats](bugs/N3f-no-replica-and-only-heartbeats.md)
-- [N3g: `met` for power that came after the deadline](bugs/N3g-met-after-the-deadline.md)
-- [N3h: When the last replica was lost, warnings paused for longer than a deadline](bugs/N3h-gap-until-the-lookout.md)
-- [N3i: A lookout's alarm could have the key of a replica's](bugs/N3i-key-of-the-lookout.md)
-- [N3j: After a change of the band, a standing target was judged by the old one](bugs/N3j-a-standing-target-kept-its-band.md)
-- [N3k: After a deadline was lowered, a node's own warnings kept the old one](bugs/N3k-lowered-deadline.md)
-- [N4: A schedule that ran alone was not watched](bugs/N4-schedule-alone.md)
-- [N5: A split took a standing target to zero](bugs/N5-split-under-a-target.md)
-- [N6: Raising `keep_target_ms` brought a target back](bugs/N6-run-out.md)
-- [N6b: A target that ran out with no revision could come back](bugs/N6b-run-out-unlogged.md)
-- [N6c: A target that had run out on arrival was answered `accepted`](bugs/N6c-run-out-on-arrival.md)
-- [N7: A coarse meter that froze gave false `met` and silent misses](bugs/N7-frozen-coarse-meter.md)
-- [N7b: A frozen reading could bear itself out](bugs/N7b-borne-out-by-itself.md)
-- [N8: `met` was said on a prediction](bugs/N8-predicted-met.md)
-- [N9: Meters that began to read 5% low gave a lasting false `met`](bugs/N9-meters-read-low.md)
-- [N9b: Low meters still gave a false `met` while units were on the move](bugs/N9b-low-meters-on-moving-units.md)
-- [N9c: Meters that began to read 5% high gave a false `met`](bugs/N9c-meters-read-high.md)
-- [N10 to N12: What the replicas made of the planner's word](bugs/N10-roles.md)
-- [N10: The planner said `short` without proof](bugs/N10-short-by-bounds.md)
-- [N10b: False `short` from units that no shard counted](bugs/N10b-short-with-shards.md)
-- [N10c: Notices of a target that is cut to its award](bugs/N10c-awards.md)
-- [N10d: A follower raised an alarm ahead of a sound coordinator](bugs/N10d-follower-spoke-first.md)
-- [N10e: A test expected a `short` that readings could not prove](bugs/N10e-a-short-by-chance.md)
-- [N10f: `short` for a target that was reached once limits rose](bugs/N10f-limits-that-rise.md)
-- [N10g: Two false `short`s of what the pool itself gives up](bugs/N10g-short-of-what-is-given-up.md)
-- [N10h: Reached targets were `short` by a proof that covered none of their time](bugs/N10h-short-from-no-bounds.md)
-- [N10i: `short` for a target that was reached as it fell due](bugs/N10i-reached-as-it-fell-due.md)
-- [N10j: No `short` for 15 s after a shard's failover](bugs/N10j-no-short-after-a-shards-failover.md)
-- [N10k: In an upgrade, an overtaken target got a false `short` (partly open)](bugs/N10k-short-of-the-release-before.md)
-- [N10l: With a long deadline, targets that power had reached were called `short`](bugs/N10l-deadlines-longer-than-a-proof.md)
-- [N10m: Doubts of a few kW silenced the `short` for a cut to the award](bugs/N10m-a-cut-silenced-by-doubts.md)
-- [N11: A notice gave as little as 1% of the lack](bugs/N11-size-of-a-notice.md)
-- [N11b: Notices that gave a fraction of the lack](bugs/N11b-sizes-that-understate.md)
-- [N11c: A `short` for a target beyond all units was too small (partly open)](bugs/N11c-size-at-full-power.md)
-- [N11d: Under a long deadline, a `short` gave several times the lack](bugs/N11d-size-under-a-long-deadline.md)
-- [N12: `restored` comes late, or never, on late meters](bugs/N12-restored-on-late-meters.md)
-- [N12b: A pool whose units had all tripped only awaited meters](bugs/N12b-marked-in-a-blackout.md)
-- [N12c: `restored` came seconds into a new fault](bugs/N12c-restored-into-a-fault.md)
-- [N12d: A follower that woke said `restored` in a new fault](bugs/N12d-restored-on-waking.md)
-- [N12e: A wrong energy counter held `restored` back for ever](bugs/N12e-wrong-counters.md)
-- [N12f: A `restored` named a target that had run out](bugs/N12f-restored-of-a-target-that-ran-out.md)
-- [N12g: A target of zero that ran out during a plan was never wound down](bugs/N12g-run-out-while-planning.md)
-- [N13: `accepted` came before a shard had stored its setpoints](bugs/N13-accepted-waits.md)
-- [N13b: A planned handover answered `unknown` at once](bugs/N13b-unknown-at-a-handover.md)
-- [N13c: After a restart, a target that a shard never stored was `accepted` on a retry](bugs/N13c-accepted-after-a-restart.md)
-- [N14: "Was sent before" was false, and not in the record](bugs/N14-reminders.md)
-- [N14b: The record showed marked notices as alarms](bugs/N14b-marked-in-the-record.md)
-- [N14c: A marked notice got no last word during an upgrade](bugs/N14c-no-last-word-in-an-upgrade.md)
-- [N14d: A replica of 0.4.0 that was never heard counted as upgraded](bugs/N14d-unheard-replica-counted-as-upgraded.md)
-- [N15: Notices that were owed waited for a new target](bugs/N15-owed-notices.md)
-- [N15b: A replica that was moved away took its last warnings with it](bugs/N15b-warnings-of-a-dropped-replica.md)
-- [N16: One unit with a wrong epoch made every target `unconfirmed`](bugs/N16-false-epoch.md)
-- [N17: After a restore the planner confused neighbouring revisions](bugs/N17-stamps.md)
-- [N18: A standing target grew a full record](bugs/N18-full-record.md)
-- [N18b: With no majority, setpoints lasted for up to 13 s](bugs/N18b-baseline-in-ten-seconds.md)
-- [N19: Late answers, `unknown` on a one-way cut, and bursts](bugs/N19-answers-and-bursts.md)
-- [N19b: A cut-off node with no replica of the pool answered `unknown`](bugs/N19b-cut-off-without-a-replica.md)
-- [N19c: A request on a new connection waited behind other clients' handshakes](bugs/N19c-behind-other-handshakes.md)
-- [N19d: A target was refused for a restart that was long over](bugs/N19d-restarted-long-ago.md)
-- [N20: Slow links, a target's age, and a suspend (partly open)](bugs/N20-slow-links-age-suspend.md)
-- [N20b: A pipelined target with part of a request behind it looked new](bugs/N20b-part-of-a-request-behind.md)
-- [N21: One cut link took a shard out, and splits closed makers' connections](bugs/N21-one-cut-link.md)
-- [N22: A refused target cancelled the accepted one before it](bugs/N22-overtaken-by-nothing.md)
-- [N22b: Under a schedule, a late overtaken target was still wiped out](bugs/N22b-taken-up-under-a-schedule.md)
-- [N23: Meters were awaited for a target that no fleet could meet](bugs/N23-meters-awaited-after-a-short.md)
-- [N24: After a cut of the deadline, an older target went unobserved](bugs/N24-unwatched-after-a-lower-deadline.md)
-- [N25: A cut target was still `short` after it had run out](bugs/N25-cut-of-a-target-that-ran-out.md)
-- [N25b: A cut of the keep could bring a false `restored`](bugs/N25b-restored-at-a-cut-of-the-keep.md)
-- [N26: `operator_silent` was lost with a coordinator](bugs/N26-silence-lost-with-a-coordinator.md)
-- [N27: The followed part of a cut target was never judged](bugs/N27-followed-part-of-a-cut-target.md)
-- [N27b: A cut was counted twice if its award grew after the deadline](bugs/N27b-cut-counted-twice.md)
-- [N27c: A successor doubted cut targets anew, and some were never judged](bugs/N27c-cuts-judged-anew-or-never.md)
-- [N28: A restart of all nodes ended a target as if the operator were silent (partly open)](bugs/N28-false-silence-after-a-restart.md)
-- [N29: A lost proposal lent its due time to a later target](bugs/N29-due-time-of-a-lost-proposal.md)
-- [N30: Some misses get no alarm (open)](bugs/N30-misses-with-no-alarm.md)
-- [N31: A repeated `short` could be too small](bugs/N31-size-of-a-repeated-short.md)
-- [N33: The first `short` of a jump can be too small in a pool with shards (partly open)](bugs/N33-first-short-of-a-jump.md)
-- [N34: Three ways in which the judge took one fact for another](bugs/N34-three-ways-to-stay-quiet.md)
-
-### Power
-
-- [P1: The substitute wave overshot by a quarter](bugs/P1-substitute-wave.md)
-- [P1b: An allocation was not what units were told](bugs/P1b-allocated-and-told.md)
-- [P1c: A revision left out orders of silent units](bugs/P1c-orders-of-silent-units.md)
-- [P1d: Standing orders drove power past a fall](bugs/P1d-standing-orders-in-a-fall.md)
-- [P1e: A change of a unit's row made the planner forget its load](bugs/P1e-amended-units.md)
-- [P1f: A successor misstated commands that it had missed](bugs/P1f-commands-that-a-successor-missed.md)
-- [P2: Shards delivered the same power twice](bugs/P2-same-power-twice.md)
-- [P2b: Shards kept shares that cancelled each other](bugs/P2b-shares-that-cancel.md)
-- [P2c: Load was handed over while slow units still carried it](bugs/P2c-load-that-lingers.md)
-- [P2d: A log went on delivering load that had gone to another](bugs/P2d-a-share-that-has-moved.md)
-- [P2e: A split stopped its parent's opposed loads all at once (partly open)](bugs/P2e-the-last-units-of-a-parent.md)
-- [P2f: A shard's revision did not add up within its pool's band](bugs/P2f-a-share-beyond-the-target.md)
-- [P2g: A successor gave a split's parent its load back](bugs/P2g-a-successor-in-a-split.md)
-- [P2h: An heir that was back took load that its parent still delivered (partly open as P2)](bugs/P2h-an-heir-that-comes-back.md)
-- [P2i: If the operator fell silent during a split, power fell ahead of its ramp](bugs/P2i-a-split-during-the-ramp.md)
-- [P3: Power strayed as a pool wound down](bugs/P3-stray-power.md)
-- [P3b: A drill exported its record while the pool still wound down](bugs/P3b-export-before-rest.md)
-- [P3c: Power strayed after a schedule had ended](bugs/P3c-end-of-a-schedule.md)
-- [P3d: With no majority after a jump, power strayed as setpoints ran out (partly open)](bugs/P3d-holds-that-end-unevenly.md)
-- [P3e: Power strayed when a second coordinator was lost in a wind-down (now a figure)](bugs/P3e-two-successors-in-a-wind-down.md)
-- [P4: Overshoot with no fault, and beyond the award (now a figure)](bugs/P4-overshoot-without-fault.md)
-- [P4b: Units that follow again came on top of their substitutes](bugs/P4b-units-that-follow-again.md)
-- [P4c: A pool stayed well short of its award after a reversal (now a figure)](bugs/P4c-short-of-the-award.md)
-- [P4d: Units that follow again during a reversal overshoot (now a figure)](bugs/P4d-following-again-in-a-reversal.md)
-- [P4e: A small real pool misses targets at which the signal turns (now a figure)](bugs/P4e-targets-at-a-turn.md)
-- [P4f: A small pool is off its schedule after the last target is ramped down (now a figure)](bugs/P4f-off-a-schedule-after-a-fall.md)
-- [P4g: Units with no lag overshoot a pool's first large move (now a figure)](bugs/P4g-units-with-no-lag.md)
-- [P23: A tripped maker is covered a little late (now a figure)](bugs/P23-a-late-cover.md)
-- [P22: With the shortest fence, a failover can leave the corridor](bugs/P22-the-shortest-fence.md)
-- [P5: A meter's lag of over 10 s was accepted and cut](bugs/P5-very-late-meters.md)
-- [P6: `covered` and the power in time offered power that was not there](bugs/P6-power-in-time.md)
-- [P6b: Trial loads made a pool of sleepers stray at a target of zero](bugs/P6b-sleepers-strayed-at-zero.md)
-- [P6c: A sound, idle pool is `uncovered` until it has had targets](bugs/P6c-idle-pool-uncovered.md)
-- [P6d: Sleepers overshot a small target as they woke](bugs/P6d-sleepers-overshot-a-small-target.md)
-- [P6e: Other pools of sleepers still overshoot a small target (now a figure)](bugs/P6e-other-sleepers-overshoot.md)
-- [P7: The list of troubles named sound units, and missed broken ones](bugs/P7-troubles.md)
-- [P7b: A sound unit was listed on its way to a higher setpoint](bugs/P7b-listed-on-its-way.md)
-- [P7c: Sound units were still listed as not following](bugs/P7c-listed-on-one-reading.md)
-- [P7d: Units that never follow, and are never listed](bugs/P7d-never-listed.md)
-- [P7e: Two ways in which a sound unit was taken to have failed](bugs/P7e-sound-units-failed.md)
-- [P7f: Test loads cost notices (now a figure)](bugs/P7f-test-loads-cost-notices.md)
-- [P7g: A maker that never followed went unnamed](bugs/P7g-a-dead-maker-unnamed.md)
-- [P8: One log was given more units than it could steer](bugs/P8-size-of-one-log.md)
-- [P9: False reports drew a setpoint of four times the nameplate](bugs/P9-claimed-setpoint.md)
-- [P9b: A weak unit got a setpoint beyond its rating](bugs/P9b-setpoints-of-weak-units.md)
-- [P18: A retired unit got a second zero](bugs/P18-a-second-zero-for-a-retired-unit.md)
-- [P19: Power can pass the schedule after the operator falls silent (now a figure)](bugs/P19-beyond-the-schedule.md)
-- [P21: A pool of sleepers offers more than comes in time](bugs/P21-sleepers-are-overrated.md)
-- [P1g: A pool overshoots when all its reports are nearly 4 s late](bugs/P1g-reports-at-the-edge-of-silence.md)
-- [P24: A strained successor took its units for silent](bugs/P24-thinned-reports-at-a-takeover.md)
-- [P24b: A successor took late reports for fresh ones](bugs/P24b-late-reports-at-a-takeover.md)
-
-### Money
-
-- [M1: A checkpoint lowered what is paid](bugs/M1-one-stream.md)
-- [M1b: With all commands late, the fix of M1 paid less than before](bugs/M1b-all-commands-late.md)
-- [M1d: A lost record was taken off for too long while all commands were late](bugs/M1d-a-lost-record-among-late-commands.md)
-- [M1e: Prompt commands under a wide fence were placed 1.5 s late](bugs/M1e-wide-fence-prompt-commands.md)
-- [M2: Energy was paid that no meter showed](bugs/M2-no-invented-energy.md)
-- [M2b: A watt-hour beyond the ratings was paid for each record and each fall](bugs/M2b-a-digit-for-each-record.md)
-- [M2c: Units that had not followed were taken for slow, and paid for a long fall](bugs/M2c-taken-for-slow.md)
-- [M3: Records that got their receipt vanished if the unit had a new slot](bugs/M3-former-slot.md)
-- [M3b: A record was stored but not paid after both a restore and a new slot](bugs/M3b-new-slot-and-restore.md)
-- [M3c: A unit that stayed linked was never told its new slot](bugs/M3c-new-slot-never-told.md)
-- [M3d: A unit that was told its former slot again had its records stored there](bugs/M3d-told-its-former-slot.md)
-- [M3e: Under a standing target of zero, a unit that is told its former slot lost records](bugs/M3e-two-slots-under-a-target-of-zero.md)
-- [M3f: In a pool's first split, a unit that is told its former slot lost records](bugs/M3f-two-slots-in-a-first-split.md)
-- [M3g: A unit that was enrolled again could stay unheard for a whole cut](bugs/M3g-told-its-former-slot-for-a-whole-cut.md)
-- [M3h: A retired slot that had changed shards took a later slot's records](bugs/M3h-a-retired-slot-that-changes-shards.md)
-- [M3i: A record never got past a slot that its unit had not used](bugs/M3i-a-slot-that-was-never-used.md)
-- [M4: A seal just after a restart paid a future owner](bugs/M4-no-format-one.md)
-- [M4b: A replica of 0.4.0 that was down was taken for upgraded](bugs/M4b-down-and-taken-for-upgraded.md)
-- [M5: After a move, the new pool billed the old pool's deliveries, or dropped them](bugs/M5-journal-knows-its-pool.md)
-- [M6: Giving one unit another maker cut off its old maker's other units](bugs/M6-change-of-maker.md)
-- [M6b: A former maker's records were not stored after a split, a restore or a new slot](bugs/M6b-former-maker-after-a-split.md)
-- [M6c: A maker that got a unit back lost the records of its earlier time](bugs/M6c-given-back.md)
-- [M6d: A maker that had a unit twice could still lose the records of its first time](bugs/M6d-given-back-across-logs.md)
-- [M6e: A maker that got a unit back in a new slot lost the records of its first time](bugs/M6e-maker-back-in-a-new-slot.md)
-- [M7: A record had no time, a gap no meter, and a trip lost the open record](bugs/M7-counters.md)
-- [M7b: The stated time in band is off the truth](bugs/M7b-time-in-band.md)
-- [M7c: A trip lost what the unit had counted, and the pool had not stored](bugs/M7c-notes.md)
-- [M7d: A note on slow flash held up commands and the end of a hold](bugs/M7d-slow-flash.md)
-- [M7e: An old note took the place of a newer report](bugs/M7e-older-note.md)
-- [M7f: A simulated agent read its energy counter at the wrong time](bugs/M7f-a-counter-read-out-of-time.md)
-- [M8: Under a schedule, owners' energy was far from the pool's](bugs/M8-owners-under-a-schedule.md)
-- [M9: Under a schedule, missing records were paid as delivery](bugs/M9-missing-records.md)
-- [M10: Later settings rewrote earlier quarters](bugs/M10-settings-of-their-time.md)
-- [M10b: A target was requested for longer than it was kept, or for less](bugs/M10b-run-out-with-no-revision.md)
-- [M10c: A change of the keep, dated by a wrong clock, cut requests that it never touched](bugs/M10c-keep-and-wrong-clocks.md)
-- [M11: Paid availability was lost, misplaced or too high](bugs/M11-availability.md)
-- [M11b: In an upgrade, a minute of availability can go to the wrong owner](bugs/M11b-owner-of-a-minute-in-an-upgrade.md)
-- [M11c: A split cost units a minute of availability](bugs/M11c-a-minute-lost-in-a-split.md)
-- [M11d: After a split under a target of zero, the last shard kept no availability](bugs/M11d-an-heir-under-a-target-of-zero.md)
-- [M11e: 0.4.0 leaves out the minute of a handover (open)](bugs/M11e-a-split-during-an-upgrade.md)
-- [M12: Owners' delivered energy was called what is paid](bugs/M12-dividing-the-pay.md)
-- [M13: The statement threw after the clocks stepped back under a schedule](bugs/M13-clock-step.md)
-- [M13b: An outage dropped out of the stated schedule](bugs/M13b-schedule-in-an-outage.md)
-- [M13c: Clocks that stepped ahead and back doubled the stated schedule](bugs/M13c-outage-by-a-wrong-clock.md)
-- [M14: A forwarded target was recorded as due too early](bugs/M14-due-too-early.md)
-- [M14b: A target that came late was requested only from its predecessor's last change](bugs/M14b-due-before-a-revision.md)
-- [M15: A new time for a planned sale was dropped, and the wrong owner was paid](bugs/M15-time-of-a-sale.md)
-- [M15b: Today's listing left a former owner in a restored fleet](bugs/M15b-owners-in-a-listing.md)
-- [M15c: A retirement undid the changes of a unit's owner and ratings](bugs/M15c-changes-of-a-retired-unit.md)
-- [M15d: A table changed the seller unseen, or still dropped a sale's new time](bugs/M15d-sellers-in-a-table.md)
-- [M15e: A `former_owner` with no time was passed over in silence](bugs/M15e-seller-passed-over.md)
-- [M16: The audit misjudged shortfall, PJM's scores and requested energy](bugs/M16-the-audits-own-figures.md)
-- [M16b: The audit held its own delay against a target's date](bugs/M16b-an-age-that-was-written-late.md)
-- [M17: Today's statement booked the future as shortfall](bugs/M17-requested-in-the-future.md)
-- [M18: Late commands and agents without counters](bugs/M18-late-commands-without-counters.md)
-- [M19: A few batteries that reverse in an instant delivered more than a statement's high bound](bugs/M19-reversals-with-no-ramp.md)
-- [M20: A small pool's time in band was stated 5% too low](bugs/M20-time-in-band-of-a-small-pool.md)
-- [M3j: A deposed leader had a new slot's records stored under the former one too](bugs/M3j-passed-back-by-a-deposed-leader.md)
-- [M3k: Under a target that had run out, a unit applied commands out of order](bugs/M3k-a-new-slot-under-a-target-that-ran-out.md)
-
-### Backup, restore and queries
-
-- [R1: `backup` ruined a good backup under retention](bugs/R1-retention.md)
-- [R1b: Retention cut down a first segment that had no time](bugs/R1b-undated-segment.md)
-- [R2: A restore lost awards, schedules, moved units and retirements](bugs/R2-whole-fleet.md)
-- [R3: After a restore, a pool that was split gave too few rows](bugs/R3-split-restore.md)
-- [R3b: After a restore, units that owed a record to a shard that had been split were never paid again](bugs/R3b-spent-shard-after-a-restore.md)
-- [R3c: A cloud whose Hello was partly shed after a restore stayed unheard](bugs/R3c-hello-shed-after-a-restore.md)
-- [R3d: One unit that the backup lacked kept its cloud's batches unheard](bugs/R3d-unit-that-the-backup-lacks.md)
-- [R3e: After a restore, devices behind a bridge lost their records, or had them stored under another unit](bugs/R3e-old-slots-behind-a-bridge.md)
-- [R3f: After a restore, an older agent behind a broker can take another unit's receipt](bugs/R3f-a-receipt-ahead-of-the-welcome.md)
-- [R4: `backup` overwrote the fleet with an empty table](bugs/R4-empty-table.md)
-- [R4b: What 0.4.0's `backup` added to a listed folder was not restored](bugs/R4b-earlier-release-on-a-listed-folder.md)
-- [R5: `restore` undid the fleet of an idle cluster](bugs/R5-idle-cluster.md)
-- [R6: One lost or splitting pool stopped all backups, and came back empty](bugs/R6-lost-pool.md)
-- [R6b: A shard that was restored alone stopped its pool's backups](bugs/R6b-shard-restored-alone.md)
-- [R6c: Restoring one log changed the tokens in the record of the others](bugs/R6c-tokens-after-a-leap.md)
-- [R6d: A backup without the catalog forgot a move that the folder had](bugs/R6d-backup-without-the-catalog.md)
-- [R6e: A restore made a move again that had arrived](bugs/R6e-move-made-twice.md)
-- [R6f: A restore made a move again that had ended in a third pool](bugs/R6f-move-that-ended-elsewhere.md)
-- [R7: Tables of awards and trades were misread](bugs/R7-misread-schedules.md)
-- [R7b: Some ranges of times were still read as offsets](bugs/R7b-ranges-with-seconds.md)
-- [R7c: `08:00-0900` was still read as an offset](bugs/R7c-range-in-two-notations.md)
-- [R7d: A trade that came too late for its ramp was dropped in silence](bugs/R7d-trade-too-late-for-its-ramp.md)
-- [R8: `verify` passed altered and incomplete folders](bugs/R8-verify.md)
-- [R8b: `verify` passed a backup whose list was altered](bugs/R8b-altered-list.md)
-- [R9: Answers of 200 lacked notices and availability](bugs/R9-notices-by-period.md)
-- [R10: Raising `retention_days` left every node unready](bugs/R10-retention-raised.md)
-- [R11: Commands hung on a silent node](bugs/R11-silent-node.md)
-- [R11b: `backup` waited for a paused node again for each pool](bugs/R11b-silent-for-each-pool.md)
-- [R12: A deadline that 0.3.0 allowed could not be restored](bugs/R12-old-deadline.md)
-- [R13: An older backup, restored after two restores, left the pool dead](bugs/R13-leap.md)
-- [R14: Planned owners, a pool named `lock`, and revocations](bugs/R14-small-faults.md)
-- [R14b: Two more names of pools got in the way](bugs/R14b-names-of-pools.md)
-- [R14c: Two spellings of a pool in one backup stopped the whole restore](bugs/R14c-two-spellings-in-one-backup.md)
-- [R15: An old listing retired units that served in another pool](bugs/R15-old-listing.md)
-- [R15b: A listing left out units that arrived while it was read](bugs/R15b-listing-during-a-move.md)
-- [R16: After a restore, commands that were applied were called `refused`](bugs/R16-refused-after-a-restore.md)
-- [R16b: Applied commands stayed `refused` if 0.4.0 had sealed the restored log](bugs/R16b-sealed-by-the-release-before.md)
-- [R17: A lost pool could not be restored once a replica of it had moved](bugs/R17-lost-after-a-move.md)
-- [R18: Neither remedy for damage in the only replica worked](bugs/R18-damage-in-the-only-replica.md)
-- [R18b: After a vouch for a damaged shard, checkpoints named its lost segments](bugs/R18b-shard-after-a-vouch.md)
-- [R18c: After a vouch for a damaged log, applied commands were called `refused`](bugs/R18c-refused-after-a-vouch.md)
-- [R18d: A shard that was mended under a standing target gave out its old stamps again](bugs/R18d-old-stamps-of-a-mended-shard.md)
-- [R18e: Just after a vouch, a damaged log took records and targets before its leap](bugs/R18e-target-before-the-leap.md)
-- [R19: A second `restore` said "Restored", and left the record without its segments](bugs/R19-restored-without-its-segments.md)
-- [R20: A split of a lost or just restored log claimed its epochs for the shards](bugs/R20-split-with-no-epoch.md)
-- [R21: After a restore of the wrong backup had been stopped, the right one was only half restored](bugs/R21-two-backups-in-one-restore.md)
-- [R21b: A backup during the restore of an older one overwrote the newer fleet](bugs/R21b-a-backup-after-the-wrong-restore.md)
-- [R21c: Where only shards were lost, a second restore left one on the older backup with no word](bugs/R21c-the-wrong-restore-of-shards.md)
-- [R21d: Two backups of 0.4.0 with the same record were taken for one](bugs/R21d-two-backups-of-one-date.md)
-- [R22: After a restore, `statement` first corrected nothing, and then too much](bugs/R22-correction-after-a-restore.md)
-- [R22b: New commands made up for lost ones in a correction](bugs/R22b-new-evidence-for-lost.md)
-- [R23: One pool's failure stopped the statements of the others](bugs/R23-one-pool-stops-the-statements.md)
-- [R23b: `statement --archive` passed over a pool whose folder was missing](bugs/R23b-a-listed-pool-that-is-missing.md)
-- [R24: A backup that failed for a pool left a folder that did not verify](bugs/R24-checkpoint-of-a-failed-pool.md)
-- [R25: A restored pool read targets by the backup's sign](bugs/R25-the-backups-sign.md)
-- [R26: A lost pool was founded again with a member that had left](bugs/R26-founded-by-the-former-founders.md)
-- [R27: A restore could not be finished once a pool with no record had taken a target](bugs/R27-a-second-restore-of-an-unused-pool.md)
-- [R28: A disk from before a restore made the catalog throw](bugs/R28-a-disk-with-an-unlisted-founder.md)
-- [R29: A replica closed a cloud's link for a slot that it had yet to learn](bugs/R29-a-cloud-that-was-ahead.md)
-
-### Sites
-
-- [S1: One failed write of the Java agent's journal lost records and left a setpoint on](bugs/S1-failing-journal.md)
-- [S2: One bad SunSpec reading became the baseline](bugs/S2-one-bad-reading.md)
-- [S3: An inverter that was back under its own control was billed](bugs/S3-own-control.md)
-- [S3b: An inverter that refused its release was steered again on its old baseline](bugs/S3b-refused-release.md)
-- [S3c: What a late meter showed after a release was never paid](bugs/S3c-late-meter-after-a-release.md)
-- [S4: A setpoint outlived a dead `tidewell sunspec`, or ended early](bugs/S4-revert-timer.md)
-- [S5: The house, the sun, a fading setpoint and a wrong sign were billed as delivery](bugs/S5-house-and-sun.md)
-- [S5b: A hybrid inverter in the sun moved its battery the wrong way](bugs/S5b-setpoint-and-sun.md)
-- [S5c: After a cloud a hybrid's battery left its setpoint for minutes, and its records hid that](bugs/S5c-clouds.md)
-- [S5d: Under a thin cloud a hybrid with a small setpoint recorded nothing](bugs/S5d-thin-cloud.md)
-- [S5e: In the sun, a hybrid's losses were paid as delivery (partly open)](bugs/S5e-losses-in-the-sun.md)
-- [S5f: A battery that got full under a setpoint kept its baseline](bugs/S5f-full-under-a-setpoint.md)
-- [S5g: A rest before a reversal became the baseline](bugs/S5g-a-rest-before-a-reversal.md)
-- [S5h: A standby draw made a rest before a reversal the baseline](bugs/S5h-standby-draw-in-a-reversal.md)
-- [S5i: An agent that started in a rest before a reversal took that for its baseline](bugs/S5i-a-start-in-a-reversal.md)
-- [S5j: After a small load against the baseline, a rest still became the baseline](bugs/S5j-a-small-load-against-the-baseline.md)
-- [S6: An orderly stop of `tidewell sunspec` lost the open record](bugs/S6-orderly-stop.md)
-- [S7: A counter that reset killed the example agent, and one that stuck paid nothing](bugs/S7-faulty-counter.md)
-- [S7b: A counter that was behind the power readings was counted twice](bugs/S7b-late-counter.md)
-- [S7c: A coarse or late counter moved energy between the directions](bugs/S7c-coarse-counter.md)
-- [S7e: Late power readings stood in for a sound counter](bugs/S7e-late-readings-beside-a-sound-counter.md)
-- [S8: Behind `tidewell sunspec`, a frozen power register proved targets and was paid](bugs/S8-frozen-register.md)
-- [S8b: A frozen power register became the baseline (partly fixed)](bugs/S8b-frozen-baseline.md)
-- [S8c: Nudges broke a maker's gap between setpoints (partly open)](bugs/S8c-nudges-within-a-gap.md)
-- [S9: `tidewell sunspec`, paused past a hold, made an impossible record](bugs/S9-paused-agent.md)
-- [S10: A sound SunSpec unit is taken for a wrong meter](bugs/S10-a-house-step-after-a-setpoint.md)
-- [S11: An inverter's own control changes under a load](bugs/S11-own-control-changes-under-load.md)
-
-### Interfaces
-
-- [I1: An older IEC 104 setpoint replaced a newer one](bugs/I1-setpoint-order.md)
-- [I1b: Setpoints were refused with no fault](bugs/I1b-setpoints-refused-with-no-fault.md)
-- [I1c: Through a station of 0.4.0 an older setpoint replaced a newer (partly open)](bugs/I1c-order-through-an-old-station.md)
-- [I1d: A stuck request replaces a newer setpoint after a failover](bugs/I1d-stuck-after-a-fallback.md)
-- [I2: A held target came back](bugs/I2-hold-revived.md)
-- [I2b: A slow master's setpoint was not held](bugs/I2b-hold-for-a-slow-master.md)
-- [I3: A master heard of a miss after 4.3 to 4.7 s](bugs/I3-late-points.md)
-- [I4: Reads within the limits ended a node with OutOfMemoryError](bugs/I4-readers-memory.md)
-- [I4b: Other requests within the limits ended a node](bugs/I4b-more-ways-to-fill-the-heap.md)
-- [I4c: An orderly stop logged a failure of the IEC 104 station](bugs/I4c-error-at-a-stop.md)
-- [I5: A confirmed setpoint was not followed, and a refused one took effect](bugs/I5-true-confirmations.md)
-- [I5b: A setpoint in force could be refused during an upgrade](bugs/I5b-retry-across-releases.md)
-- [I6: With `hold`, a master that only read fought an HTTP operator](bugs/I6-hold-only-setpoints.md)
-- [I6b: An upgrade dropped a held setpoint](bugs/I6b-hold-through-an-upgrade.md)
-- [I7: One home could take the MQTT port, and bare sockets kept the operator off IEC 104](bugs/I7-places-by-identity.md)
-- [I7b: One identity could take every place for requests](bugs/I7b-places-for-requests.md)
-- [I8: A revoked admin's open request still took effect](bugs/I8-revoked-request.md)
-- [I9: A pool that could commit nothing was ready](bugs/I9-one-readiness.md)
-- [I9b: A replica that was not ready still exported its figures](bugs/I9b-stale-metrics.md)
-- [I10: The dashboard and the status showed what was no longer true](bugs/I10-true-views.md)
-- [I10b: During a split, the status left units out and called all well](bugs/I10b-units-missing-in-a-split.md)
-- [I11: A flood got no reason, and an operator could confirm a guess of the owners](bugs/I11-flood-and-guess.md)
-- [I11: A name could become a formula](bugs/I11-formula-in-a-name.md)
-- [I12: A listing that a full disk cut short exited with 0](bugs/I12-output-cut-short.md)
-- [I13: A node that lost its disk let a revoked operator steer (partly open)](bugs/I13-forgotten-revocation.md)
-- [I13b: A sole founder on an empty disk waited for no revocations](bugs/I13b-founder-that-knew-no-peer.md)
-- [I14: A setpoint could be refused, and then take effect](bugs/I14-conflict-for-a-free-seq.md)
-- [I15: A pool's troubles were denied by a node that could not know](bugs/I15-troubles-of-an-unknown-pool.md)
-- [I16: A drained node's last word on a healthy pool was `no_coordinator`](bugs/I16-conditions-of-a-pool-that-left.md)
-- [I17: Renewing a unit's certificate took its agent off until a restart](bugs/I17-renewed-certificate-of-an-agent.md)
-- [I18: Live delivery shows a belief where a reading is doubted](bugs/I18-a-belief-shown-as-metered.md)
-
-### Tests and documents
-
-- [X1: Tests that could fail by chance](bugs/X1-chance-failures.md)
-- [X2: The stored sample of 0.4.0 was not the release's](bugs/X2-samples-of-the-release.md)
-- [X3: Checks of the audit that had been loosened](bugs/X3-loosened-checks.md)
-- [X3: `ReleasedDataTest` failed once on the digest of `notices.csv`](bugs/X3-new-notice-in-old-data.md)
-- [X4: What the audit could not see](bugs/X4-blind-spots.md)
-- [X5: Statements of the docs that the code or the figures contradicted](bugs/X5-docs-against-code.md)
-- [X6: Breaches that fault runs showed before any test did (partly open)](bugs/X6-seen-and-not-traced.md)
-- [X7: A drill counted late records as lost (fixed)](bugs/X7-late-records-counted-as-lost.md)
-- [X8: Three checks of the audit failed a sound system](bugs/X8-three-checks-of-the-audit.md)
-- [X9: A checker took a schedule's overshoot for the return of an old target (fixed)](bugs/X9-overshoot-taken-for-a-return.md)
-- [X10: The audit counted a report that never left](bugs/X10-a-report-that-never-left.md)
-
-## Bugs of 0.6.0
-
-### Decisions
-
-- [A bound on loads that no target asks for](decisions/a-bound-on-opposed-loads.md)
-- [The age of a segment](decisions/age-of-a-segment.md)
-- [A revision that may be the last](decisions/harmless-as-the-last.md)
-- [How the catalog knows that a log may have a record](decisions/log-ids.md)
-- [Nothing that a leader planned outlives its term](decisions/nothing-outlives-a-term.md)
-- [Rights are those of now, and fail closed](decisions/rights-of-now.md)
-- [What a log remembers of stored records](decisions/runs-of-records.md)
-- [Under overload, some pools are served in full](decisions/triage.md)
-- [A unit may give more than it was told](decisions/unasked-power.md)
-- [A hybrid is sure only of power that it has been seen to give](decisions/unseen-ceilings.md)
 - [The node world gets small bounds and days that pass](decisions/a-wider-node-world.md)
-- [A bound on overdrive, and errors toward zero](decisions/overdrive.md)
 - [A second reading of changed checks](decisions/a-second-reading-of-changed-checks.md)
-- [A handover ends without the catalog](decisions/unaided-handover.md)
-
-### The log, the catalog and the node
-
-- [L20: A node that started with a wrong clock erased awards and grid limits](bugs/L20-wrong-clock-at-a-start.md)
-- [L21: `status` hid known damage, and advised a word that lost targets](bugs/L21-word-for-known-damage.md)
-- [L22: A pool that lost every log just after its first target began anew](bugs/L22-lost-before-it-was-noted.md)
-- [L23: While units were enrolled one by one, changes were confirmed without the pool's log](bugs/L23-confirmed-while-enrolling.md)
-- [L24: A busy fleet desk stopped moves, drains and splits](bugs/L24-busy-desk.md)
-- [L25: A split with one node of three dead stopped reads, backups and its removal](bugs/L25-split-with-a-dead-node.md)
-- [L26: A pool that lost every log during a move could not be restored](bugs/L26-lost-in-a-move.md)
-- [L27: With a pool named `catalog`, a failover hung](bugs/L27-pool-named-catalog.md)
-- [L28: The catalog's majority was put in one site of three](bugs/L28-catalog-in-one-site.md)
-- [L29: A node that started on a full disk, or with no name service, was never started again](bugs/L29-passing-cause.md)
-- [L30: A node that could send but not receive was never lost](bugs/L30-deaf-node.md)
-- [L31: After a power cut, one full disk stopped two sound ones](bugs/L31-full-disk-at-a-start.md)
-- [L32: With a `noexec` temporary folder, a change that was given up undid a confirmed one](bugs/L32-no-epoll.md)
-- [L33: Disks that were replaced in turn lost the catalog](bugs/L33-ready-without-the-catalog.md)
-- [L34: A node on an old disk replayed a notice with the pool's former sign](bugs/L34-replayed-with-the-old-sign.md)
-- [L50: A shard's leader that reached none of its pool's replicas never handed over](bugs/L50-shard-leader-cut-from-its-pool.md)
-- [L51: One exception could stop the work for all pools](bugs/L51-one-exception-stopped-the-rest.md)
-- [L52: A word for damage was refused, and took effect later](bugs/L52-a-word-that-came-late.md)
-- [L53: In a stuck split, `status` spoke of a restart and advised `vouch`](bugs/L53-a-word-for-a-new-log.md)
-- [L54: A catalog that hung on its disk was named nowhere](bugs/L54-a-catalog-that-hangs.md)
-- [L55: Schedules could make the directory too large to send](bugs/L55-a-directory-too-large-to-send.md)
-- [L56: The catalog stopped for good if its only voter lost its disk as it added the next](bugs/L56-only-voter-and-its-learner.md)
-- [L57: `nodes restart` gave up on a cluster of one or two, and left the node resting](bugs/L57-restart-of-a-small-cluster.md)
-- [L58: One slow disk of three delayed a target by up to 1.6 s](bugs/L58-hand-over-of-a-slow-disk.md)
-- [L59: Nodes that started together took each other for another release](bugs/L59-greeted-as-an-old-release.md)
-- [L60: A backup without the catalog brought a moving unit back retired](bugs/L60-move-lost-without-the-catalog.md)
-- [L61: After a restore, deliveries whose commands were lost were in no statement](bugs/L61-deliveries-in-no-statement.md)
-- [L62: A takeover of many large logs outlasts the fence's wait (partly open)](bugs/L62-slow-takeover.md)
-- [L63: Units refused the commands of a slow commit](bugs/L63-no-clock-pair-before-the-echo.md)
-- [L64: A starved pool that refused targets also dropped its schedule](bugs/L64-starved-pool-drops-its-schedule.md)
-- [L65: The restore of one shard, run again, said that it had left the pool alone](bugs/L65-restore-of-one-shard-run-again.md)
-- [L66: Units that a split had released stayed unsteered while the catalog had no majority](bugs/L66-split-without-the-catalog.md)
-- [L70: A restore of many pools gave up while their logs started](bugs/L70-restore-gives-up-while-logs-start.md)
-- [L71: A disk from before a pool was lost passed for a replica of the restored one](bugs/L71-old-disk-after-a-lost-pool.md)
-
-### Verdicts, alarms and live figures
-
-- [N35: A returning coordinator judged a target by one that was lost (fixed)](bugs/N35-verdict-of-a-lost-target.md)
-- [N36: A returning coordinator granted its earlier term's shares (fixed)](bugs/N36-shares-of-an-earlier-term.md)
-- [N37: After a restart, all open targets but the newest 64 got no verdict (fixed)](bugs/N37-open-targets-beyond-64.md)
-- [N38: The metric of the target kept one that had run out (fixed)](bugs/N38-metric-of-an-ended-target.md)
-- [N40: An inverter that went on unread gave a false `met`](bugs/N40-met-without-readings.md)
-- [N41: Idle units' readings were taken as zero](bugs/N41-idle-readings.md)
-- [N42: A true reading that no command explained was thrown away](bugs/N42-reading-thrown-away.md)
-- [N43: A late charge reading overruled the reckoning](bugs/N43-late-charge.md)
-- [N44: Empty and full batteries were offered in full](bugs/N44-empty-battery-offered.md)
-- [N45: Cover ignored the energy that the owners use](bugs/N45-cover-ignores-baseline.md)
-- [N46: Units that followed nothing were offered the other way](bugs/N46-failed-units-the-other-way.md)
-- [N47: A reversal that no unit had shown counted as instant](bugs/N47-reversal-never-shown.md)
-- [N48: Live delivery was too high after a fall](bugs/N48-live-delivery-after-a-fall.md)
-- [N49: A target can be `met` before a unit's own power shows (partly open)](bugs/N49-unasked-power-not-yet-read.md)
-- [N50: A split or a restart of all nodes forgot an unread load](bugs/N50-unread-load-forgotten.md)
-- [N51: A silent unit's last draw was made up for with no end](bugs/N51-silent-draw-made-up-for.md)
-- [N52: A shortfall that readings could not prove was told too small](bugs/N52-size-of-an-unproved-shortfall.md)
-- [N53: A lasting lack of two bands got no `short`](bugs/N53-small-lack-is-not-short.md)
-- [N54: An inverter that is off held its pool in alarm after a restart](bugs/N54-dead-inverter-holds-an-alarm.md)
-- [N55: In a split, IEC 104 gives half of a pool's power with good quality](bugs/N55-a-split-halves-two-points.md)
-- [N60: An early mark kept the timers from raising an alarm](bugs/N60-an-early-mark.md)
-- [N61: The `short` of a dark pool counted on its silent units](bugs/N61-the-short-of-a-dark-pool.md)
-- [N62: A lost majority stayed a warning](bugs/N62-a-lost-majority-stayed-a-warning.md)
-- [N63: A stale echo ended a standing target](bugs/N63-a-stale-echo-ended-a-target.md)
-- [N64: Orders were told by term, and not by the log](bugs/N64-orders-were-told-by-term.md)
-- [N65: The bounds of a verdict missed a step just before the deadline](bugs/N65-a-step-just-before-the-deadline.md)
-- [N66: A restarted node's timer did not watch the targets on its disk](bugs/N66-a-restarted-timer.md)
-- [N70: After a cut of four hours, warnings were logged over and over](bugs/N70-warnings-logged-over-and-over.md)
-- [N71: A flipped bit in a file of kept warnings put a false `short` in the record](bugs/N71-flipped-bit-becomes-a-verdict.md)
-- [N72: A void warning was recorded under another target's epoch](bugs/N72-void-warning-is-recorded.md)
-- [N73: A successor judges an open target by the newest band](bugs/N73-band-after-a-failover.md)
-- [N74: A few frozen meters cost a pool a third of its proofs](bugs/N74-frozen-meters-cost-proofs.md)
-- [N75: Firm power was too high in pools of few or large units](bugs/N75-firm-power-of-few-units.md)
-- [N76: A pool's first target could raise an alarm at once](bugs/N76-alarm-at-the-first-target.md)
-- [N77: The older known bugs of the planner's verdicts](bugs/N77-known-bugs-of-the-verdicts.md)
-- [N80: A pool that had just gone dark was called on track](bugs/N80-a-mark-as-all-units-trip.md)
-- [N81: A unit's first load made an earlier target `short`](bugs/N81-a-first-load-spread-over-the-past.md)
-- [N82: A `short` was too small beside a cut or a lost shard](bugs/N82-a-short-too-small.md)
-- [N83: A restarted coordinator put off a warning](bugs/N83-a-restarted-coordinator-put-off-a-warning.md)
-- [N84: A cloud whose agents report together passed for silent](bugs/N84-a-cloud-in-step-passed-for-silent.md)
-- [N85: The marked notice of a wind-down had no last word](bugs/N85-a-mark-with-no-last-word.md)
-- [N86: A target that was held up on its way was falsely `met`](bugs/N86-met-though-it-was-held-up.md)
-- [N99: A shard that was heard again brought its old figures back](bugs/N99-old-figures-of-a-shard.md)
-- [N100: Power that a unit showed after an unseen time did not count for that time](bugs/N100-a-reading-that-faded-backwards.md)
-- [N101: A `short` was three times too large after most units had tripped](bugs/N101-a-short-three-times-too-large.md)
-- [N102: A wrong estimate passed for sure, and a plain miss had no alarm](bugs/N102-a-doubt-newer-than-its-estimate.md)
-- [N103: Units that went on after a ramp were told of late](bugs/N103-full-power-after-the-ramp.md)
-- [N104: A verdict's bounds left out a touch between two readings](bugs/N104-bounds-of-a-fleeting-target.md)
-- [N105: `restored` comes late on real hardware (open)](bugs/N105-a-late-restored.md)
-- [N106: A narrow miss of a tiny pool was `met` (open)](bugs/N106-a-narrow-miss-is-met.md)
-
-### Power that nobody asked for
-
-- [P25: A manual target came back after its end](bugs/P25-a-manual-target-came-back.md)
-- [P26: An award revived a target that had run out](bugs/P26-an-award-revived-a-target.md)
-- [P27: A full record refused a stop](bugs/P27-no-stop-with-a-full-record.md)
-- [P28: Starved pools gave power that nobody asked for](bugs/P28-unasked-power-of-starved-pools.md)
-- [P29: Starved nodes accepted targets, and sent them to nobody](bugs/P29-accepted-and-sent-to-nobody.md)
-- [P30: A shard took no part in a test after an idle split](bugs/P30-a-test-after-an-idle-split.md)
-- [P31: A test of a whole pool dropped a schedule's ramp](bugs/P31-a-test-in-a-schedules-ramp.md)
-- [P32: A longer ramp revives a trade](bugs/P32-a-longer-ramp-revives-a-trade.md)
-- [P33: Targets have no priority under overload](bugs/P33-targets-have-no-priority.md)
-- [P34: Opposed loads had no bound](bugs/P34-opposed-loads-have-no-bound.md)
-- [P35: A lone unit is told to charge as its target falls to zero](bugs/P35-a-lone-unit-dips-at-zero.md)
-- [P36: A tiny pool swings with no fault](bugs/P36-a-tiny-pool-swings.md)
-- [P50: `limits apply` succeeded, and missed units that were about to move (fixed)](bugs/P50-limit-misses-moving-units.md)
-- [P51: A sound group failed its test by a figure that the records ruled out](bugs/P51-a-partial-figure-judged.md)
-- [P52: A pool that was short left weak units idle](bugs/P52-weak-units-never-readied.md)
-- [P53: A ramp down ran away](bugs/P53-a-ramp-that-ran-away.md)
-- [P54: An inverter that resumed came on top of its substitutes](bugs/P54-a-stopped-inverter-resumes.md)
-- [P55: A shard that was lost just after a failover was replaced at once](bugs/P55-a-new-leader-had-no-run-down.md)
-- [P56: A suspended unit was sent a small load](bugs/P56-load-for-a-dismissed-unit.md)
-- [P57: A jump can bring over 3% of unasked power (partly open)](bugs/P57-unasked-power-at-a-jump.md)
-- [P58: A dark pool of homes got its critical alarm too late](bugs/P58-a-late-critical-alarm.md)
-- [P59: One direction's energy was over 0.5% short through trips](bugs/P59-trips-in-a-small-direction.md)
-- [P60: A limit of zero that is loaded late is passed (open)](bugs/P60-a-late-limit-of-zero.md)
-- [P61: Where the known faults of steering stand](bugs/P61-known-faults-of-steering.md)
-- [P62: Tiny pools had more false alarms](bugs/P62-false-alarms-of-tiny-pools.md)
-- [P80: A starved pool counted on a cut that was never sent](bugs/P80-a-lost-cut.md)
-- [P81: A target that was held up through a stop was followed after the resume](bugs/P81-held-up-through-a-stop.md)
-- [P82: A whole pool's test and its market did not exclude each other](bugs/P82-a-test-and-a-market-at-once.md)
-- [P83: A raised grid limit revived a target that had run out](bugs/P83-a-limit-revives-a-target.md)
-- [P84: A starved pool moved load to quick units faster than slow ones gave it up](bugs/P84-quick-rises-and-slow-falls.md)
-- [P85: A node whose ticks were seconds late did not know that it was starved](bugs/P85-not-starved-between-ticks.md)
-- [P63: Power dipped after a failover with a narrow window](bugs/P63-a-dip-after-a-quick-failover.md)
-- [P64: A sound unit that starts late was listed as untested](bugs/P64-a-late-starter-is-listed.md)
-- [P90: Pools that were served waited behind those set aside](bugs/P90-served-pools-waited-in-line.md)
-- [P91: Setpoints of units at their rating could sink](bugs/P91-setpoints-sink-at-the-rating.md)
-
-### Records and pay
-
-- [M21: Records that came after a spare controller's got a receipt, and were not stored](bugs/M21-a-receipt-by-a-mark.md)
-- [M22: A statement lacked the trades of a long stop, and a target that stood over midnight](bugs/M22-what-stood-as-a-day-began.md)
-- [M23: A target that cancelled the schedule passed for an outage](bugs/M23-a-cancelled-schedule.md)
-- [M24: A new ramp changed the schedule of the past](bugs/M24-a-new-ramp-changed-the-past.md)
-- [M25: A test's energy was not metered](bugs/M25-a-tests-energy.md)
-- [M26: A moved unit kept its old labels in the pool that it had left](bugs/M26-labels-of-a-moved-unit.md)
-- [M27: In a pool with shards, moved units got no slot to hand their records in](bugs/M27-no-retired-slot-in-shards.md)
-- [M28: The truth lay outside the bounds of pay in five ways](bugs/M28-truth-outside-the-bounds.md)
-- [M28b: With links that flap, a pool's energy could lie above its bounds](bugs/M28b-long-falls.md)
-- [M29: A very late doubt was not carried back far enough](bugs/M29-a-very-late-doubt.md)
-- [M30: A reversal was taken for a unit that does not follow](bugs/M30-a-reversal-taken-for-not-following.md)
-- [M31: Lost links were taken for slow ones, which widened the bounds of pay](bugs/M31-lost-links-taken-for-slow-ones.md)
-- [M32: A slow unit's pay seemed to lie outside its bounds](bugs/M32-a-slow-unit-outside-its-bounds.md)
-- [M33: Most slow falls that no counter showed lay above their bounds](bugs/M33-slow-falls-that-no-counter-shows.md)
-- [M34: Units whose records were late seemed to pull against the rest (partly open)](bugs/M34-a-late-energy-counter.md)
-- [M35: A doubt could be lost before it was stored](bugs/M35-doubts-lost-on-the-way.md)
-- [M36: The schedule of a time without revisions was wrong in four ways](bugs/M36-the-schedule-of-a-rest.md)
-- [M37: What became of the known faults and leads of the record, pay and the desk](bugs/M37-leads-of-the-record.md)
-- [K47: A split widens the bounds of pay (open)](bugs/K47-a-split-widens-the-bounds.md)
-- [M38: Two kinds of energy were in no bound](bugs/M38-the-fall-into-a-test.md)
-- [M39: The energy of lost commands could go to a buyer, or be invented](bugs/M39-lost-commands-energy.md)
-- [M49: A late counter's arrears gave one record an impossible power](bugs/M49-arrears-in-one-record.md)
-- [M50: Power that a unit gave by itself was in no record (partly open)](bugs/M50-power-that-no-command-explains.md)
-- [M51: The load of an inverter out of reach was in no bound (partly open)](bugs/M51-an-inverter-out-of-reach.md)
-- [M52: Behind a coarse counter, owners lay outside their bounds](bugs/M52-owners-behind-coarse-counters.md)
-- [M53: A record of a lost command could count twice](bugs/M53-an-unmatched-record-twice.md)
-- [M54: Bounds of energy pass 1% with sound counters (open)](bugs/M54-bounds-over-one-percent.md)
-- [M55: A record after a restore ruled out a command before it](bugs/M55-a-fall-after-a-restore.md)
-
-### The record, and the desk's tools
-
-- [R30: One unit's invented records ended every node that read them](bugs/R30-invented-records.md)
-- [R31: Retention deleted a change that was a minute old, and a stop that still stood](bugs/R31-retention-took-a-fresh-change.md)
-- [R32: A cut that was too large to send stopped its pool for good](bugs/R32-a-cut-too-large-to-send.md)
-- [R33: Retention freed nothing on a full disk](bugs/R33-retention-on-a-full-disk.md)
-- [R34: A restored pool listed its last change twice](bugs/R34-a-change-listed-twice.md)
-- [R50: An owner's check passed a proof of another history (fixed)](bugs/R50-proof-of-another-history.md)
-- [R51: An export verified with its series emptied (fixed)](bugs/R51-export-with-evidence-taken-out.md)
-- [R52: An export that began just before a quarter-hour had no series (fixed)](bugs/R52-export-without-its-series.md)
-- [R53: A backup without the catalog deleted the labels that its folder had (fixed)](bugs/R53-backup-drops-labels.md)
-- [R54: A restore started an ended test, or a manual target that was stopped (fixed)](bugs/R54-restore-revives-a-test.md)
-- [R55: A new release's `backup` made its folder unreadable for the nodes' release (fixed)](bugs/R55-backup-cuts-the-way-back.md)
-- [R56: A restored pool with no record took targets before today's table (fixed)](bugs/R56-restored-pool-with-the-old-sign.md)
-- [R57: After a restore, a correction took an issued shortfall or stop back (fixed)](bugs/R57-correction-erases-a-shortfall.md)
-- [R58: One failed day ended a month's statements (fixed)](bugs/R58-one-day-ends-the-month.md)
-- [R59: `units list` could not be applied again if its last label was a small number (fixed)](bugs/R59-listing-is-refused.md)
-- [R60: A backup replaced a pool's saved fleet with another cluster's (fixed)](bugs/R60-backup-of-another-cluster.md)
-- [R61: Rows above the header, and cells with no heading, were passed over (fixed)](bugs/R61-parts-of-a-table-passed-over.md)
-- [R62: First awards in the past were taken, if the table also had a trade (fixed)](bugs/R62-past-awards-beside-a-trade.md)
-- [R63: A proposal replaced a trade without a word (fixed)](bugs/R63-proposal-overwrites-a-trade.md)
-- [R64: A limit was not lifted, and the command said nothing (fixed)](bugs/R64-withdrawal-that-lifts-nothing.md)
-- [R65: `sold_kw` could be lowered below the awards and trades that were loaded (fixed)](bugs/R65-sold-power-below-an-award.md)
-- [R66: A misspelt name read as "nothing delivered" (fixed)](bugs/R66-unknown-name-reads-as-nothing.md)
-- [R67: A new test dropped one that had not been judged (fixed)](bugs/R67-unjudged-test-is-lost.md)
-- [R68: A limit on an area with no unit was confirmed, and limited nothing (fixed)](bugs/R68-limit-of-an-emptied-area.md)
-- [R69: `restore` refused a wrong table only midway](bugs/R69-restore-refuses-a-table-midway.md)
-- [R70: `restore --pools` failed if a pool with shards was founded before the table came (fixed)](bugs/R70-table-before-lost-shards.md)
-- [R71: A backup without the catalog saved one sale twice](bugs/R71-one-sale-saved-twice.md)
-- [R72: `verify` exited with 0 for what it could not vouch for](bugs/R72-unvouched-and-exit-0.md)
-- [R73: `backup` failed for a pool that had not started](bugs/R73-a-pool-that-has-not-started.md)
-- [R74: A correction took a day's trades back, or was barred for no reason](bugs/R74-corrections-that-took-trades-back.md)
-- [R75: A restore went wrong with today's tables in four ways](bugs/R75-todays-tables.md)
-- [R76: A pool with no target yet was replaced in a backup, or failed its `verify`](bugs/R76-a-pool-with-no-target-yet.md)
-- [R77: An export's series was `UNVOUCHED` by a checkpoint from after its period](bugs/R77-a-series-that-was-never-vouched-for.md)
-- [R78: A sound day was refused for its late records](bugs/R78-a-sound-day-over-the-budget.md)
-- [R79: Four small slips of the desk's commands](bugs/R79-small-slips-of-the-desk.md)
-- [R80: A sound unit's budget of records wore out](bugs/R80-a-budget-that-wore-out.md)
-- [R81: Past retention, a day's last minutes of availability read as none](bugs/R81-availability-past-retention.md)
-- [R82: Two kinds of sound export of 0.6.0 failed `verify`](bugs/R82-older-exports-that-failed.md)
-- [R83: After a restart, retention spent a second on each stub](bugs/R83-retention-walked-its-stubs.md)
-- [R84: A day that 0.6.0 had issued could never be corrected](bugs/R84-an-older-issue-could-not-be-corrected.md)
-- [R85: A backup could leave a pool out, and pass for whole](bugs/R85-a-backup-that-left-a-pool-out.md)
-
-### Agents and sites
-
-- [S12: A battery that traded places with the sun got `met` and full pay](bugs/S12-curtailed-sun.md)
-- [S13: A site's limit was passed for a whole load](bugs/S13-limit-before-belief.md)
-- [S14: What an agent had once seen of its site was believed for good](bugs/S14-learned-for-good.md)
-- [S15: One wrong reading of the site meter reversed the battery](bugs/S15-spike-of-the-site-meter.md)
-- [S16: A site meter whose model came late was never found](bugs/S16-meter-that-comes-late.md)
-- [S17: By default a site with no meter was paid for its house](bugs/S17-default-paid-for-the-house.md)
-- [S18: A Modbus write that was given up arrived 54 s later](bugs/S18-late-modbus-write.md)
-- [S19: Two ways in which an agent never linked](bugs/S19-agents-that-never-linked.md)
-- [S20: `conformance` passed an agent with no fence, or with the wrong sign](bugs/S20-conformance-never-charged.md)
-- [S21: A stalled journal kept a setpoint past its hold](bugs/S21-stalled-flash-kept-a-setpoint.md)
-- [S22: A ceiling that no reading under load showed](bugs/S22-ceiling-that-nothing-shows.md)
-- [S23: A report during a late step of the battery stated no doubt](bugs/S23-report-during-a-late-step.md)
-- [S24: An oven ended a small load for as long as it ran](bugs/S24-an-oven-ends-a-small-load.md)
-- [S25: A wrong reading as a load began reversed the battery](bugs/S25-spike-as-a-load-begins.md)
-- [S26: `conformance` left rules half tried](bugs/S26-conformance-left-rules-half-tried.md)
-- [S27: An inverter with model 124 delivered to a grid that it had lost](bugs/S27-island-counted-as-delivery.md)
-- [S28: The example agent died if it started on a full disk](bugs/S28-example-agent-on-a-full-disk.md)
-- [S29: An inverter whose rates are of DC power passed its site's limit](bugs/S29-dc-rates-passed-a-limit.md)
-- [S30: Both agents obeyed a revoked node](bugs/S30-agents-obeyed-a-revoked-node.md)
-- [S31: Mosquitto did not start with the manual's bridge to two nodes](bugs/S31-the-manuals-bridge-did-not-start.md)
-- [S32: A heater on surplus ratchets the battery up (partly open)](bugs/S32-a-heater-on-surplus.md)
-
-### Clients and identities
-
-- [I19: One authority's list revoked the certificates of another](bugs/I19-serial-of-another-authority.md)
-- [I20: A changed identity kept its open streams and links](bugs/I20-rights-of-open-links.md)
-- [I21: A mistake in one TLS file switched off revocation](bugs/I21-one-wrong-file.md)
-- [I22: A renewed host hid that its twin's certificate expires](bugs/I22-expiry-of-a-twin.md)
-- [I23: One maker filled a node's heap, within every limit](bugs/I23-one-maker-fills-the-heap.md)
-- [I24: One device's message kept a bridge down](bugs/I24-one-message-keeps-a-bridge-down.md)
-- [I25: One unit's doubt made its pool's bounds useless](bugs/I25-one-doubt-voids-the-bounds.md)
-- [I26: The TLS handshake hid a target's age](bugs/I26-handshake-hid-an-age.md)
-- [I40: An IEC 104 setpoint from under a stop was followed after the resume (fixed)](bugs/I40-setpoint-from-before-a-resume.md)
-- [I41: A setpoint that its master had replaced took effect 20 s late (fixed)](bugs/I41-replaced-setpoint-is-tried-on.md)
-- [I42: Point 204 stayed off after a resume, in a pool that had had no target (fixed)](bugs/I42-resume-without-a-prompt.md)
-- [I43: A late repeat brought back a held setpoint that had run out (fixed)](bugs/I43-late-repeat-revives-a-setpoint.md)
-- [I44: The dashboard showed a manual target as the operator's (fixed)](bugs/I44-manual-target-as-the-operators.md)
-- [I45: The dashboard hides an order behind an alarm](bugs/I45-order-out-of-view.md)
-- [I46: Some of the dashboard's words and figures misled](bugs/I46-dashboard-misleads.md)
-- [I47: An authority with a name like the cluster's own could make any identity](bugs/I47-authority-known-by-its-name.md)
-- [I48: Clients' limits added up to two heaps](bugs/I48-limits-added-up-to-two-heaps.md)
-- [I49: A lost `identities.csv` locked an operator out, with no finding](bugs/I49-lost-table-with-no-finding.md)
-- [I50: A listener that had never reconnected missed notices after a cut](bugs/I50-fresh-listener-missed-notices.md)
-- [I51: `availability.csv` showed a huge limit as negative](bugs/I51-huge-limit-shown-negative.md)
-- [I52: Known limits and leads of clients, identities and sites](bugs/I52-known-and-leads-of-the-edge.md)
-- [I70: A held setpoint ran out after the period was cut](bugs/I70-a-hold-by-the-old-period.md)
-- [I71: `no_coordinator` turned critical late](bugs/I71-critical-too-late.md)
-- [I72: A lost proposal gave the next target a false alarm](bugs/I72-a-lost-epoch-left-open.md)
-- [I73: Each replica gave one alarm an id of its own](bugs/I73-an-alarm-on-each-replica.md)
-- [I74: A pool was at rest by the clock, whatever its power (partly open)](bugs/I74-at-rest-by-the-clock.md)
-- [I80: A setpoint that had lain in a paused node's socket was followed, and `met`](bugs/I80-setpoint-dated-by-the-last-bytes.md)
-- [I81: A refused setpoint could take effect after the deadline was raised](bugs/I81-setpoint-in-doubt-keeps-an-old-deadline.md)
-- [I82: A backup waited for ever behind queries that were given up](bugs/I82-backup-behind-abandoned-queries.md)
-
-### Checks
-
-- [X11: Checks that were kinder than the promises (partly open)](bugs/X11-checks-kinder-than-the-promises.md)
-- [X12: What was known to be wrong with the log and the catalog](bugs/X12-known-faults-of-the-log.md)
-- [X20: What became of the known rows and leads on alarms, orders and overload](bugs/X20-known-rows-of-alarms-and-overload.md)
-- [X21: The series had targets at a wrong time, and did not say so](bugs/X21-silence-hid-a-doubt-of-time.md)
-- [X22: A unit that missed a split stayed unheard after a restore](bugs/X22-old-buckets-after-a-restore.md)
-- [X23: The nodes of all seeds shared one count of their clients' heap](bugs/X23-one-heap-for-all-runs.md)
-- [X24: An owner's energy can lie outside its bounds (partly open)](bugs/X24-an-owners-bounds.md)
-- [X25: A starved node was given three rounds to notice, and not five](bugs/X25-a-round-behind-an-earlier-backlog.md)
-- [X26: A warning can state less than the setpoints left out](bugs/X26-a-doubt-hides-a-gap.md)
-- [X27: A late site meter keeps a sound discharge in doubt (open)](bugs/X27-a-late-site-meter-doubts-a-discharge.md)
-- [X28: The last word on a marked notice takes three times as long as it did (open)](bugs/X28-a-slow-last-word.md)
-- [X29: The loss of a node passed for a calm until it was replaced](bugs/X29-a-lost-node-passed-for-a-calm.md)
-- [X30: The audit took a step that the manual no longer gives](bugs/X30-a-stale-step-of-the-audit.md)
-- [X40: Figures from before a pause were shown as `good`](bugs/X40-old-figures-shown-as-good.md)
-- [X41: A coordinator that was held up gave one alarm two ids](bugs/X41-two-ids-from-a-held-up-coordinator.md)
-- [X42: A device that changed pool and maker could not hand in its last records](bugs/X42-new-maker-in-a-new-pool.md)
-- [X43: A node flooded the devices behind a bridge with directions](bugs/X43-a-storm-of-directions.md)
-- [X44: The node world took a new node for a starved one](bugs/X44-a-new-node-is-not-blind.md)
