@@ -339,14 +339,18 @@ final class FleetDesk {
     /** Only a restore can take a pool back to before its first target. */
     private void changeSign(Person person) {
         Books books = town.books(town.anyPool());
-        if (books.targets.stream().noneMatch(target -> target.acceptedMicros < timeline.nowMicros() - 2_000_000)) {
+        long settledMicros = timeline.nowMicros() - 2_000_000;
+        if (books.targets.stream().noneMatch(target -> target.acceptedMicros < settledMicros)) {
             return;
         }
         String command = "pools set " + books.name + " offtake_positive=" + !books.offtakePositive;
         Person.Result result = person.insist(command + " --dry-run");
-        timeline.require(
-                result.refused() || !books.losses.isEmpty(), Check.FLEET, "a pool with a target would change its sign");
-        town.count("refused changes of sign");
+        if (books.targets.stream()
+                .anyMatch(target ->
+                        target.acceptedMicros > books.lastLossMicros() && target.acceptedMicros < settledMicros)) {
+            timeline.require(result.refused(), Check.FLEET, "a pool with a target would change its sign");
+            town.count("refused changes of sign");
+        }
     }
 
     private void award(Person person) {
