@@ -1,7 +1,7 @@
 # Kinds of hardware in the catalog
 
 **Problem.** Each pool learned its hardware alone. A pool of two dozen homes has three of a kind, so its fit stayed rough for minutes, and a restart of all nodes lost it.
-A trial that started each kind from another pool's fit gained 8 points in pools of 40 units. [The bound on unasked power](worst-case-of-a-move.md) also moves an unmeasured kind more slowly.
+A trial that started each kind from another pool's fit gained 8 points in pools of 40 units.
 
 **The rule.** The catalog keeps up to five pools' findings for each kind. A pool starts from the one that a majority of at least two agree with, and otherwise only from its own.
 [The catalog's page](../../core/catalog/README.md#kinds-of-hardware) has the terms.
@@ -16,7 +16,7 @@ A trial that started each kind from another pool's fit gained 8 points in pools 
 
 **A wrong guess.** The first findings had the gain. In three pools of 300 units, 5 of 22 findings of quick kinds had 0.90 to 0.94, from one or two weak units. Another pool would have sent 10% too much. Gain is now each unit's own.
 
-**What it gains,** by itself: see [the table of the bound](worst-case-of-a-move.md#cost). A pool that starts from a finding vouches for nothing until its own units have moved, so no finding confirms itself.
+**What it gains,** by itself: 6 points with 40 real units on a sharp signal, and 3 with 120. It does not cure unasked power: see [the table](worst-case-of-a-move.md#cost). A pool that starts from a finding vouches for nothing until its own units have moved, so no finding confirms itself.
 
 **Not done.** Nothing is measured before the first target, and a backup has no findings.
 

@@ -6,8 +6,10 @@ import java.util.function.IntFunction;
 import tidewell.planner.control.Areas;
 import tidewell.planner.control.Headcount;
 import tidewell.planner.control.Leeway;
+import tidewell.planner.control.Overdrive;
 import tidewell.planner.estimate.Maker;
 import tidewell.planner.estimate.TrackedUnit;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 
 /** Works out what a pool can offer and who is suspect, for the people who watch it. That reads every part of every unit. */
@@ -24,6 +26,11 @@ final class Census {
     /** The rest is left for steering. */
     private static final double SELLABLE_SHARE = 0.97;
 
+    /** Steering stays short while a move is on its way, so a unit gets about as far as in this share of its time. */
+    private static final double STEERED_SHARE = 0.6;
+
+    private static final double LEAST_SETTLED_SHARE = 0.01;
+
     private static final double QUARTER_HOUR_SECONDS = 900;
     private static final double COVER_SECONDS = Figures.COVER_MINUTES * 60;
     private static final double HOUR_SECONDS = 3600;
@@ -36,6 +43,9 @@ final class Census {
     private final double nowSeconds;
     private final double listenedSeconds;
     private final double deadlineSeconds;
+    private final double bandShare;
+    private final int shardsInPool;
+    private int steerable;
 
     private final Diagnosis diagnosis;
     private final Side up;
@@ -52,8 +62,12 @@ final class Census {
         private final Areas.Allowed allowedCoverTime;
         private final Areas.Allowed allowedFourHours;
         private double usableWatts;
-        private double inTimeWatts;
-        private double untestedWatts;
+        private final Followable shown = new Followable();
+
+        /** The same, if no unit proves to sleep or rest, and all kinds were measured. */
+        private final Followable hoped = new Followable();
+
+        private double unmeasuredWatts;
         private double sleepersSquares;
         private double joules;
 
@@ -76,14 +90,17 @@ final class Census {
             double watts = allowedNow.share(unit.slot) * ownWatts;
             double unitJoules = watts > 0 ? unit.charge.joules(sign) : 0;
             usableWatts += watts;
-            double awakeWatts = reachedWatts(unit, watts);
+            unmeasuredWatts += unit.kind.unmeasuredShare() * watts;
+            double movingSeconds = movingSeconds(unit);
+            double awakeWatts = unit.response.reachedWatts(watts, movingSeconds);
             boolean sleeps = Leeway.isLong(unit.wakeSeconds(Double.POSITIVE_INFINITY));
             boolean untested = unit.maySleepUnseen(nowSeconds)
                     || unit.mayRestUnseen(sign, nowSeconds)
                     || (sleeps && !unit.delivery.hasCarriedLoad());
             double reachedWatts = untested ? 0 : awakeWatts;
-            untestedWatts += awakeWatts - reachedWatts;
-            inTimeWatts += reachedWatts;
+            double times = 1 / Math.max(LEAST_SETTLED_SHARE, unit.response.settledShare(STEERED_SHARE * movingSeconds));
+            hoped.add(awakeWatts, times);
+            shown.add(reachedWatts, times);
             sleepersSquares += sleeps ? reachedWatts * reachedWatts : 0;
             double sellableWatts = SELLABLE_SHARE * reachedWatts;
             joules += unitJoules;
@@ -107,8 +124,8 @@ final class Census {
                     dropoutChance);
         }
 
-        /** How far a unit gets from rest toward this power by the deadline. Plans leave out one that must wait long. */
-        private double reachedWatts(TrackedUnit unit, double watts) {
+        /** How much of the deadline is left when a command takes effect. Plans leave out a unit that must wait long. */
+        private double movingSeconds(TrackedUnit unit) {
             boolean reverses = sign * (unit.watts() + unit.charge.baselineWatts()) < 3 * unit.response.noiseWatts();
             double stallSeconds = Math.max(unit.wakeSeconds(nowSeconds), reverses ? unit.restSeconds() : 0);
             if (Leeway.isLong(Math.max(stallSeconds, unit.wakeSeconds(nowSeconds + DOZING_SECONDS)))) {
@@ -117,11 +134,13 @@ final class Census {
             double waitSeconds = Math.max(0, unit.commands.changeFromSeconds() - nowSeconds)
                     + unit.link.latencySeconds()
                     + stallSeconds;
-            return unit.response.reachedWatts(watts, deadlineSeconds - waitSeconds);
+            return deadlineSeconds - waitSeconds;
         }
 
         Figures.Direction figures(double targetWatts) {
             double usedWatts = Math.max(0, sign * targetWatts);
+            double inTimeWatts = shown.watts(allowedShare(unmeasuredWatts / Math.max(1, usableWatts)));
+            double untestedWatts = Math.max(0, hoped.watts(allowedShare(0)) - inTimeWatts);
             long sureWatts = Math.round(Math.max(0, inTimeWatts - SLEEPERS_MARGIN * Math.sqrt(sleepersSquares)));
             return new Figures.Direction(
                     Math.round(usableWatts),
@@ -146,6 +165,8 @@ final class Census {
             PoolSettings settings,
             Areas areas) {
         deadlineSeconds = settings.getDeadlineMs() / 1e3;
+        bandShare = settings.getBandPct() / 100;
+        shardsInPool = Shards.slotsOf(settings).getModulus();
         this.makers = makers;
         this.nowSeconds = nowSeconds;
         this.listenedSeconds = listenedSeconds;
@@ -154,6 +175,11 @@ final class Census {
         up = new Side(1, makers.size(), areas);
         down = new Side(-1, makers.size(), areas);
         units.forEach(this::add);
+    }
+
+    /** By what share of a target the setpoints may pass what has come by its deadline, if that target is all that is sold. */
+    private double allowedShare(double unmeasuredShare) {
+        return bandShare + Overdrive.harmlessShare(bandShare, shardsInPool * steerable, unmeasuredShare);
     }
 
     boolean holdsFor(Headcount count, double atSeconds) {
@@ -202,6 +228,7 @@ final class Census {
         diagnosis.add(unit);
         if (unit.isAnswering(listenedSeconds) && !unit.link.isDeaf()) {
             double chance = unit.link.trusted(nowSeconds) ? DROPOUT_CHANCE : PROBATION_DROPOUT_CHANCE;
+            steerable++;
             up.add(unit, chance);
             down.add(unit, chance);
         }

@@ -10,7 +10,7 @@ import tidewell.protocol.log.PoolSettings;
  */
 final class LoadBounds {
     /** Steering gets to a target sooner by asking for more, up to this many times as much. */
-    private static final double OVERDRIVE = 1.6;
+    static final double OVERDRIVE = 1.6;
     /** This share of the sold power may always stand against other load. Test loads and readying come to as much. */
     private static final double LEAST_SHARE = 0.005;
     /** In a log of up to so many units, too few carry the opposed load for their holds to end in step. */

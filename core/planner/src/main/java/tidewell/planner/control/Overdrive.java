@@ -7,7 +7,7 @@ import tidewell.protocol.log.PoolSettings;
  * How far the sum of the setpoints may pass what is asked. Steering makes up for units that it takes for slow or weak by
  * asking for more, and all of that comes unasked if it is wrong about them. See journal/decisions/overdrive.md.
  */
-final class Overdrive {
+public final class Overdrive {
     /** This share of the sold power beyond the band is harmless even if all of it comes. */
     private static final double HARMLESS_SHARE = 0.01;
 
@@ -107,6 +107,15 @@ final class Overdrive {
                 + dyingWatts(sign)
                 - Math.min(askedWatts, Math.max(0, sign * blindWatts))
                         * Math.min(MOST_BLIND_SHARE, BLIND_UNITS / units);
+    }
+
+    /**
+     * By what share the setpoints may pass a target that is all that the pool has sold. Only errors in what was measured
+     * cancel over many units.
+     */
+    public static double harmlessShare(double bandShare, double units, double unmeasuredShare) {
+        double times = 1 + (1 - unmeasuredShare) * Math.max(0, units / FEW_UNITS - 1);
+        return Math.min(LoadBounds.OVERDRIVE - 1, times * (bandShare + HARMLESS_SHARE));
     }
 
     private double askedWatts(int sign) {

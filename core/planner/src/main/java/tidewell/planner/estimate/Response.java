@@ -220,6 +220,11 @@ public final class Response {
                 : 0;
     }
 
+    /** The share of a small step that it has made, so long after a command is applied. */
+    public double settledShare(double seconds) {
+        return 1 - Decay.after(Math.max(0, seconds - deadSeconds) / tauSeconds);
+    }
+
     private double tauSeconds(double deviations) {
         return tauSeconds * Math.exp(deviations * deviation(LOG_TAU));
     }
