@@ -12,6 +12,8 @@
 **How a ceiling is set.** Each case ran at a46c8286 on twice its test's seeds, but for the sleepers and the lack after a reversal, which ran on their own. The mean's ceiling is that mean and four standard errors of the test's, as in the gate.
 The worst run's is half as much again as the worst seen. Three are tighter: P23 and P4g have no tail, and P6e already had a limit. Where a test has two variants, the worse one sets both ceilings.
 
+Seven ceilings were lowered later, when their cases had long been far under them. Each worst run's is about half as much again as the worst seen since, and each mean's leaves room for one such run or a few.
+
 **P19** showed in about one market world in 300, and moved with each change of timing. Its figure is from the lab: twelve real units under a step of their schedule. The world's check is as it was.
 
 **Cost.** About three CPU-minutes of tests. A loss of under four standard errors passes, which for the longest tails is twice the mean.

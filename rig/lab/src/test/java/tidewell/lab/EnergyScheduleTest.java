@@ -81,7 +81,7 @@ class EnergyScheduleTest {
         ManySeeds.upTo(100)
                 .staysUnder(
                         "power past a schedule's step, %",
-                        3.8, 42, seed -> {
+                        2, 9, seed -> {
                             Hearing run = scheduled("seed: " + seed + ", units: 12, duration_s: 12", 0.5, 50, 900);
                             run.trial.runPastTheLastTarget(55_000);
                             double scheduledKw = 0.5 * (double) run.pool.pool().soldWatts() / 1e3;
@@ -127,7 +127,7 @@ class EnergyScheduleTest {
         ManySeeds.upTo(24)
                 .staysUnder(
                         "stray with two coordinators lost, % of sold",
-                        1.4, 6, seed -> 100 * strayAfterTheEnd(seed, TWO_KILLS));
+                        0.9, 2, seed -> 100 * strayAfterTheEnd(seed, TWO_KILLS));
     }
 
     /** The schedule ends at about 61 s. */

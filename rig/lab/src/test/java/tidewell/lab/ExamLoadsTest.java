@@ -35,7 +35,7 @@ class ExamLoadsTest {
     /** Behind late meters the loads take the room that the proof had. */
     @Test
     void oneWithASmallTargetGetsMoreWarningsWithinACeiling() {
-        ManySeeds.upTo(12).staysUnder("warnings that test loads add in a minute", 22, 40, seed -> {
+        ManySeeds.upTo(12).staysUnder("warnings that test loads add in a minute", 1, 5, seed -> {
             String keys = "seed: " + seed + ", units: 600, duration_s: 240, drops_per_h: 0, hardware: real";
             Hearing run = Hearing.of(keys, _ -> 0.05).run();
             return (double) (warnings(180_000, 240_000, run) - warnings(55_000, 115_000, run));
