@@ -55,3 +55,63 @@ The one judge and the rule for "on track" passed the first baseline, and were st
 | unalarmed misses in all | 3 | 9 |
 
 The last row is worse, though within the gate's floor, and the new baseline now allows it. See [N30](../bugs/N30-misses-with-no-alarm.md).
+
+## A limit of 1.5 points
+
+**Problem.** With `Ringing`, `Clearance`, `Settling` and `Hedge` switched off, `each-ringing` fell from 100 to 93.5%, and the gate passed. The loss fell unevenly on the seeds, so its
+standard error was 1.8 points, and four of those hid it. Run again on 0.7.0, that change loses the same 6.5 points, which the limit refuses.
+
+**Luck** was measured in two ways on 0.7.0, with ten seeds each. The 32 families whose seeds differ by a point or more ran again with other sync and election times. And all families were held against
+the stored baseline, which was some commits older, so that this part includes small real changes. A paired difference has a standard deviation of about 5 points in `unasked-power`,
+up to 4.4 in `real-three-failures`, up to 3.1 in `real-sharp`, and under 1 in most families.
+
+The rates below are for the families' rules on delivery alone. They come from drawing those differences again, 1,500 times for a false failure, and not from whole runs of the gate.
+
+| option | fails by luck, % | misses an even loss of 2 points in a noisy family, %: mean, worst | the same of 3 points | misses 6.5 points that three seeds in ten bear, % | runs |
+| --- | --- | --- | --- | --- | --- |
+| Four standard errors alone | 0.3 | 44, 97 | 23, 86 | 99 | 900 |
+| The limit, with ten seeds | 30 | 16, 36 | 2, 14 | 3 | 900 |
+| **The limit, with 20 to 120 seeds in 14 noisy families** | 0.7 | 4, 18 | 0.1, 1 | 3 | 1,280 |
+
+The numbers of seeds were chosen from the same differences, so 0.7% is likely too low. The luck of the three `kept-*` families has not been measured, and the seeds of `kept-behind-an-api` differ by 3 points.
+Adding seeds only while a family is undecided would cost less, but the baseline would need all of them anyway. It was not built.
+
+## The timing of elections
+
+The lab elects in 0.2 to 0.42 s. In drills a successor could plan 0.13 to 0.17 s after a kill, and 0.6 to 0.9 s after a silence. That timing was tried on 0.7.0: 130 to 170 ms and three round trips,
+and after a silence first the follower's patience of 0.4 s or, two times in three, 0.8 s. Only families with node faults can differ.
+
+| ten paired seeds | delivered, %: the lab's timing, real timing | false alarms, % |
+| --- | --- | --- |
+| `failover` | 100, 100 | 0.5, 0.5 |
+| `three-failures` | 96.9, 96.9 | 0.9, 0.9 |
+| `loss-of-coordinators` | 99.9, 99.9 | 6.8, 6.7 |
+| `real-blinks` | 99.3, 99.3 | 3.8, 3.8 |
+| `real-shards` | 99.6, 99.6 | 0.4, 0.2 |
+| `real-everyday` | 99.6, 99.8 | 0, 0 |
+| `real-failovers` | 94.4, 94.3 | 11.2, 12.1 |
+| `real-three-failures` | 93.1, 95.1, with a standard error of 1.4 | 0.5, 1.2 |
+
+It costs no delivery that ten seeds can show, probably because the fence's wait is longer than either election. **It is not in**, since only 7 of the 18 test classes that it can affect were run with it. Those passed.
+It is needed before that wait is shortened.
+
+## The baseline of 0.8.0
+
+13bdd416 was held against 0.7.0, on the same seeds and with the same timing. `real-three-failures` was compared on 30 of its seeds, and `unasked-power` on 62. No family delivers over 1.5 points less, and
+the mean of the families went from 95.87 to 95.86%. None of the 1,280 runs has a silent miss or a false `met`.
+
+Eight families have less `met`, and the baseline now allows that. In each a maker or the whole pool falls silent, and [N49](../bugs/N49-unasked-power-not-yet-read.md)'s rule withholds `met` meanwhile. That is the likely cause. It was not traced by taking the rule out.
+
+| family | `met` before and now, % |
+| --- | --- |
+| `blinks` | 88.9, 64.1 |
+| `period-4s` | 96.3, 86.7 |
+| `maker-outage` | 96.9, 89.1 |
+| `far-away` | 95.6, 88.4 |
+| `maker-trip` | 100, 92.7 |
+| `three-failures` | 98.1, 92.1 |
+| `real-three-failures` | 76.4, 71.7 |
+| `tiny-outage` | 94.9, 91.0 |
+
+Nine runs have over 3% of unasked power. **Seed 2 of `pool-silent` is new, with 4.5% for 1.0%, and is not traced.** The others have the same figure in 0.7.0: `each-setpoint-step` 26 (4.9%),
+`unasked-power` 76, 117 and 119 (3.4 to 3.9%), `pool-silent` 10 (3.6%), `each-meter-1s` 1 and `heard-blind` 3 (3.5%), and `each-sleep` 10 (3.0%).

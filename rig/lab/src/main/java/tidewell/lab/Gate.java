@@ -15,13 +15,17 @@ import tidewell.input.Words;
 
 /**
  * Holds runs against a baseline's of the same seeds. Any change to the planner draws each seed's luck anew, so a
- * measure is worse only if it has moved by more than that luck explains. Safety is absolute.
+ * measure is worse only if it has moved by more than that luck explains. Safety is absolute, and so is a large loss of
+ * delivery.
  */
 record Gate(List<Pair> pairs) {
     /** In standard errors of the paired differences. A family's is the wider, since there are hundreds of those. */
     private static final double FAMILY_ERRORS = 4;
 
     private static final double OVERALL_ERRORS = 3;
+
+    /** In points. A loss that falls on a few seeds widens its own standard error, so this much fails whatever that is. */
+    private static final double MOST_LOST_PCT = 1.5;
 
     /**
      * A wild run widens the error as much as it moves the mean, so those are counted too. One in some hundreds
@@ -46,7 +50,8 @@ record Gate(List<Pair> pairs) {
         byFamily.forEach((family, runs) -> {
             var gate = new Gate(runs);
             for (Measure measure : Measure.values()) {
-                if (gate.isWorse(measure, measure.familyFloor, FAMILY_ERRORS)) {
+                if (gate.isWorse(measure, measure.familyFloor, FAMILY_ERRORS)
+                        || (measure == Measure.DELIVERED_PCT && gate.isWorse(measure, MOST_LOST_PCT, 0))) {
                     failures.add(family + ": " + gate.change(measure));
                 }
             }

@@ -3,7 +3,9 @@ package tidewell.lab;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
@@ -17,9 +19,26 @@ import tidewell.input.InputException;
 import tidewell.input.Subcommand;
 import tidewell.simulator.AgentLog;
 
-@Command(name = "gate", description = "Run the lab's families on ten seeds, and fail if any is worse than a baseline.")
+@Command(name = "gate", description = "Run the lab's families on many seeds, and fail if any is worse than a baseline.")
 public final class GateCommand implements Subcommand, Callable<Integer> {
     private static final int SEEDS = 10;
+
+    /** Enough for luck to move these families' delivery by under half a point. See journal/decisions/lab-gate.md. */
+    private static final Map<String, Integer> SEEDS_OF_NOISY = Map.ofEntries(
+            Map.entry("unasked-power", 120),
+            Map.entry("real-three-failures", 60),
+            Map.entry("real-sharp", 50),
+            Map.entry("all-slow-sharp", 40),
+            Map.entry("real-failovers", 30),
+            Map.entry("heard-blind", 30),
+            Map.entry("each-setpoint-step", 30),
+            Map.entry("polled-cloud", 30),
+            Map.entry("late-reports", 30),
+            Map.entry("late-both-ways", 20),
+            Map.entry("each-gap-10s", 20),
+            Map.entry("real-late-counters", 20),
+            Map.entry("outage-in-steps", 20),
+            Map.entry("real-trips", 20));
 
     @Spec
     CommandSpec spec;
@@ -50,9 +69,10 @@ public final class GateCommand implements Subcommand, Callable<Integer> {
             throw new InputException("give --baseline to compare with, --out to write one, or both.");
         }
         LabCommand.requireWithin("--threads", threads, LabCommand.MAX_THREADS);
-        LabCommand.requireWithin("--seed", firstSeed, Integer.MAX_VALUE - SEEDS);
+        LabCommand.requireWithin("--seed", firstSeed, Integer.MAX_VALUE - Collections.max(SEEDS_OF_NOISY.values()));
         List<Case> cases = Families.chosen(names).stream()
-                .flatMap(family -> IntStream.range(0, SEEDS).mapToObj(run -> new Case(family, firstSeed + run)))
+                .flatMap(family ->
+                        IntStream.range(0, seedsOf(family)).mapToObj(run -> new Case(family, firstSeed + run)))
                 .toList();
         List<GateRun> before = baseline == null ? List.of() : stored(baseline, cases);
         List<GateRun> runs = run(cases);
@@ -70,6 +90,10 @@ public final class GateCommand implements Subcommand, Callable<Integer> {
         printed.println(runs.size() + " runs: the gate is " + (failures.isEmpty() ? "passed." : "not passed."));
         printed.flush();
         return failures.isEmpty() ? 0 : 1;
+    }
+
+    static int seedsOf(String family) {
+        return SEEDS_OF_NOISY.getOrDefault(family, SEEDS);
     }
 
     private List<GateRun> run(List<Case> cases) {

@@ -47,6 +47,20 @@ class GateTest {
     }
 
     @Test
+    void aLargeLossFailsEvenIfFewSeedsBearIt() {
+        assertThat(new Gate(pairs("ringing", Measure.DELIVERED_PCT, 100, seed -> seed > 8 ? 67.5 : 100)).failures())
+                .containsExactly("ringing: delivered_pct was 100.000, and is 93.500");
+    }
+
+    @Test
+    void aFamilyMayLoseOneAndAHalfPointsByLuckAndNoMore() {
+        assertThat(new Gate(pairs("calm", Measure.DELIVERED_PCT, 100, seed -> seed == 1 ? 85 : 100)).failures())
+                .isEmpty();
+        assertThat(new Gate(pairs("calm", Measure.DELIVERED_PCT, 100, seed -> seed == 1 ? 84 : 100)).failures())
+                .containsExactly("calm: delivered_pct was 100.000, and is 98.400");
+    }
+
+    @Test
     void aLossTooSmallForAnyFamilyFailsOverAll() {
         var gate = new Gate(Stream.of("calm", "sharp", "weak")
                 .flatMap(family -> pairs(family, Measure.DELIVERED_PCT, 95, _ -> 94.7).stream())
@@ -76,6 +90,17 @@ class GateTest {
 
         assertThat(new Gate(List.of(new Gate.Pair(breached, breached))).failures())
                 .containsExactly("calm, seed 3: 1 silent misses or false met");
+    }
+
+    @Test
+    void theStoredBaselineHasEveryRunOfTheGate() {
+        var stored = GateRun.read(Path.of("baseline.csv"));
+
+        assertThat(Families.names())
+                .allSatisfy(family -> assertThat(stored)
+                        .filteredOn(run -> run.family().equals(family))
+                        .as(family)
+                        .hasSize(GateCommand.seedsOf(family)));
     }
 
     @Test
