@@ -60,19 +60,25 @@ Since 0.6.0, earlier baselines also took in less `met`: 64 to 51% in `real-failo
 
 ## The checks that changed after 0.7.0
 
-This reading is of the differences from d09c1768, and ran no test. "Ordered" means that the plan to end the known wrong answers asked for the change.
+This reading is of the differences from d09c1768 to 81a2219e, and ran no test. "Ordered" means that the plan to end the known wrong answers asked for the change.
 That plan also made a figure of each miss that is truly told, each needless alarm, and each bound that is wide but true.
 
-### Looser than was ordered
+### Looser
 
 | change | what can now pass |
 | --- | --- |
-| `ShortSizeTest` lets any 10 of 600 jumps lack an early `short` of the right size | Six more than before, when all but four named seeds had to pass. [N33](../bugs/N33-first-short-of-a-jump.md) was to become a figure, but four is the only count on record. Each still needs an alarm in time whose bounds hold the lack. |
-| `UnalarmedMissTest` and the audit's `3s`, for the new promise C53 | An alarm that comes later than the promise says. Its second runs from the first readings that show a miss. The test waits for the slowest answering unit's reading of the deadline. The audit allows the slowest meter's lag, and so 5.5 s or more where it asked for 4. As before, any alarm of the pool counts. A thousand pools are only imitated, by long ticks. |
-| The node world's `FleetDesk.changeSign` | A pool that was once restored may change its sign for good, even after new targets. The attempt is counted as refused either way. |
-| The tests of a sign that has turned are gone from `NoticeRouteTest`, `FollowingTest`, the node world and the audit | Their removal was ordered, with the sign fixed. But a restore's table still turns it, as `BackupTest` shows, and no world checks the notices after that. |
-| The audit's `last-word` is gone | The 26.5 s are an ordered figure, and `3l` still holds the manual's promise. But C115 went from broken to "unchecked" with no run and no fix. It is withdrawn. |
-| `UnrestTest`, of a new planner's noise | Any alarm between 3.5 and 7 s, which it does not look at. Three later false alarms pass, where one was measured. Its former test never passed. |
+| The gate's baseline was stored anew | On the same 870 runs, false alarms in `real-late-counters` went from 2.4 to 8.6%, and `met` in `blinks` from 89 to 64%. Seed 2 of `pool-silent` went from 1.0 to 4.5% of unasked power, which is not traced. Nine runs of 1,280 are over 3%. All that is now the norm. No family's delivery fell by over 0.7 points. |
+| `ShortSizeTest` lets any 8 of 600 jumps lack an early `short` of the right size | Four more than before, and than were measured. [N33](../bugs/N33-first-short-of-a-jump.md) was to become a figure, with room for noise. Each still needs an alarm in time whose bounds hold the lack. |
+| `UnalarmedMissTest` and the audit's `3s`, for the new promise C53 | The second was to run from the first readings that show a miss. The test waits for the slowest answering unit's reading of the deadline, and the promise now says so. The audit allows the slowest meter's lag, and so 5.5 s or more where it asked for 4. As before, any alarm of the pool counts. A thousand pools are only imitated, by long ticks. |
+| The tests of a sign that has turned are gone from `NoticeRouteTest`, `FollowingTest`, the node world and the audit | Their removal was ordered, with the sign fixed. But a restore's table still turns it, as the manual says, and no world checks the notices after that. |
+
+### Tightened after this reading
+
+| check | what it let pass | now |
+| --- | --- | --- |
+| The node world's `FleetDesk.changeSign` | A pool that was once restored could change its sign for good. | It must be refused once the pool has taken a target since. |
+| `UnrestTest`, of a new planner's noise | Any alarm between 3.5 and 7 s. | Those count towards its three false alarms. |
+| The audit's C115, whose check `last-word` is gone | It went from broken to "unchecked" with no fix. | Its row says that it was withdrawn, and broken when last checked. `3l` still holds the manual's promise. |
 
 ### Ordered
 
@@ -101,17 +107,18 @@ That plan also made a figure of each miss that is truly told, each needless alar
 | Its restore makes a pool anew of which nothing was saved | As strict. It takes the product's word for that, but `RecordChecker` still demands all that preceded the last whole backup. |
 | `CountedEnergyTest` lets an owner be 1 to 2 Wh outside its bounds, and not 2 | Stricter. It is still an allowance, which the reference meter's noise is said to need. |
 | `TestCluster`, `SunSpecAgentTest`, `RevokedSerialsTest`, `PacedUnitsTest`, `GrowthSeedsTest` | Stricter, by an assertion or a seed. |
-| New columns, format numbers and type names in expected values, and `RestTest`'s filter | As strict. |
+| Seven ceilings are lower, and the gate fails a family that loses over 1.5 points | Stricter. Its noisy families have more seeds too. |
+| New columns, format and release numbers and type names in expected values, and `RestTest`'s filter | As strict. |
 | The simulator and `rig/checker` | No kinder. Units may now keep a setpoint or take it late, and the former ones behave as they did. The checker excuses a reboot only for the new fault that causes one. The tests' own inverters state that a setpoint ends with its agent. |
 
 ## The checks that were eased for 0.7.0
 
-These changed between 94d1a1ab and d09c1768. None hides a wrong answer, but three would hide a decline.
+These changed between 94d1a1ab and d09c1768. Only the baseline takes a breach for normal. The next two would hide a decline.
 
 | change | verdict |
 | --- | --- |
 | The gate's baseline was stored four times | **Looser.** Each loss became the norm, as [above](#the-gates-baseline). It also accepts runs with over 3% of unasked power, which is a known breach and no figure. |
-| The ceilings were not lowered after gains | **Looser in effect.** Ringing units could go from 9.2 to 70%, and a schedule's step from 5.8 to 42%, unseen. |
+| The ceilings were not lowered after gains | **Looser in effect.** Ringing units could go from 9.2 to 70%, and a schedule's step from 5.8 to 42%, unseen. Those two are now 30 and 9, and the worst of ringing units has meanwhile risen to 19. |
 | P1's `aFallToZeroAsCommandsTurnLateDoesNotPassIt` excuses power that is still falling | **Looser,** though rightly changed: late power is a miss, and the test asks that it is told, never rises by 3%, and reaches the band. But nothing bounds how much is late, which is about 5% of what was sold. The mark came off under the new measure. |
 | `InTimePowerTest`: covered after 180 s, and one case not covered | Rightly changed. The product claims less. What it offers must still come in time, and a new case shows that pool covered once it has worked both ways. |
 | `ExamLoadsTest`: no alarm, where it was no warning | Rightly changed. Each warning must be marked, all 50 targets must be `met`, and the loads may add no warning. |
