@@ -1,4 +1,4 @@
-# M19: A few batteries that reverse in an instant delivered more than a statement's high bound
+# M19: A few batteries that reverse in an instant delivered more than a statement's high bound (partly open)
 
 Found by: the node world's first check of statements.
 
@@ -14,6 +14,13 @@ of a meter. They allowed a share of the energy in its place, which is too little
 
 **A lone unit.** In seed 52 a load of 421 ms turned within one count, and its pool lay 86 J above `_high`. The bounds of a turn come from the curve, which lacked what had cancelled.
 They now reach at least to the root of the summed squares of what each unit's jump can cancel. Pools of 120 units are as wide as before (`BoundsTest.soDoThoseOfAPoolThatOneUnitTurns`).
+
+## An owner's lone turn (open)
+
+An owner with few turns can lie just above `_high`. No test on main shows it.
+
+- In seed 2001520107 it was by 65 J. The unit's few records fitted a slower turn than it had. The margin of a jump for each unit's first turn mends that, but takes owners' bounds to as much as 1.14%, and `CountedEnergyTest` allows 1%. One jump in each five minutes gave 1.10%.
+- In seed 4000000105 a turn had no margin, since its record was not tied to the one before. `UnitPower` has to tell `UnitDoubt` of that change too. That mended the seed, but came too late for a run of the worlds.
 
 ## A modelled fall that went past zero
 
