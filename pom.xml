@@ -11,7 +11,7 @@
   <modules>
     <module>protocol</module>
     <module>rig/testkit</module>
-    <module>edge/input</module>
+    <module>common</module>
     <module>core/planner</module>
     <module>site/agent</module>
     <module>core/replication</module>

@@ -184,3 +184,4 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [Losing power on real machines](decisions/real-machines.md)
 - [The node world gets small bounds and days that pass](decisions/a-wider-node-world.md)
 - [A second reading of changed checks](decisions/a-second-reading-of-changed-checks.md)
+- [Packages in layers, and the old and new names of classes](decisions/packages.md)

@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>tidewell</groupId>
-      <artifactId>tidewell-input</artifactId>
+      <artifactId>tidewell-common</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>tidewell</groupId>
-      <artifactId>tidewell-input</artifactId>
+      <artifactId>tidewell-common</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -11,6 +11,6 @@ Found by: the outside review of 0.4.0.
 | A shortfall's amount and cause, and a pool's own notice, were pushed out. | One list for all pools. | A card shows its pool's trouble, and each pool keeps its newest three notices. |
 | A future owner was shown as today's, and a unit that was being moved as retired. | The page ignored `owner_from` and `moving_to`. | It shows them. |
 
-**Tests.** The last six of `PageTest`, in a browser; `DiagnosisTest.neitherATargetThatHasRunOutNorTheFiguresOfAReplicaThatIsBehindAreListed`.
+**Tests.** The last six of `PageTest`, in a browser; `ClusterDiagnosisTest.neitherATargetThatHasRunOutNorTheFiguresOfAReplicaThatIsBehindAreListed`.
 
 **Cost.** A pool's figures are blank during a failover. While a pool ramps down, its target is shown as zero.

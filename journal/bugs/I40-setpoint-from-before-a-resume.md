@@ -10,4 +10,4 @@ Found by: a tester of the clients and connectors, on real processes.
 
 **Cost.** A setpoint that follows a resume before the master has answered any later frame is refused, and must be sent again.
 
-**Test.** `ControlRoomTest.aSetpointMustBeNewerThanTheResumeAndNotJustTheStop` and `SetpointTest.oneFromBeforeAResumeIsRefusedThoughThePoolHasHadNoTarget`.
+**Test.** `ControlRoomOrdersTest.aSetpointMustBeNewerThanTheResumeAndNotJustTheStop` and `SetpointTest.oneFromBeforeAResumeIsRefusedThoughThePoolHasHadNoTarget`.

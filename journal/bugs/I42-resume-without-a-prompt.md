@@ -8,4 +8,4 @@ Found by: a tester of the clients and connectors, on real processes.
 
 **Fix.** An order counts too.
 
-**Test.** `ControlRoomTest.aResumeAsksForATargetAlsoIfThePoolHasHadNone`.
+**Test.** `ControlRoomOrdersTest.aResumeAsksForATargetAlsoIfThePoolHasHadNone`.

@@ -12,7 +12,7 @@ Found by: a tester of clients' histories.
 
 **Cost.** A pool at rest is surveyed about once a second. A unit that is stuck charging at under a tenth of its nameplate passes for a draw.
 
-**Tests.** `ControlRoomTest.aStoppedPoolWhoseUnitsGoOnKeepsItsAlarm`, `WatchedAtRestTest`.
+**Tests.** `ControlRoomOrdersTest.aStoppedPoolWhoseUnitsGoOnKeepsItsAlarm`, `WatchedAtRestTest`.
 
 ## After a restart
 
@@ -26,7 +26,7 @@ Its forecast then has that power die away after each report, and stray power lef
 **Wrong guesses.** They could be added to the forecast's end. But a planner that has learned the unit to be very slow keeps its power there, and stated it twice. The larger of the two counts.
 All such readings could count. But a draw that is not yet known for one then raised an alarm in a sound real pool, so what may be a draw is left out here too.
 
-**Tests.** `UnrestTest`, `ControlRoomTest.soHasOneThatNeverHadATargetUntilTheyStop`.
+**Tests.** `UnrestJudgeTest`, `ControlRoomOrdersTest.soHasOneThatNeverHadATargetUntilTheyStop`.
 
 **A false alarm that this brought.** A tester found sound small pools with ten times the nameplate that they sold in alarm at zero power. One reading of noise, rounded up to 100 W, had counted.
 A reading under a tenth of nameplate now counts only once it has stood for 3.5 s (`WatchedAtRestTest.theNoiseOfASmallPoolThatSoldLittleIsNoPower`).
@@ -43,4 +43,4 @@ A pool that never had an epoch is spared, or each new one would begin with an al
 
 **Cost.** A warning when all of a pool's nodes restart, or its coordinator wakes. The series has no live figures for those seconds. A shard's leader that has just woken does not mark the pool's figures.
 
-**Tests.** `JustWokenTest`, `UnrestTest.fromItsFirstReportOn`.
+**Tests.** `JustWokenTest`, `UnrestJudgeTest.fromItsFirstReportOn`.

@@ -9,6 +9,6 @@ Its silent units also counted towards `MakerOutage`.
 
 **Fix.** Such a replica exports only its replication, its conditions and what is sold. A finding that several nodes give now also names its pool once.
 
-**Tests.** `DiagnosisTest.aReplicaThatIsNotReadyHasNoFiguresInTheMetrics` and the one after it.
+**Tests.** `ClusterDiagnosisTest.aReplicaThatIsNotReadyHasNoFiguresInTheMetrics` and the one after it.
 
 **Cost.** A pool's graphs have a gap while no replica is ready.

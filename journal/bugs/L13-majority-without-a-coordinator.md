@@ -13,7 +13,7 @@ Keeping a dead member's vote until a second replica restarts does not work: by t
 **Test.** `GivingUpTest.aVoterThatRunsAndCannotWriteIsNamedAndCanBeGivenUp`.
 
 **The catalog that was rolled back** refused changes for ever. Its leader now logs the lost versions again (`Rebuild`): the newest directory, and the pages that the pools' hosts
-keep, waiting transfers included. It makes no new version, and waits until every node is heard. `RebuildTest` has each case, and `RollbackSeedsTest` draws disks of any age.
+keep, waiting transfers included. It makes no new version, and waits until every node is heard. `CatalogRebuildTest` has each case, and `RollbackSeedsTest` draws disks of any age.
 
 | case | fix |
 | --- | --- |

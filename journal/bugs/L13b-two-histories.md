@@ -13,7 +13,7 @@ A node takes nothing that does not follow on from its own copy. A leader that he
 A pool's log also takes no definition of another history, nor one that puts a second unit in a slot, since one of its replicas may have obeyed the other history before the two met. The catalog then refuses changes too.
 Only a node that takes itself for the whole catalog gives up its copy, whole, for a longer one from a node that it does not know.
 
-**Tests.** `RebuildTest`, from `aChangeThatWasConfirmed...` to `changesGoOnOnce...`; `OldSoleFounderTest`; dispatch's `DisputedDefinitionTest`.
+**Tests.** `CatalogRebuildTest`, from `aChangeThatWasConfirmed...` to `changesGoOnOnce...`; `OldSoleFounderTest`; dispatch's `DisputedDefinitionTest`.
 
 **Tried and failed.** Checking only before a rebuild, with 16 authors in each poll. It missed a history that had overtaken the lost one, and let the nodes' copies mix.
 

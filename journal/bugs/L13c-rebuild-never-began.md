@@ -8,6 +8,6 @@ Found by: a developer who tried to break fixes that others had made.
 
 **Fix.** A node that has shown a later version is always asked.
 
-**Test.** `RebuildTest.itBeginsThoughTheOnlyNodeThatKnowsMoreStartsLate`.
+**Test.** `CatalogRebuildTest.itBeginsThoughTheOnlyNodeThatKnowsMoreStartsLate`.
 
 **Cost.** One more poll when a node is heard to be ahead.

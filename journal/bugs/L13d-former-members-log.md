@@ -8,6 +8,6 @@ Found by: a developer, while fixing or checking related bugs.
 
 **Fix.** A node deletes that log once the leader has confirmed that it has no seat. A rebuild waits for every node, so none misses that.
 
-**Test.** `RebuildTest.aFormerMemberBringsNoLog...`.
+**Test.** `CatalogRebuildTest.aFormerMemberBringsNoLog...`.
 
 **Cost.** A node that is seated again fetches the whole catalog.

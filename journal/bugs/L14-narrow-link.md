@@ -14,7 +14,7 @@ has caught up, and waits longer whenever one comes late (`AnswerWait`). So does 
 
 The case that showed it is ready after 94 s. Its data alone takes 66 s.
 
-**Tests.** `NarrowLinkTest`, `PeersTest.aMessageThatIsSentBehind...`, `ResponseTransferTest`, `NothingIsLostTest.aDiskIsFilledOverALink...`, `HostingTest`.
+**Tests.** `NarrowLinkTest`, `NodePeersTest.aMessageThatIsSentBehind...`, `ResponseTransferTest`, `NothingIsLostTest.aDiskIsFilledOverALink...`, `HostingTest`.
 
 **Tried.** An allowance that doubled up to 128 s. The first copies were still sent, a real loss waited as long, and the node was not ready after 300 s.
 

@@ -10,7 +10,7 @@ Found by: the outside review of 0.4.0.
 any message. Nodes with another are ignored in every part, and `status` names them. A directory with no id agrees only if it ends before the version that brought
 the id, so a node that is being upgraded is admitted, and one from before a restore is not. A dropped log is moved to `dropped/`, and kept for a day.
 
-**Tests.** `OldClusterTest`, `OriginTest`, `HostedPoolsTest.aDroppedPoolsLogIsSetAsideForADay`.
+**Tests.** `OldClusterTest`, `ClusterOriginTest`, `HostedPoolsTest.aDroppedPoolsLogIsSetAsideForADay`.
 
 **Not built.** The id in the greeting or the label: 0.4.0 refuses both, so no upgrade in turn and no way back. It is in a node's row, which 0.4.0 passes on unread.
 

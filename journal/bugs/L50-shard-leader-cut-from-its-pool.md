@@ -8,6 +8,6 @@ Found by: a tester of the core under faults, on real processes.
 
 **Fix.** It also does once about 8 s of its news have had no answer (`Isolation`). News are counted and not timed, so that a pause of its own is no cause. Each replica then waits twice as long, up to two minutes, until it is answered again.
 
-**Test.** `OneCutLinkTest.soDoesOneWhoseLeaderReachesNoneOfThePoolsReplicas`, `IsolationTest`.
+**Test.** `OneCutLinkTest.soDoesOneWhoseLeaderReachesNoneOfThePoolsReplicas`, `IsolationWatchTest`.
 
 **Cost.** While every replica of a pool is down, its shards change their leaders at those gaps.

@@ -6,7 +6,7 @@ Found by: a reader of the design, who listed ten suspects. No input that throws 
 | --- | --- | --- |
 | One pool's exception skips the timers, settling and hand-over of all after it. | Fixed: `Background.forEach` reports it and goes on. | `TimersTest` |
 | The lookout and the polls end at their first exception. | Fixed: a round that fails does not end its loop. | `BackgroundFailureTest` |
-| After an exception no shared file is deleted again. | Fixed. A sync that hangs still holds up the sweep, which is the safe course: the file may have that log's only copy. `status` names the disk. | `SweeperTest` |
+| After an exception no shared file is deleted again. | Fixed. A sync that hangs still holds up the sweep, which is the safe course: the file may have that log's only copy. `status` names the disk. | `SharedFileSweeperTest` |
 | A failed write of warnings is not repeated; a failed read bars the file; each warning rewrites all. | Fixed with [N70](N70-warnings-logged-over-and-over.md). | `WarningsComeToRestTest` |
 | A stop during the warm-up leaves its folder behind. | Not so: the process of its traffic deletes it, however the node ends. | `StageTest` |
 | A replica's start that fails halfway leaves its log open. | Fixed. | `HostedPoolsTest` |

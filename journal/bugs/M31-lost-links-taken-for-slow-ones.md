@@ -11,7 +11,7 @@ It still ends a window of under 1.5 s. Without that, setpoints did not outlast e
 
 **Tried.** At first a silence of the whole pool did not count either, though its cause is common and may be slowness. That failed the gate: in `pool-silent`, 10.8 impossible targets a run got no `short`, where the baseline has 10.
 The wide window also makes holds longer. Without it, the units of the next silence stopped 2 s sooner.
-A gap of 3 s then counted as such a silence even among a few units that report every 10 s, which brought the bug back there. Their period is now allowed for (`UnitLinkTest.aSilenceAmongUnitsThatReportSeldomIsNotOneOfAll`).
+A gap of 3 s then counted as such a silence even among a few units that report every 10 s, which brought the bug back there. Their period is now allowed for (`LinkEstimateTest.aSilenceAmongUnitsThatReportSeldomIsNotOneOfAll`).
 
 **Cost.** None.
 

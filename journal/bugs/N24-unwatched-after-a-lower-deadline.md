@@ -9,6 +9,6 @@ That sizes a notice, and can make it a `short`.
 
 **Fix.** Each target is observed until its own deadline.
 
-**Test.** `TargetsTest.aTargetIsWatchedUntilItsOwnDeadlineThoughALaterOneHasAShorter`.
+**Test.** `RecentTargetsTest.aTargetIsWatchedUntilItsOwnDeadlineThoughALaterOneHasAShorter`.
 
 **Cost.** None.

@@ -8,4 +8,4 @@ Found by: a tester of the desk's tools, on real processes.
 
 **Fix.** It is 0 while none stands.
 
-**Test.** `DiagnosisTest.norIsThatTargetInTheMetrics`.
+**Test.** `ClusterDiagnosisTest.norIsThatTargetInTheMetrics`.

@@ -9,7 +9,7 @@ The docs left this to the operator ("while no replica is heard"), who would have
 
 **Fix.** `Lookout`, on every node, says `unconfirmed` for epoch 0 once none of a pool's replica nodes has answered for 3 s, or its own replica has not been at work for that long, and again in each deadline.
 
-**Test.** `LookoutTest`, and on real nodes `ClusterTest.aNodeWithoutThePoolWarnsWhenNoReplicaIsLeft`.
+**Test.** `RemotePoolWatchdogTest`, and on real nodes `ClusterTest.aNodeWithoutThePoolWarnsWhenNoReplicaIsLeft`.
 
 **Found later.** The 3 s counted from the last replica's loss, and not from its last warning: [N3h](N3h-gap-until-the-lookout.md).
 

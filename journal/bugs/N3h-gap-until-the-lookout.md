@@ -10,7 +10,7 @@ Found by: the audit, seed 8509.
 
 **Not chosen.** A shorter silence alone. It would have to be 350 ms, and each hiccup of one node's link would be an alarm.
 
-**Tests.** `LookoutTest.itStepsInByTheDeadlineWheneverTheReplicasStop` and those after it, and `AReplicaThatCannotJudgeSaysSoTest.itSaysByWhenItOwesItsNextWord`.
+**Tests.** `RemotePoolWatchdogTest.itStepsInByTheDeadlineWheneverTheReplicasStop` and those after it, and `AReplicaThatCannotJudgeSaysSoTest.itSaysByWhenItOwesItsNextWord`.
 
 **Limit.** The warning is late by the way between the nodes, and by up to 0.2 s if the last replica hangs just before its own. While a replica runs 0.4.0, which does not say, and after the lookout's own pause, the 3 s hold.
 

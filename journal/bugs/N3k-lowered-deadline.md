@@ -8,6 +8,6 @@ Found by: a tester of the fix of N3h.
 
 **Fix.** Neither is ever more than the pool's present deadline away.
 
-**Test.** `LookoutTest.alsoAfterTheDeadlineWasLowered`.
+**Test.** `RemotePoolWatchdogTest.alsoAfterTheDeadlineWasLowered`.
 
 **Cost.** None.

@@ -15,4 +15,4 @@ A tester of the fix found that a coordinator which had restarted while a shard w
 
 **Cost.** Point 101 is also *not topical* in a split, for 13 s after a unit has left, and while silent units hold over a band.
 
-**Tests.** `QualityTest`, `SessionTest`, and `PageTest.aDeliveryThatMayLackPowerIsMarked`.
+**Tests.** `MeterSumQualityTest`, `SessionTest`, and `PageTest.aDeliveryThatMayLackPowerIsMarked`.

@@ -10,4 +10,4 @@ Found by: a tester of a running cluster's history.
 
 **Cost.** A new field in the pool's snapshot. In an earlier release's, the order counts as told. A notice that was streamed, and lost before the log had it, is told again.
 
-**Tests.** `aResumeThatASuccessorCommitsIsTold` and `noSuccessorTellsOfAManualTargetAgain` in `ControlRoomTest`.
+**Tests.** `aResumeThatASuccessorCommitsIsTold` and `noSuccessorTellsOfAManualTargetAgain` in `ControlRoomOrdersTest`.

@@ -10,4 +10,4 @@ Found by: seed 26 of the nodes under grid limits, whose course [N60](N60-an-earl
 
 **Cost.** The least of a verdict's bounds is lower by what power moves in a tick.
 
-**Test.** `SizesTest`.
+**Test.** `ShortfallSizesTest`.

@@ -9,4 +9,4 @@ Found by: the market's world, seeds 50919 and 3096.
 
 **Fix.** The cut counts unless the award is about to grow. A lost shard counts with no more than it last had available.
 
-**Tests.** `UnfollowedTest`, and `StandingShortfallTest`. Its first case is the scene of seed 3096, and fails on 0.6.0. Its second failed until this fix.
+**Tests.** `UnfollowedPartTest`, and `StandingShortfallTest`. Its first case is the scene of seed 3096, and fails on 0.6.0. Its second failed until this fix.

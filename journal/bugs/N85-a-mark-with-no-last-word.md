@@ -8,4 +8,4 @@ Found by: a tester of splits.
 
 **Fix.** The coordinator says `unproved` once the pool is at rest. That can be over 30 s later. These notices have no `seq`, [on purpose](N12f-restored-of-a-target-that-ran-out.md).
 
-**Test.** `ControlRoomTest.aNoticeThatAwaitsTheMetersOfAWindDownHasALastWord`.
+**Test.** `ControlRoomOrdersTest.aNoticeThatAwaitsTheMetersOfAWindDownHasALastWord`.

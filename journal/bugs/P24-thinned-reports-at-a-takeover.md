@@ -10,4 +10,4 @@ Found by: reading two changes side by side. It was never released.
 
 **Cost.** Four bytes for each report that is kept.
 
-**Test.** `UnderstudyTest.unitsWhoseReportsWereThinnedAreNotTakenForSilent`.
+**Test.** `ReplayingPlannerTest.unitsWhoseReportsWereThinnedAreNotTakenForSilent`.

@@ -12,4 +12,4 @@ Found by: a tester of power.
 
 **Cost.** After an overload, the pools that were set aside take up to 10 s more to come back. A summary has a new field.
 
-**Tests.** `SharedProcessorTest` with whole replicas, and `TriageTest`. They replace the marked `SerialLoopTest.aTargetGoesBeforeTheMessagesThatWait`, which asked for the other way: a queue of their own.
+**Tests.** `SharedProcessorTest` with whole replicas, and `PoolTriageTest`. They replace the marked `SerialLoopTest.aTargetGoesBeforeTheMessagesThatWait`, which asked for the other way: a queue of their own.

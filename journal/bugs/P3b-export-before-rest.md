@@ -8,6 +8,6 @@ Found by: a failed run of CI.
 
 **Fix.** The rule by which the coordinator rests stands once, in `Rest`. The status gives it as `at_rest`, and drills wait for that.
 
-**Test.** `RestTest`: no revision follows `at_rest`, which comes after 23 s, or 46 s while units stay loaded.
+**Test.** `PoolRestTest`: no revision follows `at_rest`, which comes after 23 s, or 46 s while units stay loaded.
 
 **Cost.** One more field in the status. Against nodes of 0.4.0, `operate export` waits its full minute.

@@ -16,4 +16,4 @@ Found by: a reader of the manual (K67).
 
 **Cost.** An entry of a few bytes for each target that is refused under an order. It is not sealed.
 
-**Test.** `ControlRoomTest.aTargetThatWasHeldUpThroughAStopIsRefusedThoughItStatesNoAge`, and the two after it.
+**Test.** `ControlRoomOrdersTest.aTargetThatWasHeldUpThroughAStopIsRefusedThoughItStatesNoAge`, and the two after it.

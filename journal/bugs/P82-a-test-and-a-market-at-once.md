@@ -8,4 +8,4 @@ Found by: a tester of the control room's tools, as two leads.
 
 **Fix.** The route reads the last minute's revisions, and the command's own check is gone. A manual target, an award or a trade that falls in such a test is refused.
 
-**Tests.** `TrialDeskTest.aWholePoolsTestAndItsMarketExcludeEachOther`, and `ControlRoomTest.noManualTargetIsTakenWhileAllUnitsAreUnderTest`.
+**Tests.** `PrequalificationDeskTest.aWholePoolsTestAndItsMarketExcludeEachOther`, and `ControlRoomOrdersTest.noManualTargetIsTakenWhileAllUnitsAreUnderTest`.

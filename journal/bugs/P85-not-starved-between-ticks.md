@@ -10,4 +10,4 @@ Found by: seed 1000000028 of the overloaded nodes.
 
 The first guess was wrong for that seed, but was a fault too. The last stage ran out between ticks that were over 3 s apart. It now lasts twice as long as the last tick was late.
 
-**Tests.** `StrainTest.threeRoundsThatAreEachOverASecondLateShedAll` and `aNodeStaysStarvedBetweenTicksThatAreSecondsLate`.
+**Tests.** `CpuStrainTest.threeRoundsThatAreEachOverASecondLateShedAll` and `aNodeStaysStarvedBetweenTicksThatAreSecondsLate`.

@@ -23,4 +23,4 @@ The first version let the prompt ticks of served pools count in the node's strai
 
 **Left.** The first 12 s of a sudden overload still bring little.
 
-**Tests.** `TriageTest`: `theDoorClosesWithTheCutAndNotWithEachReplicasNextTick`, `theWorkFromBeforeACutCausesNoSecondOne`, `aStarvedFollowerKeepsAPoolAsideWhileItsCoordinatorsNextWordIsLate` and `theTicksOfServedPoolsGoBeforeAllWorkOfThoseSetAside`.
+**Tests.** `PoolTriageTest`: `theDoorClosesWithTheCutAndNotWithEachReplicasNextTick`, `theWorkFromBeforeACutCausesNoSecondOne`, `aStarvedFollowerKeepsAPoolAsideWhileItsCoordinatorsNextWordIsLate` and `theTicksOfServedPoolsGoBeforeAllWorkOfThoseSetAside`.

@@ -8,4 +8,4 @@ Found by: a tester of the desk's tools, on real processes.
 
 **Fix.** A new one is refused until the last is judged, stopped or forgotten.
 
-**Test.** `TrialDeskTest.aPoolHasOneTestWhichCanBeTakenUpUntilItIsForgotten`.
+**Test.** `PrequalificationDeskTest.aPoolHasOneTestWhichCanBeTakenUpUntilItIsForgotten`.

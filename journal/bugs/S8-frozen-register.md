@@ -18,7 +18,7 @@ So `MeterProbe` asks the battery for a little less whenever the value stands sti
 
 Nor does the agent sum the readings a second time where that total stands still, which had claimed power that no setpoint explains (`TrueDeliveryTest.norIsOneFarBeyondTheSetpoint`).
 
-**A bug of this fix.** On a fine and quiet register the nudges looked like noise, and the pool then called it `meter_stuck` between two of them. For such units it now waits 5 s (`RegisterTest.aQuietMeterThatIsNudged*`).
+**A bug of this fix.** On a fine and quiet register the nudges looked like noise, and the pool then called it `meter_stuck` between two of them. For such units it now waits 5 s (`MeterRegisterTest.aQuietMeterThatIsNudged*`).
 
 **Another**, found by a tester of this fix: a battery that got full or empty under a setpoint answered no nudge, was taken for frozen, and then took no setpoint that could have moved it.
 A reading near zero is now never frozen (`aBatteryThatHasRunEmptyStillCharges`). A register that froze just before a rest is [S8b](S8b-frozen-baseline.md). A register that freezes near zero proves nothing, but its distance from the baseline is claimed until the pool takes its load off.

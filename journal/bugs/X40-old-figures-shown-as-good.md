@@ -8,6 +8,6 @@ Found by: a tester of the live figures, as a lead, and by the audit on starved n
 
 **Fix.** Figures age from when they were made. A follower counts from the earliest time at which the leader can have sent them. A copy that is 2 s old is `partial` at best, in the status, the metrics and the dashboard.
 
-**Test.** `QualityTest.figuresThatWereHeldUpOnTheirWayAreNotLive`, and `SightingTest`.
+**Test.** `MeterSumQualityTest.figuresThatWereHeldUpOnTheirWayAreNotLive`, and `ReplicaSightingTest`.
 
 **Cost.** A follower that has just started shows no figures until the leader has echoed its clock.

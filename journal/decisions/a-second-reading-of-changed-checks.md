@@ -77,7 +77,7 @@ That plan also made a figure of each miss that is truly told, each needless alar
 | check | what it let pass | now |
 | --- | --- | --- |
 | The node world's `FleetDesk.changeSign` | A pool that was once restored could change its sign for good. | It must be refused once the pool has taken a target since. |
-| `UnrestTest`, of a new planner's noise | Any alarm between 3.5 and 7 s. | Those count towards its three false alarms. |
+| `UnrestJudgeTest`, of a new planner's noise | Any alarm between 3.5 and 7 s. | Those count towards its three false alarms. |
 | The audit's C115, whose check `last-word` is gone | It went from broken to "unchecked" with no fix. | Its row says that it was withdrawn, and broken when last checked. `3l` still holds the manual's promise. |
 
 ### Ordered
@@ -108,7 +108,7 @@ That plan also made a figure of each miss that is truly told, each needless alar
 | `CountedEnergyTest` lets an owner be 1 to 2 Wh outside its bounds, and not 2 | Stricter. It is still an allowance, which the reference meter's noise is said to need. |
 | `TestCluster`, `SunSpecAgentTest`, `RevokedSerialsTest`, `PacedUnitsTest`, `GrowthSeedsTest` | Stricter, by an assertion or a seed. |
 | Seven ceilings are lower, and the gate fails a family that loses over 1.5 points | Stricter. Its noisy families have more seeds too. |
-| New columns, format and release numbers and type names in expected values, and `RestTest`'s filter | As strict. |
+| New columns, format and release numbers and type names in expected values, and `PoolRestTest`'s filter | As strict. |
 | The simulator and `rig/checker` | No kinder. Units may now keep a setpoint or take it late, and the former ones behave as they did. The checker excuses a reboot only for the new fault that causes one. The tests' own inverters state that a setpoint ends with its agent. |
 
 ## The checks that were eased for 0.7.0

@@ -9,10 +9,10 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
-import tidewell.input.InputException;
-import tidewell.input.LocalPaths;
-import tidewell.input.StandardOutput;
-import tidewell.input.Subcommand;
+import tidewell.common.InputException;
+import tidewell.common.LocalPaths;
+import tidewell.common.StandardOutput;
+import tidewell.common.Subcommand;
 import tidewell.node.oncall.Release;
 
 /** The {@code tidewell} command. It exits with 2 on bad input, and with 1 when a check fails. */

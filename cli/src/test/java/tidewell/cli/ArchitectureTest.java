@@ -11,6 +11,7 @@ import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nam
 import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,11 +27,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidewell.node.runtime.ProcessClock;
 import tidewell.node.runtime.RealMachine;
 import tidewell.node.runtime.SerialLoop;
-import tidewell.replication.FileDisk;
+import tidewell.replication.storage.FileDisk;
 import tidewell.web.Request;
 import tidewell.web.Router;
 
@@ -43,38 +45,52 @@ class ArchitectureTest {
     private static final String[] DISPATCHER = packages(
             "planner", "dispatch", "replication", "settlement", "catalog", "desk", "iec104", "dashboard", "node");
 
+    /** Where protobuf puts its classes. */
+    private static final String[] GENERATED = {"..wire", "tidewell.replication.format"};
+
     /** The architecture: each module, and the others that it uses. */
     private static final Map<String, String> USES = Map.ofEntries(
             // What all else builds on.
             entry("protocol", ""),
-            entry("input", ""),
-            entry("web", "input"),
+            entry("common", ""),
+            entry("web", "common"),
             // The core, which runs in real and in virtual time alike.
             entry("agent", "protocol"),
             entry("planner", "protocol"),
             entry("dispatch", "protocol planner"),
             entry("replication", "protocol"),
             // What a cluster keeps.
-            entry("settlement", "protocol input web"),
-            entry("catalog", "protocol input replication"),
+            entry("settlement", "protocol common web"),
+            entry("catalog", "protocol common replication"),
             // Its interfaces, and the process.
-            entry("desk", "protocol input web replication settlement catalog"),
-            entry("mqtt", "protocol input web"),
-            entry("iec104", "protocol input web planner dispatch"),
+            entry("desk", "protocol common web replication settlement catalog"),
+            entry("mqtt", "protocol common web"),
+            entry("iec104", "protocol common web planner dispatch"),
             entry("dashboard", "protocol web planner dispatch"),
             entry(
                     "node",
-                    "protocol input web planner dispatch replication settlement catalog desk mqtt iec104 dashboard"),
+                    "protocol common web planner dispatch replication settlement catalog desk mqtt iec104 dashboard"),
             // What runs beside a stock inverter.
-            entry("sunspec", "protocol input web agent"),
+            entry("sunspec", "protocol common web agent"),
             // The proving ground.
-            entry("scenario", "input"),
-            entry("simulator", "protocol input web agent mqtt scenario"),
-            entry("checker", "input scenario"),
-            entry("drill", "input web scenario checker"),
-            entry("lab", "protocol testkit input agent planner dispatch catalog scenario simulator checker"),
+            entry("scenario", "common"),
+            entry("simulator", "protocol common web agent mqtt scenario"),
+            entry("checker", "common scenario"),
+            entry("drill", "common web scenario checker"),
+            entry("lab", "protocol testkit common agent planner dispatch catalog scenario simulator checker"),
             entry("testkit", "protocol"),
-            entry("cli", "input web node scenario drill"));
+            entry("cli", "common web node scenario drill"));
+
+    /** The packages inside a module, lowest first. The module's own package stands above them all. */
+    private static final Map<String, String> LAYERS = Map.ofEntries(
+            entry(
+                    "dispatch",
+                    "notices host state fence overload peers shares replay planning records links reports "
+                            + "verdict status lead"),
+            entry("catalog", "directory change placement edit sync hosting lead"),
+            entry("replication", "model storage liveness raft"),
+            entry("planner", "estimate model survey proof steer split control verdict figures"),
+            entry("settlement", "segment ledger query proof statement series export prequalify"));
 
     /** Maven would let a module reach whatever its dependencies depend on. */
     @Test
@@ -94,6 +110,34 @@ class ArchitectureTest {
     }
 
     @Test
+    void aPackageUsesOnlyThoseBelowIt() {
+        LAYERS.forEach((module, names) -> {
+            String own = "tidewell." + module;
+            List<String> layers = Stream.concat(
+                            Stream.of(names.split(" ")).map(name -> own + "." + name), Stream.of(own))
+                    .toList();
+            assertThat(PRODUCT.that(resideInAPackage(own + "..").and(not(resideInAnyPackage(GENERATED)))).stream()
+                            .map(JavaClass::getPackageName)
+                            .distinct())
+                    .containsExactlyInAnyOrderElementsOf(layers);
+            for (int above = 1; above < layers.size(); above++) {
+                noClasses()
+                        .that()
+                        .resideInAPackage(layers.get(above - 1))
+                        .should()
+                        .dependOnClassesThat()
+                        .resideInAnyPackage(layers.subList(above, layers.size()).toArray(String[]::new))
+                        .check(PRODUCT);
+            }
+        });
+    }
+
+    @Test
+    void noPackagesFormACycle() {
+        slices().matching("tidewell.(**)").should().beFreeOfCycles().check(PRODUCT);
+    }
+
+    @Test
     void theCoreHasNoRouteOrCommand() {
         noClasses()
                 .that()
@@ -105,24 +149,13 @@ class ArchitectureTest {
 
     /** They must go on while a pool's thread is held up. */
     @Test
-    void timersAndStreamsNeedNoReplicaOrPlanner() {
+    void timersAndStreamsNeedNoPlanner() {
         noClasses()
                 .that()
                 .resideInAPackage("tidewell.dispatch.notices")
                 .should()
                 .dependOnClassesThat()
-                .resideInAnyPackage("tidewell.dispatch", "tidewell.dispatch.shares", "tidewell.planner..")
-                .check(PRODUCT);
-    }
-
-    @Test
-    void estimatesKnowNothingOfWhatIsDoneWithThem() {
-        noClasses()
-                .that()
-                .resideInAPackage("tidewell.planner.estimate")
-                .should()
-                .dependOnClassesThat()
-                .resideInAnyPackage("tidewell.planner", "tidewell.planner.control", "tidewell.planner.proof")
+                .resideInAnyPackage("tidewell.planner..")
                 .check(PRODUCT);
     }
 
@@ -168,7 +201,7 @@ class ArchitectureTest {
                         "tidewell.agent",
                         "tidewell.planner..",
                         "tidewell.dispatch..",
-                        "tidewell.replication",
+                        "tidewell.replication..",
                         "tidewell.simulator")
                 .and()
                 .haveNameNotMatching(".*\\.(FileJournal|PoolJournals|FileDisk)(\\$.*)?")
@@ -191,15 +224,15 @@ class ArchitectureTest {
     @Test
     void theNodesCoreHasNoClockThreadSocketOrChanceButItsMachines() {
         var core = resideInAnyPackage(
-                        "tidewell.catalog",
+                        "tidewell.catalog..",
                         "tidewell.dispatch.shares",
                         "tidewell.settlement.ledger",
                         "tidewell.node.api",
                         "tidewell.node.clock",
                         "tidewell.node.pool")
                 .or(nameMatching(
-                        ".*\\.(NodeCore|CatalogRunner|Archive|DiskWatch|peer\\.Peers|Calls|Strangers)(\\$.*)?"))
-                .and(not(nameMatching(".*(Route|Whereabouts)(\\$.*)?")));
+                        ".*\\.(NodeCore|CatalogRunner|Archive|DiskWatch|NodePeers|Calls|StrangerFilter)(\\$.*)?"))
+                .and(not(nameMatching(".*(Route|PoolFinder)(\\$.*)?")));
         noClasses()
                 .that(core)
                 .should()

@@ -17,9 +17,9 @@ import tidewell.agent.PoolJournals;
 import tidewell.node.mqtt.ClientLink;
 import tidewell.node.mqtt.MqttServer;
 import tidewell.node.mqtt.Uplink;
+import tidewell.node.runtime.NodeCounters;
 import tidewell.node.runtime.ProcessClock;
 import tidewell.node.runtime.Sockets;
-import tidewell.node.runtime.Tally;
 import tidewell.protocol.unit.Admission;
 import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Downlink;
@@ -65,7 +65,7 @@ class HandingInTest extends RealAgents implements Uplink {
 
     private void play(String... agent) throws Exception {
         try (var sockets = new Sockets("test", 1, null)) {
-            var server = new MqttServer(sockets, new ProcessClock(), new Tally());
+            var server = new MqttServer(sockets, new ProcessClock(), new NodeCounters());
             address = "127.0.0.1:" + server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 10);
             server.serve(this);
             startFor(agent, "--nodes=" + address, "--pool=south");

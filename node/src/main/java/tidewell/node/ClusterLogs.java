@@ -8,14 +8,14 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Catalog;
-import tidewell.catalog.Directory;
+import tidewell.catalog.directory.Directory;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.UnitQuery;
 import tidewell.catalog.wire.UnitRow;
 import tidewell.desk.record.http.Logs;
-import tidewell.node.api.Whereabouts;
+import tidewell.node.api.PoolFinder;
 import tidewell.node.peer.Calls;
 import tidewell.settlement.Archive;
 import tidewell.settlement.ledger.PoolLedger;
@@ -67,7 +67,7 @@ final class ClusterLogs implements Logs, AutoCloseable {
 
     @Override
     public HttpException elsewhere(Request request) {
-        return new Whereabouts(catalog, calls, config::httpAddress).elsewhere(request);
+        return new PoolFinder(catalog, calls, config::httpAddress).elsewhere(request);
     }
 
     @Override

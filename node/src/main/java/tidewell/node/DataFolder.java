@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidewell.input.CheckedLines;
-import tidewell.input.Durable;
-import tidewell.input.FolderLock;
-import tidewell.input.InputException;
-import tidewell.input.TextFiles;
-import tidewell.input.Yaml;
+import tidewell.common.CheckedLines;
+import tidewell.common.Durable;
+import tidewell.common.FolderLock;
+import tidewell.common.InputException;
+import tidewell.common.TextFiles;
+import tidewell.common.Yaml;
 
 /** A node's folder, held for as long as the process lives. Its label says whose it is, and in which format. */
 final class DataFolder implements AutoCloseable {

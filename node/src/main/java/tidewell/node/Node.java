@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Catalog;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.node.api.TargetRoute;
 import tidewell.node.api.Targets;
 import tidewell.node.clock.AgreedClock;
@@ -23,10 +23,10 @@ import tidewell.node.peer.Calls;
 import tidewell.node.peer.SocketPeers;
 import tidewell.node.pool.HostedPools;
 import tidewell.node.runtime.Machine;
+import tidewell.node.runtime.NodeCounters;
 import tidewell.node.runtime.ProcessClock;
 import tidewell.node.runtime.RealMachine;
 import tidewell.node.runtime.Sockets;
-import tidewell.node.runtime.Tally;
 import tidewell.node.runtime.TaskFailures;
 import tidewell.protocol.Background;
 import tidewell.protocol.Clock;
@@ -50,10 +50,10 @@ public final class Node implements AutoCloseable {
     private final NodeConfig config;
     private final Machine machine;
     private final AgreedClock clock;
-    private final Tally tally = new Tally();
+    private final NodeCounters counters = new NodeCounters();
 
     private final Router router = new Router();
-    private final Parts parts = new Parts();
+    private final OpenedParts parts = new OpenedParts();
 
     private @Nullable NodeCore started;
 
@@ -82,8 +82,8 @@ public final class Node implements AutoCloseable {
         return core().pools();
     }
 
-    Tally tally() {
-        return tally;
+    NodeCounters counters() {
+        return counters;
     }
 
     NodeCore core() {
@@ -103,8 +103,8 @@ public final class Node implements AutoCloseable {
         Sockets peerSockets = parts.own(new Sockets("peer", Math.clamp(CORES / 4, 1, 2), credentials.orElse(null)));
         Sockets mqttSockets =
                 parts.own(new Sockets("mqtt", Math.clamp(CORES / 4, 1, 2), credentials.orElse(null), REPORT_READ_GAP));
-        var peers = new SocketPeers(config.cluster(), self, peerSockets, clock, tally);
-        var mqtt = new MqttServer(mqttSockets, clock, tally);
+        var peers = new SocketPeers(config.cluster(), self, peerSockets, clock, counters);
+        var mqtt = new MqttServer(mqttSockets, clock, counters);
         bind("peer_port", config.self().peerPort(), peers::bind);
         bind("mqtt_port", config.self().mqttPort(), address -> mqtt.bind(address, config.maxLinks()));
         bind("http_port", config.self().httpPort(), Node::probe);
@@ -114,7 +114,7 @@ public final class Node implements AutoCloseable {
         folder.claim(config);
 
         NodeCore core = parts.own(new NodeCore(
-                config, new NodeCore.Shell(machine, clock, peers, tally, failures, credentials, mqtt::links)));
+                config, new NodeCore.Shell(machine, clock, peers, counters, failures, credentials, mqtt::links)));
         started = core;
         Catalog catalog = core.catalog();
         Calls calls = core.calls();

@@ -6,7 +6,7 @@ import java.util.concurrent.CountDownLatch;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
-import tidewell.input.Subcommand;
+import tidewell.common.Subcommand;
 import tidewell.node.oncall.Release;
 import tidewell.node.runtime.HeapGrowth;
 
@@ -42,7 +42,7 @@ public final class NodeCommand implements Subcommand, Callable<Integer> {
                         config.self().mqtt(),
                         Release.VERSION);
         HeapGrowth.govern();
-        Practising.start(node.pools());
+        TakeoverWarmUp.start(node.pools());
         stopped.await();
         return 0;
     }

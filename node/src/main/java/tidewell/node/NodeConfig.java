@@ -1,6 +1,6 @@
 package tidewell.node;
 
-import static tidewell.input.Address.MAX_PORT;
+import static tidewell.common.Address.MAX_PORT;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -17,13 +17,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tidewell.catalog.NodeAddress;
+import tidewell.catalog.directory.NodeAddress;
+import tidewell.common.Default;
+import tidewell.common.LocalPaths;
+import tidewell.common.Range;
+import tidewell.common.Replicas;
+import tidewell.common.Yaml;
 import tidewell.iec104.PointTable;
-import tidewell.input.Default;
-import tidewell.input.LocalPaths;
-import tidewell.input.Range;
-import tidewell.input.Replicas;
-import tidewell.input.Yaml;
 
 /**
  * A node's config file, checked.

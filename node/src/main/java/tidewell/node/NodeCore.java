@@ -10,9 +10,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import tidewell.catalog.Catalog;
-import tidewell.catalog.Directory;
-import tidewell.catalog.NodeAddress;
-import tidewell.catalog.Placement;
+import tidewell.catalog.directory.Directory;
+import tidewell.catalog.directory.NodeAddress;
+import tidewell.catalog.directory.Placement;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.desk.fleet.CatalogApi;
 import tidewell.desk.fleet.DeskTime;
@@ -20,21 +20,21 @@ import tidewell.desk.record.http.LoggedDuties;
 import tidewell.desk.record.http.QueryPace;
 import tidewell.desk.record.http.SettlementRoutes;
 import tidewell.desk.record.http.Settler;
-import tidewell.dispatch.StallWatch;
-import tidewell.dispatch.Strain;
-import tidewell.dispatch.notices.Watchdog;
+import tidewell.dispatch.notices.NoticeWatchdog;
+import tidewell.dispatch.overload.CpuStrain;
+import tidewell.dispatch.overload.StallWatch;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.node.api.AlarmRoute;
 import tidewell.node.api.ConditionRoute;
 import tidewell.node.api.Description;
 import tidewell.node.api.EventStreams;
-import tidewell.node.api.Lookout;
 import tidewell.node.api.NoticeRoute;
 import tidewell.node.api.OrderRoute;
+import tidewell.node.api.PoolFinder;
+import tidewell.node.api.RemotePoolWatchdog;
 import tidewell.node.api.TargetRoute;
 import tidewell.node.api.Targets;
 import tidewell.node.api.Timers;
-import tidewell.node.api.Whereabouts;
 import tidewell.node.clock.AgreedClock;
 import tidewell.node.clock.ClockPoll;
 import tidewell.node.mqtt.Uplink;
@@ -43,18 +43,18 @@ import tidewell.node.oncall.OnCallRoutes;
 import tidewell.node.oncall.SelfCheck;
 import tidewell.node.oncall.TroubleRoute;
 import tidewell.node.peer.Calls;
-import tidewell.node.peer.Peers;
+import tidewell.node.peer.NodePeers;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
 import tidewell.node.pool.KeptWarnings;
 import tidewell.node.pool.NoticeBoard;
-import tidewell.node.pool.Premises;
+import tidewell.node.pool.SharedPoolServices;
 import tidewell.node.pool.Switchboard;
 import tidewell.node.pool.WarningCourier;
 import tidewell.node.pool.WarningKeeper;
 import tidewell.node.runtime.Machine;
+import tidewell.node.runtime.NodeCounters;
 import tidewell.node.runtime.OwnedLoop;
-import tidewell.node.runtime.Tally;
 import tidewell.node.runtime.TaskFailures;
 import tidewell.protocol.Background;
 import tidewell.protocol.Loop;
@@ -72,17 +72,17 @@ public final class NodeCore implements AutoCloseable {
     public record Shell(
             Machine machine,
             AgreedClock clock,
-            Peers peers,
-            Tally tally,
+            NodePeers peers,
+            NodeCounters counters,
             TaskFailures failures,
             Optional<Credentials> credentials,
             IntSupplier links) {}
 
     private final NodeConfig config;
     private final Shell shell;
-    private final Parts parts = new Parts();
+    private final OpenedParts parts = new OpenedParts();
     private final Metrics metrics;
-    private final Premises premises;
+    private final SharedPoolServices services;
     private final HostedPools pools;
     private final CatalogRunner runner;
     private final Calls calls;
@@ -92,19 +92,19 @@ public final class NodeCore implements AutoCloseable {
         this.config = config;
         this.shell = shell;
         Machine machine = shell.machine();
-        Peers peers = shell.peers();
+        NodePeers peers = shell.peers();
         int self = config.self().id();
         try {
-            metrics = new Metrics(shell.tally());
+            metrics = new Metrics(shell.counters());
             var archive = new Archive(
                     config.data().resolve("archive"),
                     self,
                     Duration.ofDays(config.retentionDays()),
                     shell.clock(),
                     parts.own(machine.worker("archive")));
-            archive.giveWayWhile(() -> sheds(Strain.Work.SEALING));
+            archive.giveWayWhile(() -> sheds(CpuStrain.Work.SEALING));
             var notices = new NoticeBoard(shell.clock(), metrics::noticed);
-            premises = new Premises(
+            services = new SharedPoolServices(
                     self,
                     config.data().resolve("pools"),
                     machine,
@@ -112,9 +112,9 @@ public final class NodeCore implements AutoCloseable {
                     peers,
                     archive,
                     notices,
-                    shell.tally());
-            pools = parts.own(new HostedPools(premises, node -> peers.locate(node.id(), config.peerAddress(node))));
-            runner = parts.own(new CatalogRunner(config, premises, pools));
+                    shell.counters());
+            pools = parts.own(new HostedPools(services, node -> peers.locate(node.id(), config.peerAddress(node))));
+            runner = parts.own(new CatalogRunner(config, services, pools));
         } catch (RuntimeException refused) {
             parts.close();
             throw refused;
@@ -126,7 +126,7 @@ public final class NodeCore implements AutoCloseable {
 
     /** Call it once, when units may be served. It takes what they send. */
     public Uplink serveUnits() {
-        return new Switchboard(pools, catalog()::inForce, calls, shell.machine(), shell.tally());
+        return new Switchboard(pools, catalog()::inForce, calls, shell.machine(), shell.counters());
     }
 
     /**
@@ -140,9 +140,9 @@ public final class NodeCore implements AutoCloseable {
         new ClockPoll(clock, calls, this::nodes, () -> staying().size(), this::hasNoPeers)
                 .keepAsking(loop("asking for the time"));
         var deskTime = new DeskTime(clock, clock.checked());
-        var whereabouts = new Whereabouts(catalog, calls, config::httpAddress);
+        var poolFinder = new PoolFinder(catalog, calls, config::httpAddress);
         var selfCheck = new SelfCheck(new SelfCheck.Subject(
-                premises,
+                services,
                 config.data(),
                 pools,
                 catalog,
@@ -154,27 +154,31 @@ public final class NodeCore implements AutoCloseable {
                 shell.links()));
         StallWatch stalls = watchForStalls();
         var targets = new Targets(pools, calls, shell.machine(), clock, stalls, metrics::answered);
-        new TargetRoute(whereabouts, targets).mount(router);
-        new OrderRoute(whereabouts, pools, shell.machine()).mount(router);
+        new TargetRoute(poolFinder, targets).mount(router);
+        new OrderRoute(poolFinder, pools, shell.machine()).mount(router);
         var streams = new EventStreams(this::isRemoved);
-        new NoticeRoute(premises.notices(), this::settingsOf, streams, informed).mount(router);
-        Lookout.of(premises, () -> isRemoved() ? List.of() : catalog.directory().pools(), pools, calls)
+        new NoticeRoute(services.notices(), this::settingsOf, streams, informed).mount(router);
+        RemotePoolWatchdog.of(
+                        services,
+                        () -> isRemoved() ? List.of() : catalog.directory().pools(),
+                        pools,
+                        calls)
                 .keepLooking(loop("looking for unwatched pools"));
         new Timers(this::watchdogs, clock, parts.own(shell.machine().worker("timers"))).keepTicking();
         Loop warnings = parts.own(shell.machine().worker("warnings"));
-        new WarningKeeper(KeptWarnings.of(premises), pools, clock).keepWriting(warnings);
-        WarningCourier.of(KeptWarnings.of(premises), pools, calls, this::replicasOf, clock)
+        new WarningKeeper(KeptWarnings.of(services), pools, clock).keepWriting(warnings);
+        WarningCourier.of(KeptWarnings.of(services), pools, calls, this::replicasOf, clock)
                 .keepOffering(warnings);
         new AlarmRoute(this::alarms, clock, streams, informed).mount(router);
         new ConditionRoute(pools, streams).mount(router);
         new OnCallRoutes(selfCheck, pools, catalog, calls, clock).mount(router, deskTime);
-        new TroubleRoute(catalog, whereabouts, pools, calls).mount(router);
+        new TroubleRoute(catalog, poolFinder, pools, calls).mount(router);
         metrics.mount(router, selfCheck);
         Description.mount(router);
-        var logs = parts.own(new ClusterLogs(config, premises.archive(), catalog, calls, shell.credentials()));
+        var logs = parts.own(new ClusterLogs(config, services.archive(), catalog, calls, shell.credentials()));
         CatalogApi.mount(router, catalog, clock, stalls::unseenMillis, deskTime, new LoggedDuties(logs));
-        SettlementRoutes.mount(router, logs, new QueryPace(clock::nowMillis, () -> sheds(Strain.Work.READING)));
-        parts.own(new Settler(premises.archive(), logs, clock)).keepSettling(loop("settling the series"));
+        SettlementRoutes.mount(router, logs, new QueryPace(clock::nowMillis, () -> sheds(CpuStrain.Work.READING)));
+        parts.own(new Settler(services.archive(), logs, clock)).keepSettling(loop("settling the series"));
         return targets;
     }
 
@@ -187,7 +191,7 @@ public final class NodeCore implements AutoCloseable {
     }
 
     NoticeBoard notices() {
-        return premises.notices();
+        return services.notices();
     }
 
     Calls calls() {
@@ -206,13 +210,13 @@ public final class NodeCore implements AutoCloseable {
         return Background.enduring(task, loop);
     }
 
-    private boolean sheds(Strain.Work work) {
-        return shell.machine().metronome().strain().sheds(work, shell.clock().nowMillis());
+    private boolean sheds(CpuStrain.Work work) {
+        return shell.machine().tickLength().strain().sheds(work, shell.clock().nowMillis());
     }
 
     /** An empty or old copy of the catalog may only have forgotten them. */
     private boolean hasNoPeers() {
-        return catalog().informed() && staying().stream().allMatch(row -> row.getId() == premises.node());
+        return catalog().informed() && staying().stream().allMatch(row -> row.getId() == services.node());
     }
 
     private List<NodeRow> staying() {
@@ -230,7 +234,7 @@ public final class NodeCore implements AutoCloseable {
     private boolean isRemoved() {
         return catalog()
                 .directory()
-                .nodeRow(premises.node())
+                .nodeRow(services.node())
                 .filter(row -> row.getState() == NodeRow.State.REMOVED)
                 .isPresent();
     }
@@ -239,8 +243,8 @@ public final class NodeCore implements AutoCloseable {
         return catalog().directory().pool(pool).map(Placement::replicas).orElse(List.of());
     }
 
-    private List<Watchdog> watchdogs() {
-        var all = new ArrayList<Watchdog>(pools.all().size());
+    private List<NoticeWatchdog> watchdogs() {
+        var all = new ArrayList<NoticeWatchdog>(pools.all().size());
         pools.all().forEach(pool -> pool.watchdog().ifPresent(all::add));
         return all;
     }

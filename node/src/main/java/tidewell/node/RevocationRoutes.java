@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import tidewell.catalog.Catalog;
-import tidewell.catalog.NodeAddress;
+import tidewell.catalog.directory.NodeAddress;
 import tidewell.node.peer.Calls;
 import tidewell.web.Access;
 import tidewell.web.Request;

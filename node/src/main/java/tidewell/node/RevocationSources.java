@@ -3,7 +3,7 @@ package tidewell.node;
 import java.util.List;
 import java.util.stream.Stream;
 import tidewell.catalog.Catalog;
-import tidewell.catalog.NodeAddress;
+import tidewell.catalog.directory.NodeAddress;
 import tidewell.node.pool.HostedPools;
 import tidewell.replication.ReplicaStatus;
 

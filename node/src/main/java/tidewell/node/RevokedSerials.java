@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidewell.input.CheckedLines;
+import tidewell.common.CheckedLines;
 import tidewell.web.identity.Distrust;
 
 /**

@@ -13,9 +13,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidewell.catalog.Directory;
-import tidewell.catalog.StoredNodes;
-import tidewell.input.TextFiles;
+import tidewell.catalog.directory.Directory;
+import tidewell.catalog.directory.StoredNodes;
+import tidewell.common.TextFiles;
 
 /** Holds a node's start for a {@link Rehearsal}, where that is worth it, and only while no pool waits for the node. */
 final class WarmUp {
@@ -36,7 +36,7 @@ final class WarmUp {
     static void before(NodeConfig config, Supplier<Optional<Rehearsal>> source) throws InterruptedException {
         Directory stored = StoredNodes.directoryIn(config.data().resolve("catalog"), config.founders());
         if (!config.warmUp().orElse(units(stored) >= WORTHWHILE_UNITS)
-                || !Partners.areEnough(config.self().id(), stored)) {
+                || !MajorityPartners.areEnough(config.self().id(), stored)) {
             return;
         }
         // A node that has run may hold pools that its copy of the directory lacks.
@@ -45,7 +45,7 @@ final class WarmUp {
         }
         // A start that will be refused its folder is refused now.
         try (var _ = DataFolder.hold(config);
-                var partners = new Partners(config, stored)) {
+                var partners = new MajorityPartners(config, stored)) {
             Optional<Rehearsal> rehearsal = source.get();
             if (rehearsal.isPresent() && partners.canDoWithout()) {
                 LOG.info(
@@ -69,7 +69,7 @@ final class WarmUp {
     }
 
     /** Says how it ended. */
-    private static String play(Rehearsal rehearsal, NodeConfig config, Directory stored, Partners partners)
+    private static String play(Rehearsal rehearsal, NodeConfig config, Directory stored, MajorityPartners partners)
             throws InterruptedException {
         var end = new CompletableFuture<String>()
                 .completeOnTimeout("has used up its time", LONGEST.toMillis(), TimeUnit.MILLISECONDS);
@@ -93,7 +93,7 @@ final class WarmUp {
         }
     }
 
-    private static void watch(Partners partners, CompletableFuture<String> end) {
+    private static void watch(MajorityPartners partners, CompletableFuture<String> end) {
         while (!end.isDone() && partners.canDoWithout()) {
             LockSupport.parkNanos(ASKING_GAP.toNanos());
         }

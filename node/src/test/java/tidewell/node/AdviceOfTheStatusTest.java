@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import tidewell.input.Folders;
+import tidewell.common.Folders;
 import tidewell.node.oncall.VouchCommand;
 
 @Timeout(300)

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import tidewell.input.Folders;
+import tidewell.common.Folders;
 import tidewell.web.NodeClient;
 import tidewell.web.identity.Authority;
 import tidewell.web.identity.Credentials;

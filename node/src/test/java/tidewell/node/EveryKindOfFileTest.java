@@ -12,10 +12,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import tidewell.common.CheckedLines;
+import tidewell.common.Folders;
 import tidewell.desk.record.cli.CheckpointCommand;
 import tidewell.desk.record.cli.VerifyCommand;
-import tidewell.input.CheckedLines;
-import tidewell.input.Folders;
 
 /** A byte flips in every file of one node of three. {@link RevokedSerialsTest} has the one file that needs TLS. */
 @Timeout(300)

@@ -18,8 +18,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import tidewell.input.CheckedLines;
-import tidewell.input.InputException;
+import tidewell.common.CheckedLines;
+import tidewell.common.InputException;
 
 @Timeout(60)
 class FirstStartTest {

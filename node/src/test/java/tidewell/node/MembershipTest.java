@@ -14,10 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
+import tidewell.common.Folders;
 import tidewell.desk.fleet.NodesCommand;
 import tidewell.desk.record.cli.BackupCommand;
 import tidewell.desk.record.cli.RestoreCommand;
-import tidewell.input.Folders;
 import tidewell.node.oncall.VouchCommand;
 import tidewell.web.NodeClient;
 

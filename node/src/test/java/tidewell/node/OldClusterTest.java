@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import tidewell.input.Folders;
+import tidewell.common.Folders;
 
 @Timeout(120)
 class OldClusterTest {

@@ -7,10 +7,10 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import tidewell.common.Folders;
 import tidewell.desk.record.cli.BackupCommand;
 import tidewell.desk.record.cli.RestoreCommand;
 import tidewell.desk.record.cli.VerifyCommand;
-import tidewell.input.Folders;
 import tidewell.web.Json;
 
 /** A restore of an older backup ends before the pool's own log has its record. The newer one is then restored. */

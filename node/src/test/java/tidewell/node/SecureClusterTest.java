@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.protocol.unit.Admission;
 import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;

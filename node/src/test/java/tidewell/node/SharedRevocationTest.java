@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.input.Folders;
+import tidewell.common.Folders;
 import tidewell.web.NodeClient;
 import tidewell.web.identity.Authority;
 import tidewell.web.identity.Credentials;

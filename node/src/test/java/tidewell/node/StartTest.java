@@ -13,8 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidewell.input.CheckedLines;
-import tidewell.input.InputException;
+import tidewell.common.CheckedLines;
+import tidewell.common.InputException;
 import tidewell.web.identity.Authority;
 import tidewell.web.identity.Identity;
 

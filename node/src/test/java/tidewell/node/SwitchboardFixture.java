@@ -1,18 +1,18 @@
 package tidewell.node;
 
 import java.time.Duration;
-import tidewell.catalog.Directory;
-import tidewell.catalog.StoredNodes;
+import tidewell.catalog.directory.Directory;
+import tidewell.catalog.directory.StoredNodes;
 import tidewell.node.peer.Calls;
 import tidewell.node.peer.SocketPeers;
 import tidewell.node.pool.HostedPools;
 import tidewell.node.pool.NoticeBoard;
-import tidewell.node.pool.Premises;
+import tidewell.node.pool.SharedPoolServices;
 import tidewell.node.pool.Switchboard;
+import tidewell.node.runtime.NodeCounters;
 import tidewell.node.runtime.ProcessClock;
 import tidewell.node.runtime.RealMachine;
 import tidewell.node.runtime.Sockets;
-import tidewell.node.runtime.Tally;
 import tidewell.settlement.Archive;
 
 /** The switchboard of a node that knows a pool with two shards, and holds none of its logs. */
@@ -27,15 +27,16 @@ abstract class SwitchboardFixture extends BackupFixture {
         Directory directory = stored();
         var clock = new ProcessClock();
         var machine = new RealMachine(clock);
-        var tally = new Tally();
+        var counters = new NodeCounters();
         try (var sockets = new Sockets("test", 1, null);
                 var worker = machine.worker("archive")) {
             var archive = new Archive(folder.resolve("archive"), 0, Duration.ZERO, clock, worker);
-            var peers = new SocketPeers("c", 0, sockets, clock, tally);
+            var peers = new SocketPeers("c", 0, sockets, clock, counters);
             var board = new NoticeBoard(clock, (_, _) -> {});
-            var premises = new Premises(0, folder.resolve("pools"), machine, clock, peers, archive, board, tally);
-            try (var pools = new HostedPools(premises, _ -> {})) {
-                use.of(new Switchboard(pools, () -> directory, new Calls(peers, machine), machine, tally));
+            var services =
+                    new SharedPoolServices(0, folder.resolve("pools"), machine, clock, peers, archive, board, counters);
+            try (var pools = new HostedPools(services, _ -> {})) {
+                use.of(new Switchboard(pools, () -> directory, new Calls(peers, machine), machine, counters));
             }
         }
     }

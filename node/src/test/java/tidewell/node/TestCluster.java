@@ -23,8 +23,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import tidewell.node.runtime.NodeCounters;
 import tidewell.node.runtime.ProcessClock;
-import tidewell.node.runtime.Tally;
 import tidewell.protocol.Clock;
 import tidewell.testkit.TestPorts;
 import tidewell.web.Json;
@@ -232,7 +232,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     private static void assertNoPlannerFailed(Node node) {
-        assertThat(node.tally().get(Tally.Count.PLANNER_FAILURES))
+        assertThat(node.counters().get(NodeCounters.Count.PLANNER_FAILURES))
                 .as("failures of planners")
                 .isZero();
     }

@@ -19,8 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidewell.catalog.Directory;
-import tidewell.catalog.StoredNodes;
+import tidewell.catalog.directory.Directory;
+import tidewell.catalog.directory.StoredNodes;
 import tidewell.catalog.wire.NodeRow;
 
 @Isolated
@@ -105,7 +105,7 @@ class WarmUpTest {
         try (var cluster = new TestCluster(folder, replicas, null)) {
             cluster.start(IntStream.range(0, replicas).toArray());
             createPool(cluster, replicas);
-            assertThat(Partners.areEnough(0, stored(cluster))).isEqualTo(warmsUp);
+            assertThat(MajorityPartners.areEnough(0, stored(cluster))).isEqualTo(warmsUp);
             rest(cluster);
             cluster.stop(0);
 
@@ -129,7 +129,7 @@ class WarmUpTest {
     }
 
     private static boolean othersAreReady(TestCluster cluster) {
-        try (var partners = new Partners(NodeConfig.read(cluster.config(0)), stored(cluster))) {
+        try (var partners = new MajorityPartners(NodeConfig.read(cluster.config(0)), stored(cluster))) {
             return partners.canDoWithout();
         }
     }

@@ -19,7 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import tidewell.input.PoolRow;
+import tidewell.common.PoolRow;
 import tidewell.protocol.Stamp;
 import tidewell.scenario.Scenario;
 import tidewell.settlement.Document;

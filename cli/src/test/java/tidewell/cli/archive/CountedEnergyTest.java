@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.cli.archive.ArchiveFigures.Stated;
 import tidewell.cli.archive.VirtualPool.Truth;
-import tidewell.input.FleetRow;
+import tidewell.common.FleetRow;
 import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
 import tidewell.scenario.SimUnit;

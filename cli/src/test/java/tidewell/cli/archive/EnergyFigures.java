@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import tidewell.input.PoolRow;
+import tidewell.common.PoolRow;
 import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
 import tidewell.settlement.segment.Chain;

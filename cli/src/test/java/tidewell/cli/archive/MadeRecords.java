@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import tidewell.input.Table;
+import tidewell.common.Table;
 
 /** The delivery records that simulated units made, by their own account, whatever became of them. */
 final class MadeRecords {

@@ -14,10 +14,10 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tidewell.input.PoolRow;
+import tidewell.common.PoolRow;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Shards;
-import tidewell.protocol.log.Trial;
+import tidewell.protocol.log.Prequalification;
 import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
 import tidewell.settlement.Document;
@@ -125,7 +125,8 @@ class PrequalificationTest {
                         .limit(GROUP)
                         .mapToDouble(unit -> unit.nameplate().dischargeWatts() / 1e3)
                         .sum();
-        var trial = Trial.newBuilder().setGroup("new").setUnits(GROUP).setFromS(FROM_SECOND);
+        var trial =
+                Prequalification.newBuilder().setGroup("new").setUnits(GROUP).setFromS(FROM_SECOND);
         IntStream.range(0, GROUP).forEach(trial::addSlots);
         trial.addPartsBuilder().setShard(Shards.NONE).setUp(1).setDown(1);
         long seconds = 0;
@@ -136,7 +137,7 @@ class PrequalificationTest {
         PoolRow row = scenario.pools().getFirst();
         var pool = new VirtualPool(scenario, row, archive).lasting(seconds * 1_000 + 30_000);
         pool.run(Pools.defaults(row.name(), row.soldWatts()).toBuilder()
-                .setTrial(trial.setUntilS(FROM_SECOND + seconds))
+                .setPrequalification(trial.setUntilS(FROM_SECOND + seconds))
                 .build());
 
         Chain chain = Chain.in(new SegmentFolder(archive.resolve(row.name())));

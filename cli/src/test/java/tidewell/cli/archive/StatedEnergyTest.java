@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.input.PoolRow;
+import tidewell.common.PoolRow;
 import tidewell.protocol.Pools;
 import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tidewell.input.PoolRow;
+import tidewell.common.PoolRow;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.scenario.Recipe;

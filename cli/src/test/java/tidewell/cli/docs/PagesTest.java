@@ -18,7 +18,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.MissingParameterException;
 import picocli.CommandLine.ParameterException;
 import tidewell.cli.Main;
-import tidewell.input.Subcommand;
+import tidewell.common.Subcommand;
 
 /** What can be checked of every page without running anything. */
 class PagesTest {

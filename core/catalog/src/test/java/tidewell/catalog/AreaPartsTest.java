@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidewell.catalog.placement.UnitTransfers;
 import tidewell.catalog.wire.UnitEdit;
 import tidewell.protocol.AreaLimits;
 import tidewell.protocol.log.AreaLimit;
@@ -15,7 +16,7 @@ import tidewell.protocol.log.Unit;
 
 /** Whichever versions the pools of an area have heard, their parts of its limit never add up to more than all. */
 class AreaPartsTest {
-    private static final long LONG_ENOUGH_MILLIS = Transfers.QUIET_AFTER_MILLIS + 10_000;
+    private static final long LONG_ENOUGH_MILLIS = UnitTransfers.QUIET_AFTER_MILLIS + 10_000;
 
     private Cluster cluster;
 
@@ -70,7 +71,7 @@ class AreaPartsTest {
 
         cluster.stalled.clear();
         cluster.kill(cluster.leader());
-        cluster.run(Transfers.QUIET_AFTER_MILLIS);
+        cluster.run(UnitTransfers.QUIET_AFTER_MILLIS);
         assertThat(parts()).containsExactly(0.125, 0.375, 0.0);
 
         cluster.run(LONG_ENOUGH_MILLIS);

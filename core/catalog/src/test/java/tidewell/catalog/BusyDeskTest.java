@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidewell.catalog.directory.Directory;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.Founding;
 import tidewell.catalog.wire.NodeRow;

@@ -10,10 +10,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.catalog.directory.Directory;
+import tidewell.catalog.directory.Lineups;
+import tidewell.catalog.directory.NodeCensus;
+import tidewell.catalog.placement.NodeLoads;
 import tidewell.catalog.wire.Move.Stage;
 import tidewell.catalog.wire.NodeRow.State;
 import tidewell.catalog.wire.PoolRow;
-import tidewell.replication.Word;
+import tidewell.replication.VouchWord;
 
 /** Nodes die for good at chosen moments. Every pool is a real log. */
 class DeathDuringAJobTest {
@@ -101,13 +105,13 @@ class DeathDuringAJobTest {
         cluster.insist(0, Edits.state(4, State.FILLING));
         cluster.insist(0, Edits.state(2, State.DRAINING));
         cluster.run(5_000);
-        assertThat(new Loads(cluster.directory()).copiesTo(4)).isEqualTo(2);
+        assertThat(new NodeLoads(cluster.directory()).copiesTo(4)).isEqualTo(2);
 
         cluster.crash(3);
-        cluster.run(Census.DEAD_MILLIS + 10_000);
+        cluster.run(NodeCensus.DEAD_MILLIS + 10_000);
 
         assertThat(cluster.directory().poolRows())
-                .filteredOn(Loads::copying)
+                .filteredOn(NodeLoads::copying)
                 .hasSize(2)
                 .allMatch(pool -> pool.getMove().getReplaces() == 3);
     }
@@ -261,7 +265,7 @@ class DeathDuringAJobTest {
         founders.forEach(cluster::kill);
         founders.subList(0, 2).forEach(cluster::wipe);
         founders.subList(0, 2).forEach(cluster::start);
-        var _ = cluster.node(3).catalog.vouch(Word.FOR_THE_DISK);
+        var _ = cluster.node(3).catalog.vouch(VouchWord.FOR_THE_DISK);
 
         cluster.run(MENDED_MILLIS);
 

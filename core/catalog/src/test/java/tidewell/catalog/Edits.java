@@ -13,11 +13,11 @@ import tidewell.protocol.AreaLimits;
 import tidewell.protocol.log.PoolSettings;
 
 /** Requests for tests. */
-final class Edits {
+public final class Edits {
     private Edits() {}
 
     /** Pools p0, p1, ... */
-    static CatalogRequest.Builder pools(long... soldKw) {
+    public static CatalogRequest.Builder pools(long... soldKw) {
         var edits = PoolEdits.newBuilder();
         for (int i = 0; i < soldKw.length; i++) {
             edits.addEdits(pool("p" + i, soldKw[i]));
@@ -31,27 +31,27 @@ final class Edits {
                 .addGiven(PoolSettings.SOLD_W_FIELD_NUMBER);
     }
 
-    static CatalogRequest.Builder replicas(String pool, int count) {
+    public static CatalogRequest.Builder replicas(String pool, int count) {
         var edit = PoolEdit.newBuilder()
                 .setSettings(PoolSettings.newBuilder().setName(pool))
                 .setReplicas(count);
         return CatalogRequest.newBuilder().setPools(PoolEdits.newBuilder().addEdits(edit));
     }
 
-    static CatalogRequest.Builder shards(String pool, int count) {
+    public static CatalogRequest.Builder shards(String pool, int count) {
         var edit = PoolEdit.newBuilder()
                 .setSettings(PoolSettings.newBuilder().setName(pool))
                 .setShards(count);
         return CatalogRequest.newBuilder().setPools(PoolEdits.newBuilder().addEdits(edit));
     }
 
-    static CatalogRequest.Builder replace(int old, int node) {
+    public static CatalogRequest.Builder replace(int old, int node) {
         var request = add(node);
         request.getNodesBuilder().putStates(old, NodeRow.State.LEAVING);
         return request;
     }
 
-    static UnitEdit.Builder unit(String name, String pool) {
+    public static UnitEdit.Builder unit(String name, String pool) {
         return UnitEdit.newBuilder()
                 .setName(name)
                 .setPool(pool)
@@ -62,18 +62,18 @@ final class Edits {
                 .setCapacityWh(10_000);
     }
 
-    static CatalogRequest.Builder units(Stream<UnitEdit.Builder> edits) {
+    public static CatalogRequest.Builder units(Stream<UnitEdit.Builder> edits) {
         var encoded = edits.map(edit -> edit.build().toByteString()).toList();
         return CatalogRequest.newBuilder()
                 .setUnits(UnitEdits.newBuilder().addAllEdits(encoded).setAllowMoves(true));
     }
 
     /** Units u0, u1, ... dealt over the pools in turn. */
-    static CatalogRequest.Builder move(String unit, String pool) {
+    public static CatalogRequest.Builder move(String unit, String pool) {
         return units(Stream.of(UnitEdit.newBuilder().setName(unit).setPool(pool)));
     }
 
-    static CatalogRequest.Builder fleet(int units, int pools) {
+    public static CatalogRequest.Builder fleet(int units, int pools) {
         return units(IntStream.range(0, units).mapToObj(i -> unit("u" + i, "p" + i % pools)));
     }
 
@@ -89,11 +89,11 @@ final class Edits {
         return request;
     }
 
-    static CatalogRequest.Builder state(int node, NodeRow.State state) {
+    public static CatalogRequest.Builder state(int node, NodeRow.State state) {
         return CatalogRequest.newBuilder().setNodes(NodeEdits.newBuilder().putStates(node, state));
     }
 
-    static CatalogRequest.Builder add(int node) {
+    public static CatalogRequest.Builder add(int node) {
         var address = Cluster.address(node);
         var row = NodeRow.newBuilder()
                 .setId(node)

@@ -14,6 +14,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.catalog.directory.Directory;
+import tidewell.catalog.directory.Lineups;
+import tidewell.catalog.directory.NodeCensus;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.NodeRow.State;
 import tidewell.catalog.wire.Outcome;
@@ -21,7 +24,7 @@ import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.log.Shard;
 
 /** A job is asked for, and any one node dies for good at a drawn step of it. {@code -Djobs.seeds} runs more seeds. */
-class EveryJobEndsTest {
+public class EveryJobEndsTest {
     private static final int FOUNDERS = 6;
     private static final int NEWCOMER = FOUNDERS;
     private static final List<String> SITES = List.of("a", "b", "c", "a", "b", "c", "a");
@@ -143,7 +146,7 @@ class EveryJobEndsTest {
                 default ->
                     cluster.ask(up.getFirst().id, request(Job.values()[random.nextInt(Job.values().length)], node));
             }
-            cluster.run(random.nextInt(10) == 0 ? Census.DEAD_MILLIS : random.nextInt(8_000));
+            cluster.run(random.nextInt(10) == 0 ? NodeCensus.DEAD_MILLIS : random.nextInt(8_000));
         }
         startAll(cluster);
         cluster.nodes().forEach(node -> node.whole = true);
@@ -224,7 +227,7 @@ class EveryJobEndsTest {
     }
 
     /** A node that died while it filled is left waiting for a person. */
-    static boolean settled(Cluster cluster) {
+    public static boolean settled(Cluster cluster) {
         return cluster.directory().poolRows().stream().allMatch(EveryJobEndsTest::settled)
                 && cluster.directory().nodeRows().stream().allMatch(node -> switch (node.getState()) {
                     case FILLING -> !cluster.node(node.getId()).running;

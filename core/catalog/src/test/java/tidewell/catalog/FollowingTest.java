@@ -14,6 +14,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.catalog.change.CatalogDraft;
+import tidewell.catalog.directory.CatalogContents;
+import tidewell.catalog.directory.CatalogState;
+import tidewell.catalog.directory.DirectoryFile;
+import tidewell.catalog.directory.Placement;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.Pools;
@@ -221,8 +226,8 @@ class FollowingTest {
 
     @Test
     void aSnapshotTakenInTheMiddleOfAChangeLetsAnotherReplicaFinishIt() {
-        var founding = Contents.founding(List.of(Cluster.address(0)));
-        var draft = new Draft(founding);
+        var founding = CatalogContents.founding(List.of(Cluster.address(0)));
+        var draft = new CatalogDraft(founding);
         draft.pool("p0").setSettings(Pools.defaults("p0", 1));
         IntStream.range(0, 40_000)
                 .forEach(i -> draft.enrol(

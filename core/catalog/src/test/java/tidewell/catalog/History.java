@@ -11,11 +11,11 @@ import java.util.Set;
 import java.util.function.ToIntFunction;
 
 /** What the groups' real logs have committed, and every way in which a replica has gone against it. */
-final class History {
+public final class History {
     /** The nodes that were sent an entry, and how many replicas its group was listed with when it was proposed. */
     private record Copies(Set<Integer> nodes, int listed) {}
 
-    final Set<String> breaches = new LinkedHashSet<>();
+    public final Set<String> breaches = new LinkedHashSet<>();
 
     private final ToIntFunction<String> listedSize;
     private final Map<String, List<ByteString>> committed = new HashMap<>();

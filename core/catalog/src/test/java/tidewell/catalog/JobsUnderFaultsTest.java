@@ -16,12 +16,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tidewell.catalog.directory.Directory;
+import tidewell.catalog.directory.Lineups;
+import tidewell.catalog.directory.NodeCensus;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.NodeRow.State;
 import tidewell.replication.ReplicaStatus;
 import tidewell.replication.ReplicaStatus.Need;
 import tidewell.replication.ReplicaStatus.Phase;
-import tidewell.replication.Word;
+import tidewell.replication.VouchWord;
 
 /**
  * The real catalog over real logs that keep taking entries. Jobs of every kind meet deaths, cuts, lost sites, blackouts, empty or old
@@ -84,7 +87,7 @@ class JobsUnderFaultsTest {
                     write(random.nextInt(random.nextBoolean() ? 1_500 : 8_000));
                 }
                 strike();
-                write(random.nextInt(30) == 0 ? Census.DEAD_MILLIS : random.nextInt(4_000));
+                write(random.nextInt(30) == 0 ? NodeCensus.DEAD_MILLIS : random.nextInt(4_000));
             }
             mend();
             for (int wait = 0; wait < 600 && !EveryJobEndsTest.settled(cluster); wait++) {
@@ -179,7 +182,7 @@ class JobsUnderFaultsTest {
         /** Only while every group has a disk to spare. */
         private void empty(int node) {
             mend();
-            write(Census.ABSENT_MILLIS);
+            write(NodeCensus.ABSENT_MILLIS);
             var directory = cluster.directory();
             boolean spare = directory.seats().size() >= 3
                     && cluster.nodes().stream().allMatch(this::caughtUp)
@@ -201,7 +204,7 @@ class JobsUnderFaultsTest {
             if (!emptied.equals(Optional.of(node.id))
                     && statuses(node).anyMatch(status -> status.need() == Need.WORD_FOR_DISK)) {
                 tell("a word for the disk of node " + node.id);
-                var _ = node.catalog.vouch(Word.FOR_THE_DISK);
+                var _ = node.catalog.vouch(VouchWord.FOR_THE_DISK);
                 var _ = node.catalog.vouchForOnlyVoters();
                 node.logs.values().forEach(PoolLog::vouch);
             }

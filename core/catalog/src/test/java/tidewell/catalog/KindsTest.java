@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidewell.catalog.hosting.KindKeeper;
 import tidewell.protocol.kinds.KindFinding;
 
 class KindsTest {

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidewell.catalog.directory.Directory;
 import tidewell.catalog.wire.Outcome.Status;
 
 /** A node's replica is replaced while it is dead. It still has the log, but no copy of the directory that says so. */

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidewell.catalog.directory.Directory;
 import tidewell.catalog.wire.NodeRow.State;
 import tidewell.catalog.wire.PoolRow;
 

@@ -10,6 +10,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidewell.catalog.directory.NodeCensus;
+import tidewell.catalog.directory.Placement;
+import tidewell.catalog.placement.CoordinatorBalancer;
+import tidewell.catalog.placement.Mover;
+import tidewell.catalog.placement.NodeLoads;
 import tidewell.catalog.wire.NodeRow.State;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.log.Unit;
@@ -41,7 +46,7 @@ class MembershipTest {
             cluster.insist(0, Edits.add(node));
             cluster.await(() -> state(cluster, node) == State.ACTIVE, 120_000);
         }
-        var loads = new Loads(cluster.directory());
+        var loads = new NodeLoads(cluster.directory());
         var each = IntStream.range(0, 5).mapToLong(loads::on).summaryStatistics();
         assertThat(each.getMax() / each.getAverage()).isLessThan(1.15);
         assertThat(voters(cluster)).containsExactlyInAnyOrder(0, 1, 2, 3, 4);
@@ -148,7 +153,7 @@ class MembershipTest {
         var cluster = new Cluster(root, 4, 1);
         cluster.run(3_000);
         cluster.kill(3);
-        cluster.run(Census.ABSENT_MILLIS + 1_000);
+        cluster.run(NodeCensus.ABSENT_MILLIS + 1_000);
         assertThat(cluster.insist(0, Edits.pools(40, 30, 20, 10)).getWarningsList())
                 .isEmpty();
         assertThat(cluster.directory().pools())
@@ -221,12 +226,12 @@ class MembershipTest {
         cluster.await(() -> !cluster.coordinators.containsValue(2), 2_000);
         cluster.insist(0, Edits.state(2, State.ACTIVE));
         cluster.node(1).whole = false;
-        cluster.run(3 * Coordinators.CALM_MILLIS);
+        cluster.run(3 * CoordinatorBalancer.CALM_MILLIS);
         assertThat(cluster.coordinators).doesNotContainValue(2);
 
         cluster.node(1).whole = true;
         assertThat(cluster.await(() -> cluster.coordinators.containsValue(2), 90_000))
-                .isGreaterThan(Coordinators.CALM_MILLIS - 1_000);
+                .isGreaterThan(CoordinatorBalancer.CALM_MILLIS - 1_000);
         cluster.run(120_000);
         var spread = Map.copyOf(cluster.coordinators);
         cluster.run(120_000);

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.catalog.directory.UnitRows;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.UnitEdit;
 import tidewell.catalog.wire.UnitQuery;

@@ -8,6 +8,9 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidewell.catalog.directory.Directory;
+import tidewell.catalog.directory.Lineups;
+import tidewell.catalog.hosting.WaitForPerson;
 import tidewell.catalog.wire.NodeRow.State;
 
 /** Node 0 of three has a pool's only replica, as 0.5.0 allowed. All three have stopped. */
@@ -37,7 +40,7 @@ class OnlyReplicaAloneTest {
     void orOnceAPersonVouchesWhileTheyAreDead() {
         cluster.start(0);
         assertThat(cluster.commits("p0", 30_000)).isFalse();
-        Wait wait = cluster.node(0).catalog.waits().getFirst();
+        WaitForPerson wait = cluster.node(0).catalog.waits().getFirst();
         assertThat(wait.action()).contains("`tidewell vouch 0`");
         assertThat(wait.logs()).containsExactly("p0");
 

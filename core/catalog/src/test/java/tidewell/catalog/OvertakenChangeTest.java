@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidewell.catalog.directory.CatalogCodec;
 import tidewell.catalog.wire.Envelope;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.RequestPart;
@@ -81,7 +82,7 @@ class OvertakenChangeTest {
         List<ByteString> held = new ArrayList<>();
         for (long opened : List.of(cluster.nowMillis(), cluster.nowMillis())) {
             held.add(Envelope.newBuilder()
-                    .setFormat(Codec.FORMAT)
+                    .setFormat(CatalogCodec.FORMAT)
                     .setRequestPart(RequestPart.newBuilder()
                             .setId(7)
                             .setCount(1)

@@ -4,17 +4,20 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import tidewell.catalog.directory.Placement;
+import tidewell.catalog.hosting.ReplicaView;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Loop;
 import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.StateMachine;
 import tidewell.protocol.Wire;
 import tidewell.protocol.log.PoolSettings;
-import tidewell.replication.Commons;
-import tidewell.replication.Disk;
-import tidewell.replication.Pulse;
 import tidewell.replication.RaftLog;
 import tidewell.replication.ReplicaStatus;
+import tidewell.replication.SharedLogServices;
+import tidewell.replication.liveness.FailureDetector;
+import tidewell.replication.model.RaftGroup;
+import tidewell.replication.storage.Disk;
 
 /** A pool's replica that is a real Raft log and nothing else. */
 final class PoolLog implements StateMachine {
@@ -34,15 +37,15 @@ final class PoolLog implements StateMachine {
             Clock clock,
             Loop loop,
             Wire wire,
-            Pulse pulse,
+            FailureDetector detector,
             RandomGenerator random,
             History history) {
         this.node = node;
         this.history = history;
         this.placement = placement;
         this.random = random;
-        var group = new RaftLog.Group(placement.pool(), node, placement.founders(), placement.joined(node));
-        log = RaftLog.open(group, disk, new Commons(null, pulse), clock, loop, wire, this, random);
+        var group = new RaftGroup(placement.pool(), node, placement.founders(), placement.joined(node));
+        log = RaftLog.open(group, disk, new SharedLogServices(null, detector), clock, loop, wire, this, random);
         log.reconcileMembers(placement.lineup());
     }
 

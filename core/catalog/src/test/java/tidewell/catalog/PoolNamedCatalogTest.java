@@ -13,7 +13,7 @@ class PoolNamedCatalogTest {
     void bothGroupsReplaceALeaderThatFallsSilent(@TempDir Path root) {
         var cluster = new Cluster(root, 3, 1);
         cluster.realLogs = true;
-        cluster.onePulse = true;
+        cluster.oneDetector = true;
         cluster.insist(
                 0, CatalogRequest.newBuilder().setPools(PoolEdits.newBuilder().addEdits(Edits.pool("catalog", 1000))));
         cluster.run(10_000);

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import tidewell.catalog.directory.Directory;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.UnitQuery;

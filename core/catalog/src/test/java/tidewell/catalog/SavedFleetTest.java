@@ -13,20 +13,24 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidewell.catalog.directory.CatalogCodec;
+import tidewell.catalog.directory.Directory;
+import tidewell.catalog.directory.FleetCopy;
+import tidewell.catalog.placement.UnitTransfers;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.DatedChange;
 import tidewell.catalog.wire.FoundUnit;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.PoolEdit;
 import tidewell.catalog.wire.PoolEdits;
-import tidewell.catalog.wire.TrialEdit;
+import tidewell.catalog.wire.PrequalificationEdit;
 import tidewell.catalog.wire.UnitEdit;
 import tidewell.catalog.wire.UnitQuery;
 import tidewell.catalog.wire.UnitRow;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Prequalification;
 import tidewell.protocol.log.Taking;
-import tidewell.protocol.log.Trial;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
@@ -78,40 +82,43 @@ class SavedFleetTest {
     @Test
     void aTestThatWasRunningEndsWhereTheBackupDoes() throws InterruptedException {
         var fleet = save(() -> {}).toBuilder();
-        Trial running =
-                Trial.newBuilder().setUnits(1).setFromS(1_000).setUntilS(9_000).build();
-        Trial over = running.toBuilder().setUntilS(1_500).build();
-        fleet.getPoolsBuilder(0).getSettingsBuilder().setTrial(running);
-        fleet.getPoolsBuilder(1).getSettingsBuilder().setTrial(over);
+        Prequalification running = Prequalification.newBuilder()
+                .setUnits(1)
+                .setFromS(1_000)
+                .setUntilS(9_000)
+                .build();
+        Prequalification over = running.toBuilder().setUntilS(1_500).build();
+        fleet.getPoolsBuilder(0).getSettingsBuilder().setPrequalification(running);
+        fleet.getPoolsBuilder(1).getSettingsBuilder().setPrequalification(over);
         fleet.getPoolsBuilderList().forEach(pool -> pool.getOriginBuilder().setSavedUs(2_000_000_000L));
 
         restore(fleet.build());
 
         assertThat(save(() -> {}).getPoolsList())
-                .extracting(pool -> pool.getSettings().getTrial())
+                .extracting(pool -> pool.getSettings().getPrequalification())
                 .containsExactly(
                         running.toBuilder().setUntilS(2_000).setStopped(true).build(), over);
     }
 
     @Test
     void soDoesThatOfALostPoolWhoseCatalogLives() throws InterruptedException {
-        var begin = TrialEdit.newBuilder().setPool("p0").setNowS(1_000);
+        var begin = PrequalificationEdit.newBuilder().setPool("p0").setNowS(1_000);
         begin.getBeginBuilder()
                 .getStepsBuilder()
                 .addFromS(0)
                 .addWatts(50)
                 .addFromS(1_800)
                 .addWatts(0);
-        cluster.insist(0, CatalogRequest.newBuilder().setTrial(begin));
+        cluster.insist(0, CatalogRequest.newBuilder().setPrequalification(begin));
         var fleet = save(() -> {}).toBuilder();
         fleet.getPoolsBuilder(0).getSettingsBuilder().addRecordedLogs(Shards.NONE);
         fleet.getPoolsBuilder(0).getOriginBuilder().setSavedUs(1_100_000_000L);
 
         cluster.insist(0, CatalogRequest.newBuilder().setRestore(fleet));
 
-        assertThat(cluster.pool("p0").getSettings().getTrial())
-                .returns(1_100L, Trial::getUntilS)
-                .returns(true, Trial::getStopped);
+        assertThat(cluster.pool("p0").getSettings().getPrequalification())
+                .returns(1_100L, Prequalification::getUntilS)
+                .returns(true, Prequalification::getStopped);
     }
 
     @Test
@@ -121,7 +128,8 @@ class SavedFleetTest {
 
         restore(save(() -> {}));
 
-        assertThat(Codec.decode(UnitRow.parser(), save(() -> {}).getPools(0).getSlots(0))
+        assertThat(CatalogCodec.decode(
+                                UnitRow.parser(), save(() -> {}).getPools(0).getSlots(0))
                         .getLabelsMap())
                 .isEqualTo(Map.of("group", "g1"));
     }
@@ -130,14 +138,14 @@ class SavedFleetTest {
     @Test
     void whichFollowAUnitThatHasMovedSince() throws InterruptedException {
         var fleet = save(() -> {}).toBuilder();
-        var left = Codec.decode(UnitRow.parser(), fleet.getPools(0).getSlots(0)).toBuilder();
+        var left = CatalogCodec.decode(UnitRow.parser(), fleet.getPools(0).getSlots(0)).toBuilder();
         fleet.getPoolsBuilder(1).addSlots(left.build().toByteString());
         left.putLabels("group", "g1").getUnitBuilder().setStanding(Unit.Standing.RETIRED);
         fleet.getPoolsBuilder(0).setSlots(0, left.build().toByteString());
 
         restore(fleet.build());
 
-        assertThat(Codec.decode(
+        assertThat(CatalogCodec.decode(
                                 UnitRow.parser(),
                                 save(() -> {}).getPools(1).getSlotsList().getLast())
                         .getLabelsMap())
@@ -179,7 +187,7 @@ class SavedFleetTest {
         SavedPool pool = save(() -> {}).getPools(0);
         assertThat(pool.getSinceUsMap()).isEqualTo(Map.of("common_address", 9_000L));
         assertThat(pool.getSlotsList().subList(0, 2))
-                .map(bytes -> Codec.decode(UnitRow.parser(), bytes).getSale())
+                .map(bytes -> CatalogCodec.decode(UnitRow.parser(), bytes).getSale())
                 .containsExactly(DatedChange.newBuilder().setFromUs(9_000).build(), DatedChange.getDefaultInstance());
     }
 
@@ -207,7 +215,7 @@ class SavedFleetTest {
     @CsvSource({"0, 1, RETIRED", "1, 0, RETIRED", "1, 0, SUSPENDED", "0, 0, RETIRED"})
     void aMoveThatHasArrivedIsNotMadeAgain(int from, int to, Unit.Standing since) throws InterruptedException {
         var fleet = save(() -> {}).toBuilder();
-        var left = Codec.decode(UnitRow.parser(), fleet.getPools(from).getSlots(0)).toBuilder();
+        var left = CatalogCodec.decode(UnitRow.parser(), fleet.getPools(from).getSlots(0)).toBuilder();
         Unit unit = left.getUnit();
         left.getUnitBuilder().setStanding(Unit.Standing.RETIRED);
         left.getTransferBuilder().setPool("p" + to).setUnit(unit);
@@ -232,7 +240,7 @@ class SavedFleetTest {
         var fleet = save(() -> {}).toBuilder();
         var third = fleet.getPools(0).toBuilder().clearSlots().clearCommonAddress();
         third.getSettingsBuilder().setName("p2");
-        var left = Codec.decode(UnitRow.parser(), fleet.getPools(from).getSlots(0)).toBuilder();
+        var left = CatalogCodec.decode(UnitRow.parser(), fleet.getPools(from).getSlots(0)).toBuilder();
         Unit unit = left.getUnit();
         left.getUnitBuilder().setStanding(Unit.Standing.RETIRED);
         left.getTransferBuilder().setPool("p2").setUnit(unit);
@@ -256,7 +264,7 @@ class SavedFleetTest {
     void thePoolsLogsAloneTellWhereAUnitWentLast(int moves, String last) throws InterruptedException {
         for (int move = 1; move <= moves; move++) {
             cluster.insist(0, Edits.units(Stream.of(Edits.unit("u0", "p" + move % 2))));
-            cluster.run(2 * Transfers.QUIET_AFTER_MILLIS);
+            cluster.run(2 * UnitTransfers.QUIET_AFTER_MILLIS);
         }
         var fleet = save(() -> {}).toBuilder();
         for (SavedPool.Builder pool : fleet.getPoolsBuilderList()) {
@@ -272,7 +280,7 @@ class SavedFleetTest {
         }
 
         restore(fleet.build());
-        cluster.run(2 * Transfers.QUIET_AFTER_MILLIS);
+        cluster.run(2 * UnitTransfers.QUIET_AFTER_MILLIS);
 
         assertThat(save(() -> {}).getPoolsList())
                 .filteredOn(pool -> slots(SavedFleet.newBuilder().addPools(pool).build()).stream()
@@ -359,7 +367,7 @@ class SavedFleetTest {
         cluster.insist(0, Edits.units(Stream.of(Edits.unit("new", "p0").putLabels("area", "F7"))));
 
         cluster.insist(0, CatalogRequest.newBuilder().setRestore(fleet));
-        cluster.run(2 * Transfers.QUIET_AFTER_MILLIS);
+        cluster.run(2 * UnitTransfers.QUIET_AFTER_MILLIS);
 
         assertThat(cluster.pool("p0").getSettings().getLimitsList())
                 .map(limit -> limit.getUp().getPart())
@@ -395,7 +403,7 @@ class SavedFleetTest {
     private static List<SavedSlot> slots(SavedFleet fleet) {
         return fleet.getPoolsList().stream()
                 .flatMap(pool -> pool.getSlotsList().stream())
-                .map(bytes -> Codec.decode(SavedSlot.parser(), bytes))
+                .map(bytes -> CatalogCodec.decode(SavedSlot.parser(), bytes))
                 .toList();
     }
 }

@@ -9,6 +9,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.catalog.directory.Placement;
+import tidewell.catalog.placement.NodeLoads;
+import tidewell.catalog.placement.Sites;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.NodeRow.State;
 import tidewell.catalog.wire.Outcome;
@@ -55,7 +58,7 @@ class SelfRepairTest {
 
         for (int second = 0; second < 300; second++) {
             cluster.run(1_000);
-            var loads = new Loads(cluster.directory());
+            var loads = new NodeLoads(cluster.directory());
             assertThat(cluster.directory().nodes()).allMatch(node -> loads.copiesTo(node.id()) <= 2);
         }
 

@@ -12,6 +12,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidewell.catalog.directory.Placement;
+import tidewell.catalog.directory.ShardTree;
+import tidewell.catalog.placement.ShardSplitter;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.PoolEdits;
@@ -156,7 +159,7 @@ class ShardingTest {
         var split = new ShardTree(pool.toBuilder().setUnits(5 * 70_000).build()).split(5);
 
         assertThat(Shards.countFor(70_000)).isEqualTo(Shards.LEAST_TO_SPARE_ONE);
-        assertThat(List.of(new ShardTree(pool), split)).allMatch(tree -> Splits.childrenDue(tree) > 1);
+        assertThat(List.of(new ShardTree(pool), split)).allMatch(tree -> ShardSplitter.childrenDue(tree) > 1);
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidewell.catalog.directory.NodeCensus;
 import tidewell.catalog.wire.NodeRow;
 
 /** One node of three has just died for good. */
@@ -47,7 +48,7 @@ class SplitWithADeadNodeTest {
 
     @Test
     void onceItCountsAsDeadASplitWaitsForItsRemoval() {
-        cluster.run(Census.DEAD_MILLIS + 5_000);
+        cluster.run(NodeCensus.DEAD_MILLIS + 5_000);
         assertThat(cluster.insist(0, Edits.shards("p0", 2)).getWarningsList()).isNotEmpty();
         cluster.run(5_000);
         assertThat(cluster.directory().shardsOf("p0")).isEmpty();

@@ -14,12 +14,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.catalog.directory.Directory;
+import tidewell.catalog.directory.NodeCensus;
+import tidewell.catalog.hosting.PoolHost;
+import tidewell.catalog.lead.LeaderDoubt;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.Outcome.Status;
 import tidewell.catalog.wire.UnitQuery;
-import tidewell.replication.Word;
+import tidewell.replication.VouchWord;
 
 /** The catalog's members restart while node 3, which is none, is silent. */
 class StartOfAllTest {
@@ -41,7 +45,7 @@ class StartOfAllTest {
         cluster.run(3_000);
         cluster.cutOff = Set.of(3);
         restart(MEMBERS, oldDisks);
-        cluster.run(2 * Census.DEAD_MILLIS);
+        cluster.run(2 * NodeCensus.DEAD_MILLIS);
 
         assertThat(enrol().getProblem()).contains("hear from nodes [3]", "vouch");
 
@@ -80,7 +84,7 @@ class StartOfAllTest {
         restartWithoutNode3();
 
         assertThat(cluster.node(cluster.leader()).catalog.doubt())
-                .contains(new Doubt(List.of(3), List.of(), List.of(), MEMBERS));
+                .contains(new LeaderDoubt(List.of(3), List.of(), List.of(), MEMBERS));
         assertNothingIsListed();
     }
 
@@ -88,7 +92,7 @@ class StartOfAllTest {
     void wordsForMostOfTheDisksEndTheWait() {
         restartWithoutNode3();
 
-        var waited = cluster.node(0).catalog.vouch(Word.FOR_THE_DISK);
+        var waited = cluster.node(0).catalog.vouch(VouchWord.FOR_THE_DISK);
         cluster.run(1_000);
         assertThat(waited).isCompletedWithValue(true);
         assertThat(enrol().getStatus()).isEqualTo(Status.UNAVAILABLE);

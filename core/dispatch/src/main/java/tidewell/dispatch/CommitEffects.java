@@ -2,24 +2,34 @@ package tidewell.dispatch;
 
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tidewell.dispatch.host.ReplicaEnvironment;
+import tidewell.dispatch.links.Leases;
+import tidewell.dispatch.planning.TargetInForce;
 import tidewell.dispatch.shares.PoolPlanner;
+import tidewell.dispatch.state.UncommittedEntries;
+import tidewell.dispatch.verdict.DurableAcceptance;
+import tidewell.dispatch.verdict.Notices;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Setpoints;
 
 /**
- * What a committed entry sets off, beside the state that {@link PoolState} rebuilds from it. All of it depends on when
+ * What a committed entry sets off, beside the state that {@code PoolState} rebuilds from it. All of it depends on when
  * the entry came, and on whether the replica runs yet.
  */
 final class CommitEffects {
-    private final Surroundings world;
+    private final ReplicaEnvironment environment;
     private final PoolPlanner planner;
     private final TargetInForce target;
     private final Notices notices;
-    private final Acceptance acceptance;
+    private final DurableAcceptance acceptance;
 
     CommitEffects(
-            Surroundings world, PoolPlanner planner, TargetInForce target, Notices notices, Acceptance acceptance) {
-        this.world = world;
+            ReplicaEnvironment environment,
+            PoolPlanner planner,
+            TargetInForce target,
+            Notices notices,
+            DurableAcceptance acceptance) {
+        this.environment = environment;
         this.planner = planner;
         this.target = target;
         this.notices = notices;
@@ -27,7 +37,7 @@ final class CommitEffects {
     }
 
     /** Says whether it had commands that could still be applied. */
-    boolean of(Entry entry, Optional<Uncommitted.Arrival> arrival, @Nullable Running running) {
+    boolean of(Entry entry, Optional<UncommittedEntries.Arrival> arrival, @Nullable RunningParts running) {
         if (entry.hasNotice()) {
             notices.outlet()
                     .logged(
@@ -39,14 +49,14 @@ final class CommitEffects {
         if (!entry.hasAllocation()) {
             return false;
         }
-        long nowMillis = world.nowMillis();
+        long nowMillis = environment.nowMillis();
         target.committed(
                 entry.getAllocation(),
-                arrival.map(Uncommitted.Arrival::atMillis).orElse(nowMillis));
+                arrival.map(UncommittedEntries.Arrival::atMillis).orElse(nowMillis));
         if (running != null && arrival.isPresent()) {
             acceptance.committed(entry.getAllocation(), running.peers().roundTripMillis());
         }
-        boolean commanded = running != null && running.commander().committed(entry);
+        boolean commanded = running != null && running.commandSender().committed(entry);
         if (!commanded) {
             planner.commandsMissed(nowMillis);
             Setpoints missed = Leases.planned(entry.getAllocation().getSetpoints());

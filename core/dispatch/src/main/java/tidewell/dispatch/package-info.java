@@ -1,2 +1,5 @@
-/** One replica of a pool's or a shard's log: its state, its leader, its verdicts and its links to units. */
+/**
+ * One replica of a pool's or a shard's log. {@code PoolReplica} wires the packages below together, and is what a
+ * node calls.
+ */
 package tidewell.dispatch;

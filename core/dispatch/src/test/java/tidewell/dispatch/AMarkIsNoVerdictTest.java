@@ -6,8 +6,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.dispatch.notices.Repeats;
-import tidewell.planner.Outlook;
+import tidewell.dispatch.notices.RepeatNumbers;
+import tidewell.planner.model.Outlook;
 import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.log.Notice;
 
@@ -88,6 +88,6 @@ class AMarkIsNoVerdictTest {
         lacking.heard.clear();
         lacking.run(1_500);
 
-        assertThat(lacking.heard).anyMatch(notice -> !notice.getReplayed() && !Repeats.isVerdict(notice));
+        assertThat(lacking.heard).anyMatch(notice -> !notice.getReplayed() && !RepeatNumbers.isVerdict(notice));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import tidewell.dispatch.records.OpenRecords;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Counters;
 import tidewell.protocol.unit.DeliveryRecord;

@@ -6,9 +6,10 @@ import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tidewell.dispatch.notices.Repeats;
+import tidewell.dispatch.host.ZeroCopyParser;
+import tidewell.dispatch.notices.RepeatNumbers;
 import tidewell.dispatch.wire.PeerMessage;
-import tidewell.planner.Outlook;
+import tidewell.planner.model.Outlook;
 import tidewell.protocol.log.Notice;
 
 /** A stream that is silent is good news, so a replica that runs and knows nothing must not be. */
@@ -16,7 +17,7 @@ class AReplicaThatCannotJudgeSaysSoTest {
     private final Bench bench =
             new Bench(Bench.POOL.toBuilder().setKeepTargetMs(60_000).build());
 
-    /** Its node's lookout steps in by that time. A warning that a restarted one has yet to give must not put it off. */
+    /** Its node's watchdog for remote pools steps in by that time. A warning that a restarted one has yet to give must not put it off. */
     @Test
     void itSaysByWhenItOwesItsNextWord() {
         var pool = new Bench(Bench.POOL.toBuilder().setKeepTargetMs(120_000).build());
@@ -42,15 +43,15 @@ class AReplicaThatCannotJudgeSaysSoTest {
         var pool = new Bench();
         pool.node(1).caughtUp = false;
         pool.node(1).cutOff = true;
-        var lookouts = new HashSet<Integer>();
+        var remoteWatchdogs = new HashSet<Integer>();
         for (int look = 0; look < 200; look++) {
             pool.run(100);
-            lookouts.add(Repeats.ofLookout(pool.node(2)));
+            remoteWatchdogs.add(RepeatNumbers.ofRemoteWatchdog(pool.node(2)));
         }
 
         assertThat(pool.node(1).notices)
                 .isNotEmpty()
-                .allMatch(notice -> notice.getEpoch() == 0 && !lookouts.contains(notice.getRepeat()));
+                .allMatch(notice -> notice.getEpoch() == 0 && !remoteWatchdogs.contains(notice.getRepeat()));
     }
 
     @Test
@@ -108,7 +109,7 @@ class AReplicaThatCannotJudgeSaysSoTest {
         bench.answer(0, 1, 50_000);
         bench.run(200);
         ByteString withTheMet = bench.node(2).received.stream()
-                .filter(bytes -> Messages.trusted(PeerMessage.parser(), bytes)
+                .filter(bytes -> ZeroCopyParser.trusted(PeerMessage.parser(), bytes)
                                 .getSummary()
                                 .getAssurance()
                                 .getNoticesCount()

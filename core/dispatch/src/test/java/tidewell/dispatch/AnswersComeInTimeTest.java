@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidewell.dispatch.host.Answer;
 
 /** A running node answers within 3 s, and with a refusal where it can. */
 class AnswersComeInTimeTest {

@@ -9,6 +9,12 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.host.Offer;
+import tidewell.dispatch.host.ReplicaEnvironment;
+import tidewell.dispatch.host.ZeroCopyParser;
+import tidewell.dispatch.status.LastTarget;
+import tidewell.dispatch.status.PoolStatus;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Loop;
@@ -24,37 +30,37 @@ import tidewell.testkit.NoLedger;
 import tidewell.testkit.VirtualTime;
 
 /** Three replicas of a two-unit pool, on one thread, with a log and a network that the test steers. */
-final class Bench {
-    static final PoolSettings POOL = Pools.defaults("north", 100_000);
-    static final List<Unit> UNITS = List.of(unit(0, "acme"), unit(1, "volta"));
+public final class Bench {
+    public static final PoolSettings POOL = Pools.defaults("north", 100_000);
+    public static final List<Unit> UNITS = List.of(unit(0, "acme"), unit(1, "volta"));
 
     private record Logged(long term, ByteString bytes) {}
 
     private final List<Logged> entries = new ArrayList<>();
-    final List<Node> nodes = new ArrayList<>();
+    public final List<Node> nodes = new ArrayList<>();
     /** By a client that listens to every node, and drops repeats. */
-    final List<Notice> heard = new ArrayList<>();
+    public final List<Notice> heard = new ArrayList<>();
 
     private final Set<List<Object>> keys = new HashSet<>();
-    final VirtualTime time = new VirtualTime(0);
-    boolean committing = true;
+    public final VirtualTime time = new VirtualTime(0);
+    public boolean committing = true;
     long tokenBase;
     List<Integer> members = List.of(0, 1, 2);
     /** How long a message between replicas takes. */
-    int delayMillis = 1;
+    public int delayMillis = 1;
     /** How long the log takes to prove that a replica is current. */
-    int readMillis;
+    public int readMillis;
 
     private final PoolSettings pool;
     private long processes;
     private long term = 1;
     private int leader;
 
-    Bench() {
+    public Bench() {
         this(POOL);
     }
 
-    Bench(PoolSettings pool) {
+    public Bench(PoolSettings pool) {
         this.pool = pool;
         IntStream.range(0, 3).forEach(id -> nodes.add(new Node(id)));
         nodes.forEach(Node::start);
@@ -69,24 +75,24 @@ final class Bench {
                 .build();
     }
 
-    Node node(int id) {
+    public Node node(int id) {
         return nodes.get(id);
     }
 
-    void elect(int node) {
+    public void elect(int node) {
         leader = node;
         term++;
     }
 
     /** The entries that no replica has applied are lost, as they are when a node that lacks them is elected. */
-    void loseUncommitted() {
+    public void loseUncommitted() {
         int kept = nodes.stream().mapToInt(node -> node.applied).max().orElseThrow();
         entries.subList(kept, entries.size()).clear();
         nodes.forEach(node -> node.appended = Math.min(node.appended, kept));
     }
 
     /** A new process with a clock of its own, which reads the log back from its disk. */
-    Node restart(int id) {
+    public Node restart(int id) {
         node(id).cutOff = true;
         node(id).replica.stop();
         var node = new Node(id);
@@ -97,7 +103,7 @@ final class Bench {
     }
 
     /** The same, for one whose log begins with a snapshot of all that it had. */
-    void restartFromSnapshot(int id) {
+    public void restartFromSnapshot(int id) {
         List<ByteString> snapshot = node(id).replica.snapshot();
         Node node = restart(id);
         node.applied = node.appended;
@@ -120,7 +126,7 @@ final class Bench {
         return node;
     }
 
-    void run(long millis) {
+    public void run(long millis) {
         for (long passed = 0; passed < millis; passed++) {
             nodes.forEach(Node::runOverdue);
             time.pass(0);
@@ -130,7 +136,7 @@ final class Bench {
     }
 
     /** Offers a target, and gives its answer once there is one. */
-    Answer answer(int node, long seq, long watts) {
+    public Answer answer(int node, long seq, long watts) {
         List<Answer> answers = node(node).offer(seq, watts, 0);
         while (answers.isEmpty()) {
             run(1);
@@ -138,20 +144,20 @@ final class Bench {
         return answers.getFirst();
     }
 
-    LastTarget lastTarget(int node) {
+    public LastTarget lastTarget(int node) {
         var answers = new ArrayList<LastTarget>();
         node(node).replica.lastTarget(last -> answers.add(last.orElseThrow()));
         run(1);
         return answers.getFirst();
     }
 
-    List<Entry> log() {
+    public List<Entry> log() {
         return entries.stream()
-                .map(logged -> Messages.trusted(Entry.parser(), logged.bytes()))
+                .map(logged -> ZeroCopyParser.trusted(Entry.parser(), logged.bytes()))
                 .toList();
     }
 
-    List<Allocation> allocations() {
+    public List<Allocation> allocations() {
         return log().stream()
                 .filter(Entry::hasAllocation)
                 .map(Entry::getAllocation)
@@ -159,22 +165,22 @@ final class Bench {
     }
 
     /** A replica, and its clock, loop and log. */
-    final class Node implements Clock, Loop, ReplicatedLog {
+    public final class Node implements Clock, Loop, ReplicatedLog {
         final int id;
-        final ScriptedPlanner planner = new ScriptedPlanner();
-        final List<Notice> notices = new ArrayList<>();
-        final List<Notice> verdicts = new ArrayList<>();
-        final PoolReplica replica;
-        final List<ByteString> received = new ArrayList<>();
-        boolean paused;
-        boolean cutOff;
+        public final ScriptedPlanner planner = new ScriptedPlanner();
+        public final List<Notice> notices = new ArrayList<>();
+        public final List<Notice> verdicts = new ArrayList<>();
+        public final PoolReplica replica;
+        public final List<ByteString> received = new ArrayList<>();
+        public boolean paused;
+        public boolean cutOff;
         /** It hears its peers, and they do not hear it. */
         boolean mute;
 
         /** It hears its peers, and gets no entry. */
         boolean logHeldUp;
 
-        boolean caughtUp = true;
+        public boolean caughtUp = true;
         private final long originMillis = (++processes % 2 == 0 ? 1 : -1) * processes * 1_000_003;
         private final Queue<Runnable> overdue = new ArrayDeque<>();
         private int appended;
@@ -183,7 +189,7 @@ final class Bench {
         Node(int id) {
             this.id = id;
             replica = new PoolReplica(
-                    new Surroundings(id, originMillis, this, this, this::send, this::tell),
+                    new ReplicaEnvironment(id, originMillis, this, this, this::send, this::tell),
                     planner::anew,
                     new NoLedger(() -> tokenBase));
         }
@@ -198,14 +204,14 @@ final class Bench {
             replica.start(this);
         }
 
-        List<Answer> offer(long seq, long watts, long ageMillis) {
+        public List<Answer> offer(long seq, long watts, long ageMillis) {
             List<Answer> answers = new ArrayList<>();
             replica.offer(new Offer(seq, watts, ageMillis), answers::add);
             return answers;
         }
 
         /** It leads for no time at all, which shows what it would start from. */
-        ScriptedPlanner plannerIfElected() {
+        public ScriptedPlanner plannerIfElected() {
             int trueLeader = leader;
             for (int seeming : new int[] {id, trueLeader}) {
                 leader = seeming;
@@ -214,7 +220,7 @@ final class Bench {
             return planner;
         }
 
-        PoolStatus status() {
+        public PoolStatus status() {
             return replica.status().orElseThrow();
         }
 

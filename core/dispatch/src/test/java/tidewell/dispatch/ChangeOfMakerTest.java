@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tidewell.dispatch.state.PoolState;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Admission;

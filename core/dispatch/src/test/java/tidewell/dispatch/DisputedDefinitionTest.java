@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
+import tidewell.dispatch.state.PoolState;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Unit;
 

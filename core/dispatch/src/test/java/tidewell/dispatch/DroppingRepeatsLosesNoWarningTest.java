@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tidewell.dispatch.notices.Repeats;
+import tidewell.dispatch.notices.RepeatNumbers;
 import tidewell.dispatch.wire.PeerMessage;
-import tidewell.planner.Outlook;
+import tidewell.planner.model.Outlook;
 import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.log.Notice;
 
@@ -86,7 +86,7 @@ class DroppingRepeatsLosesNoWarningTest {
                 .receive(1, PeerMessage.newBuilder().setNotice(verdict).build().toByteString());
         bench.run(1_400);
 
-        assertThat(bench.heard).anyMatch(notice -> !Repeats.isVerdict(notice));
+        assertThat(bench.heard).anyMatch(notice -> !RepeatNumbers.isVerdict(notice));
     }
 
     /** The client heard it from that peer at once. */
@@ -109,7 +109,9 @@ class DroppingRepeatsLosesNoWarningTest {
                 .receive(1, PeerMessage.newBuilder().setNotice(late).build().toByteString());
         bench.run(2_000);
 
-        assertThat(bench.heard).filteredOn(notice -> !Repeats.isVerdict(notice)).hasSizeGreaterThan(1);
+        assertThat(bench.heard)
+                .filteredOn(notice -> !RepeatNumbers.isVerdict(notice))
+                .hasSizeGreaterThan(1);
     }
 
     private void warnAloneFor(long millis) {

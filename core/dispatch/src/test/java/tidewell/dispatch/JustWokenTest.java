@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import tidewell.planner.Figures;
-import tidewell.planner.Outlook;
+import tidewell.dispatch.status.MeterSumQuality;
+import tidewell.planner.model.Figures;
+import tidewell.planner.model.Outlook;
 import tidewell.protocol.log.Notice;
 
 /** For 3.5 s a node that has started or woken has too few readings of its own to know its pool's power. */
@@ -35,9 +36,9 @@ class JustWokenTest {
         pauseAll();
 
         bench.run(3_000);
-        assertThat(bench.nodes).extracting(node -> node.status().quality()).containsOnly(Quality.UNKNOWN);
+        assertThat(bench.nodes).extracting(node -> node.status().quality()).containsOnly(MeterSumQuality.UNKNOWN);
         bench.run(2_000);
-        assertThat(bench.nodes).extracting(node -> node.status().quality()).containsOnly(Quality.GOOD);
+        assertThat(bench.nodes).extracting(node -> node.status().quality()).containsOnly(MeterSumQuality.GOOD);
     }
 
     @Test

@@ -9,7 +9,8 @@ import static tidewell.protocol.log.Notice.Kind.UNCONFIRMED;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tidewell.planner.Outlook;
+import tidewell.dispatch.status.Condition;
+import tidewell.planner.model.Outlook;
 import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.log.Notice;
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tidewell.dispatch.notices.Outlet;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.notices.NoticeOutlet;
+import tidewell.dispatch.state.PoolState;
 import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Entry;
@@ -24,7 +26,7 @@ class LateWarningsTest {
 
     @Test
     void theMostThatANodeKeepsAreDoneWithOnceTheyAreLogged() {
-        var outlet = new Outlet(0, new VirtualTime(0), _ -> {});
+        var outlet = new NoticeOutlet(0, new VirtualTime(0), _ -> {});
         List<Notice> kept = IntStream.range(0, 4_096)
                 .mapToObj(repeat -> warning(1, repeat).build())
                 .toList();

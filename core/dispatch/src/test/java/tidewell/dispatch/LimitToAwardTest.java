@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.planner.Outlook;
+import tidewell.planner.model.Outlook;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Schedule;

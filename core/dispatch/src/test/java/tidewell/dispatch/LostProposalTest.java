@@ -3,6 +3,7 @@ package tidewell.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import tidewell.dispatch.host.Answer;
 import tidewell.protocol.log.Notice;
 
 class LostProposalTest {

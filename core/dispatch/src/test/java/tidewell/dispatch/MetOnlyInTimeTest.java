@@ -6,8 +6,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidewell.dispatch.notices.Repeats;
-import tidewell.planner.Outlook;
+import tidewell.dispatch.notices.RepeatNumbers;
+import tidewell.planner.model.Outlook;
 import tidewell.protocol.log.Notice;
 
 /** A replica that cannot date a target closely takes no power for proof that may have come after its deadline. */
@@ -33,7 +33,7 @@ class MetOnlyInTimeTest {
         bench.run(12_000);
 
         List<Long> micros = late.notices.stream()
-                .filter(notice -> !Repeats.isVerdict(notice))
+                .filter(notice -> !RepeatNumbers.isVerdict(notice))
                 .map(Notice::getRaisedUs)
                 .toList();
         long beforeMicros = bench.time.wallMicros() - 12_000_000;

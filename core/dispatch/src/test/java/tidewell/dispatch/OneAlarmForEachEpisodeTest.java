@@ -8,8 +8,10 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.status.Condition;
 import tidewell.dispatch.wire.Alarm;
-import tidewell.planner.Outlook;
+import tidewell.planner.model.Outlook;
 import tidewell.protocol.NoticeKinds;
 
 class OneAlarmForEachEpisodeTest {

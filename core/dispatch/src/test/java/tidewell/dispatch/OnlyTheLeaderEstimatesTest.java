@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tidewell.planner.Figures;
-import tidewell.planner.Outlook;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.overload.TickLength;
+import tidewell.dispatch.status.PoolFigures;
+import tidewell.planner.model.Figures;
+import tidewell.planner.model.Outlook;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.unit.Report;
 import tidewell.testkit.ExpectedToFail;
@@ -107,13 +110,13 @@ class OnlyTheLeaderEstimatesTest {
 
     @Test
     void itGivesItsPlannerUpUnderStrainAndLosesNoReportByThat() {
-        Metronome metronome = addUnitsToTheFollowersNode();
+        TickLength tickLength = addUnitsToTheFollowersNode();
         report(5_000);
         assertThat(follower.planner.timesMade).isOne();
         assertThat(follower.replica.troubles(0, 1)).isEmpty();
 
         for (int i = 0; i < 20; i++) {
-            metronome.strain().ticked(follower.nowMillis() - 30, follower.nowMillis(), 1);
+            tickLength.strain().ticked(follower.nowMillis() - 30, follower.nowMillis(), 1);
         }
         report(1_000);
         bench.elect(2);
@@ -125,7 +128,7 @@ class OnlyTheLeaderEstimatesTest {
 
     @Test
     void aNodeBeginsOnePlannerAtATime() {
-        var standbys = new Metronome().standbys();
+        var standbys = new TickLength().standbys();
         standbys.addUnits(40_000);
         assertThat(standbys.admit(40_000, 0)).isFalse();
 
@@ -135,11 +138,11 @@ class OnlyTheLeaderEstimatesTest {
         assertThat(standbys.admit(40_000, 4_000)).isTrue();
     }
 
-    private Metronome addUnitsToTheFollowersNode() {
-        var metronome = new Metronome();
-        metronome.standbys().addUnits(10 * 40_000);
-        follower.replica.tickBy(metronome);
-        return metronome;
+    private TickLength addUnitsToTheFollowersNode() {
+        var tickLength = new TickLength();
+        tickLength.standbys().addUnits(10 * 40_000);
+        follower.replica.tickBy(tickLength);
+        return tickLength;
     }
 
     /** Gives the answers of the first 3 s. */

@@ -7,6 +7,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.host.Offer;
+import tidewell.dispatch.lead.TargetIntake;
+import tidewell.dispatch.state.PoolState;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Notice;
@@ -98,7 +102,7 @@ class OrderOfTargetsTest {
         long last = bench.lastTarget(1).seq();
         setpoint(last + 1, -4_000, 73);
         setpoint(bench.lastTarget(1).seq() + 1, -4_000, 74);
-        assertThat(bench.lastTarget(1).seq()).as("one leap for each telling").isEqualTo(last + Intake.LEAP + 2);
+        assertThat(bench.lastTarget(1).seq()).as("one leap for each telling").isEqualTo(last + TargetIntake.LEAP + 2);
     }
 
     @Test
@@ -149,7 +153,7 @@ class OrderOfTargetsTest {
         setpoint(bench.lastTarget(1).seq() + 1, -4_000, 73);
         assertThat(bench.lastTarget(1).seq())
                 .as("one leap for each term")
-                .isEqualTo(10 + Intake.ABOVE_CLOCKS + Intake.LEAP);
+                .isEqualTo(10 + TargetIntake.ABOVE_CLOCKS + TargetIntake.LEAP);
     }
 
     @Test

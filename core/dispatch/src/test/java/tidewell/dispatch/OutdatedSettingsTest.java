@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.host.Offer;
 import tidewell.protocol.log.PoolSettings;
 
 /** No target is taken by settings that are known to have been replaced. Node 0 coordinates. */

@@ -3,7 +3,7 @@ package tidewell.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import tidewell.planner.Outlook;
+import tidewell.planner.model.Outlook;
 import tidewell.protocol.log.Notice;
 
 /** The planner is aimed at a target before the log has it, which on slow links is for long. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tidewell.dispatch.host.Answer;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.unit.Commands;
 

@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidewell.dispatch.host.ZeroCopyParser;
+import tidewell.dispatch.overload.ReportBacklog;
+import tidewell.dispatch.records.BootChanges;
+import tidewell.dispatch.records.RecordQueue;
+import tidewell.dispatch.state.FormerMakers;
+import tidewell.dispatch.state.PoolState;
 import tidewell.dispatch.wire.PeerMessage;
 import tidewell.dispatch.wire.Relayed;
 import tidewell.dispatch.wire.Summary;
@@ -198,7 +204,7 @@ class ReportsTest {
 
     private static int batchesReceived(Bench.Node node) {
         return node.received.stream()
-                .mapToInt(bytes -> Messages.trusted(PeerMessage.parser(), bytes)
+                .mapToInt(bytes -> ZeroCopyParser.trusted(PeerMessage.parser(), bytes)
                         .getSummary()
                         .getRelayedCount())
                 .sum();
@@ -206,7 +212,7 @@ class ReportsTest {
 
     @Test
     void aReplicaThatStaysBehindDropsReportsSoonerUntilItHasCaughtUp() {
-        var backlog = new Backlog(() -> false);
+        var backlog = new ReportBacklog(() -> false);
         assertThat(backlog.isStale(0, 600)).isFalse();
         assertThat(backlog.isStale(1_000, 1_600)).isFalse();
         assertThat(backlog.isStale(1_100, 1_700)).isTrue();

@@ -3,7 +3,7 @@ package tidewell.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import tidewell.planner.Outlook;
+import tidewell.planner.model.Outlook;
 import tidewell.protocol.NoticeKinds;
 
 class RestartedTimerTest {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tidewell.planner.Outlook;
+import tidewell.planner.model.Outlook;
 import tidewell.protocol.log.Notice;
 
 /** Once the meters show the pool on its target again, the warning that stood is ended with a restored. */

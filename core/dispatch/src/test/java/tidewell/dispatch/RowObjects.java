@@ -4,10 +4,10 @@ import tidewell.protocol.ReportRow;
 import tidewell.protocol.unit.Report;
 
 /** Turns a row back into an object, by each of its getters. */
-final class RowObjects {
+public final class RowObjects {
     private RowObjects() {}
 
-    static Report report(ReportRow row) {
+    public static Report report(ReportRow row) {
         var report = Report.newBuilder()
                 .setSlot(row.getSlot())
                 .setBootId(row.getBootId())

@@ -9,14 +9,14 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import tidewell.planner.Aggregate;
-import tidewell.planner.Figures;
-import tidewell.planner.Outlook;
-import tidewell.planner.Plan;
 import tidewell.planner.Planner;
-import tidewell.planner.Proof;
-import tidewell.planner.Standing;
-import tidewell.planner.Troubles;
+import tidewell.planner.model.Aggregate;
+import tidewell.planner.model.CorridorStanding;
+import tidewell.planner.model.Figures;
+import tidewell.planner.model.Outlook;
+import tidewell.planner.model.Plan;
+import tidewell.planner.model.Proof;
+import tidewell.planner.model.Troubles;
 import tidewell.protocol.Aim;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.log.PoolSettings;
@@ -25,18 +25,17 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
 
 /** Gives each target to unit 0, and says of it whatever the test wants. */
-final class ScriptedPlanner implements Planner {
+public final class ScriptedPlanner implements Planner {
 
-    static final Outlook ON_TRACK = new Outlook.Unconfirmed(0, "the meters are late", true);
+    public static final Outlook ON_TRACK = new Outlook.Unconfirmed(0, "the meters are late", true);
 
-    final List<Report> heard = new ArrayList<>();
+    public final List<Report> heard = new ArrayList<>();
     final List<Integer> closed = new ArrayList<>();
-    final List<Integer> keepingRecords = new ArrayList<>();
-    Outlook outlook = new Outlook.Met();
+    public final List<Integer> keepingRecords = new ArrayList<>();
+    public Outlook outlook = new Outlook.Met();
     final Map<Long, Outlook> outlookByEpoch = new HashMap<>();
     /** Null while power is proved to be inside the corridor. */
-    @Nullable
-    Outlook lapse;
+    public @Nullable Outlook lapse;
 
     /** In a lapse, power lies between the former aim and this one, which is inside the corridor until the deadline. */
     boolean halfway;
@@ -46,19 +45,19 @@ final class ScriptedPlanner implements Planner {
     Long zeroSinceMillis;
 
     boolean dark;
-    long dueMillis;
+    public long dueMillis;
 
-    Figures figures = Figures.NONE;
-    ByteString known = ByteString.EMPTY;
+    public Figures figures = Figures.NONE;
+    public ByteString known = ByteString.EMPTY;
     int timesMade;
     int cloudsHeard;
     long cloudHeardMillis;
-    int proofAgeMillis = 500;
+    public int proofAgeMillis = 500;
     int fenceMillis;
     int slot;
-    int revisionsDue;
-    long heldWatts;
-    long shortWatts;
+    public int revisionsDue;
+    public long heldWatts;
+    public long shortWatts;
     Aim aim = Aim.REST;
 
     private final NavigableMap<Long, Runnable> aimsByEpoch = new TreeMap<>(Map.of(0L, () -> aim = Aim.REST));
@@ -165,10 +164,13 @@ final class ScriptedPlanner implements Planner {
     }
 
     @Override
-    public Standing standing(long nowMillis) {
+    public CorridorStanding standing(long nowMillis) {
         boolean inside = lapse == null || (halfway && nowMillis < dueMillis + Bench.POOL.getDeadlineMs());
-        return new Standing(
-                inside ? nowMillis - proofAgeMillis : Standing.NEVER, lapse == null ? ON_TRACK : lapse, false, dark);
+        return new CorridorStanding(
+                inside ? nowMillis - proofAgeMillis : CorridorStanding.NEVER,
+                lapse == null ? ON_TRACK : lapse,
+                false,
+                dark);
     }
 
     @Override

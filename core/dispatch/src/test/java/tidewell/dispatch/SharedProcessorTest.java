@@ -7,6 +7,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.overload.TickLength;
+import tidewell.dispatch.status.Condition;
 import tidewell.protocol.unit.Commands;
 import tidewell.protocol.unit.Report;
 
@@ -17,8 +20,8 @@ class SharedProcessorTest {
     private static final int PERIOD_MILLIS = 2_000;
     private static final int MILLIS_FOR_EACH_TARGET = 400;
 
-    private final List<Metronome> nodes =
-            Stream.generate(Metronome::new).limit(3).toList();
+    private final List<TickLength> nodes =
+            Stream.generate(TickLength::new).limit(3).toList();
     private final List<Pool> pools =
             IntStream.range(10, 22).mapToObj(number -> new Pool("p" + number)).toList();
     private int sinceCommitMillis;

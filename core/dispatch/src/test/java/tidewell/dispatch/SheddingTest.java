@@ -7,6 +7,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.overload.CpuStrain;
+import tidewell.dispatch.overload.TickLength;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.unit.DeliveryRecord;
@@ -19,13 +22,13 @@ class SheddingTest {
     private Bench.Node leader = bench.node(0);
 
     private void strain(int node, int lateMillis) {
-        var metronome = new Metronome();
-        bench.node(node).replica.tickBy(metronome);
-        keepLate(bench.node(node), metronome.strain(), lateMillis);
+        var tickLength = new TickLength();
+        bench.node(node).replica.tickBy(tickLength);
+        keepLate(bench.node(node), tickLength.strain(), lateMillis);
         bench.run(500);
     }
 
-    private void keepLate(Bench.Node node, Strain strain, int lateMillis) {
+    private void keepLate(Bench.Node node, CpuStrain strain, int lateMillis) {
         IntStream.range(0, 100).forEach(_ -> strain.ticked(node.nowMillis() - lateMillis, node.nowMillis(), 1));
         bench.time.schedule(() -> keepLate(node, strain, lateMillis), 1_000);
     }

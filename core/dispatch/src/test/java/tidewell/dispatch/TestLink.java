@@ -3,6 +3,7 @@ package tidewell.dispatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import tidewell.dispatch.host.UnitLink;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Commands;
 import tidewell.protocol.unit.DeliveryRecord;
@@ -13,11 +14,11 @@ import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
 
 /** A link of one maker to one node, on which unit 0 reports. The unit's clock reads the bench's time plus an hour. */
-final class TestLink implements UnitLink {
+public final class TestLink implements UnitLink {
     static final long UNIT_ORIGIN_MILLIS = 3_600_000;
-    static final String ANY_MAKER = "";
+    public static final String ANY_MAKER = "";
 
-    final List<Downlink> sent = new ArrayList<>();
+    public final List<Downlink> sent = new ArrayList<>();
     final List<String> rejections = new ArrayList<>();
     final List<String> greetedAgain = new ArrayList<>();
     long bootId = 7;
@@ -27,39 +28,39 @@ final class TestLink implements UnitLink {
     private final Bench.Node node;
     private final String maker;
 
-    TestLink(Bench bench, int node, String maker) {
+    public TestLink(Bench bench, int node, String maker) {
         this.bench = bench;
         this.node = bench.node(node);
         this.maker = maker;
     }
 
     /** Reports with records for revision 0 of these epochs. */
-    TestLink report(long... epochs) {
+    public TestLink report(long... epochs) {
         var report = Report.newBuilder();
         Arrays.stream(epochs)
                 .forEach(epoch -> report.addRecords(DeliveryRecord.newBuilder().setEpoch(epoch)));
         return send(report);
     }
 
-    void reportApplied(long epoch, int revision) {
+    public void reportApplied(long epoch, int revision) {
         send(Report.newBuilder().setEpoch(epoch).setRevision(revision));
     }
 
-    TestLink send(Report.Builder report) {
+    public TestLink send(Report.Builder report) {
         report.setBootId(bootId).setClockMs(UNIT_ORIGIN_MILLIS + bench.time.nowMillis());
         node.replica.reports(
                 this, Reports.newBuilder().addReports(report).build().toByteString(), node.nowMillis());
         return this;
     }
 
-    List<Commands> commands() {
+    public List<Commands> commands() {
         return sent.stream()
                 .filter(Downlink::hasCommands)
                 .map(Downlink::getCommands)
                 .toList();
     }
 
-    List<Long> receiptEpochs() {
+    public List<Long> receiptEpochs() {
         return sent.stream()
                 .flatMap(message -> message.getReceipts().getReceiptsList().stream())
                 .map(Receipt::getEpoch)

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidewell.dispatch.state.Roster;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.KeepChange;
 import tidewell.protocol.log.PoolSettings;

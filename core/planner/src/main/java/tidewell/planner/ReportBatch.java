@@ -2,9 +2,9 @@ package tidewell.planner;
 
 import java.util.List;
 import java.util.function.ObjDoubleConsumer;
-import tidewell.planner.control.UnitTable;
-import tidewell.planner.estimate.Fetch;
 import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.estimate.UnitPrefetch;
+import tidewell.planner.survey.UnitTable;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.ReportRows;
 import tidewell.protocol.log.Setpoints;
@@ -20,13 +20,13 @@ final class ReportBatch {
     private final ObjDoubleConsumer<ReportRow> reader;
     private final ReportRows reports = new ReportRows();
     private final double[] heardSeconds = new double[BATCH];
-    private final Fetch fetch;
+    private final UnitPrefetch fetch;
     private int count;
 
     ReportBatch(List<TrackedUnit> units, UnitTable table, ObjDoubleConsumer<ReportRow> reader) {
         this.table = table;
         this.reader = reader;
-        fetch = new Fetch(units);
+        fetch = new UnitPrefetch(units);
     }
 
     void add(ReportRow report, double atSeconds) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.model.Figures;
 import tidewell.protocol.Pools;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.log.Unit;

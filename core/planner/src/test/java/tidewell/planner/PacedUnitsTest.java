@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidewell.planner.model.Outlook;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
 import tidewell.protocol.ReportRow;

@@ -8,7 +8,10 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tidewell.planner.estimate.Response;
+import tidewell.planner.estimate.UnitResponse;
+import tidewell.planner.model.Figures;
+import tidewell.planner.model.Outlook;
+import tidewell.planner.model.Plan;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
 import tidewell.protocol.ReportRow;
@@ -106,7 +109,7 @@ class PlannerTest {
                     .forEach(slot -> setpoints.addSlots(slot).addWatts(watts).addHoldMs(4_000));
             planner.commanded(Stamp.of(1, step), setpoints.build(), fromMillis);
             for (int millis = 500; millis <= 3_000; millis += 500) {
-                double deliveredWatts = Response.approach(beforeWatts, watts, (millis - 450) / 1e3, 0.35, 4_500);
+                double deliveredWatts = UnitResponse.approach(beforeWatts, watts, (millis - 450) / 1e3, 0.35, 4_500);
                 for (int slot = 0; slot < UNITS; slot++) {
                     Report.Builder report = idle(slot)
                             .setClockMs(step * 3_000L + millis)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidewell.planner.model.Plan;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
 import tidewell.protocol.ReportRow;

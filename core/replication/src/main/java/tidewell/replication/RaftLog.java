@@ -24,82 +24,61 @@ import tidewell.replication.ReplicaStatus.Need;
 import tidewell.replication.ReplicaStatus.Phase;
 import tidewell.replication.format.Envelope;
 import tidewell.replication.format.Roster;
+import tidewell.replication.liveness.FailureDetector;
+import tidewell.replication.liveness.NodePresence;
+import tidewell.replication.liveness.OnDemandTicker;
+import tidewell.replication.liveness.PeerTie;
+import tidewell.replication.liveness.PeerTies;
+import tidewell.replication.liveness.RaftTime;
+import tidewell.replication.liveness.RoundTrip;
+import tidewell.replication.liveness.StepLoop;
+import tidewell.replication.model.EnvelopeOutlet;
+import tidewell.replication.model.Envelopes;
+import tidewell.replication.model.Lineup;
+import tidewell.replication.model.RaftGroup;
+import tidewell.replication.raft.Applier;
+import tidewell.replication.raft.LogLineage;
+import tidewell.replication.raft.PendingReads;
+import tidewell.replication.raft.QuorumDeadlock;
+import tidewell.replication.raft.RaftEngine;
+import tidewell.replication.raft.ReplicaFreshness;
+import tidewell.replication.raft.RestartRollCall;
+import tidewell.replication.raft.SettledRoster;
+import tidewell.replication.raft.StandInVoter;
+import tidewell.replication.storage.Disk;
+import tidewell.replication.storage.LeftoverAppends;
+import tidewell.replication.storage.LogRecovery;
+import tidewell.replication.storage.LogStore;
+import tidewell.replication.storage.LogTail;
+import tidewell.replication.storage.SharedFileInventory;
+import tidewell.replication.storage.SharedSyncs;
 
 /** One replica of a durable Raft group. Every call is made on its loop, and it has no thread or clock of its own. */
 public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
 
-    /**
-     * @param founders the members that the group was created with: the same on every replica, for ever. The first is
-     *     favoured as leader.
-     * @param joined this replica was added after the founding, so it must never help to found the group again
-     * @param kind keeps apart the beats of two groups of one name
-     * @param era 0 until the group is known to have been founded. From then on it is the same on every founder, and rises
-     *     with each restore.
-     */
-    public record Group(
-            String name, int self, List<Integer> founders, boolean joined, Limits limits, Kind kind, long era) {
-        public enum Kind {
-            POOL,
-            CATALOG
-        }
-
-        public Group(String name, int self, List<Integer> founders, boolean joined, Limits limits) {
-            this(name, self, founders, joined, limits, Kind.POOL, 0);
-        }
-
-        public Group inEra(long known) {
-            return new Group(name, self, founders, joined, limits, kind, known);
-        }
-
-        public Group(String name, int self, List<Integer> founders, boolean joined) {
-            this(name, self, founders, joined, Limits.USUAL);
-        }
-
-        public Group(String name, int self, List<Integer> founders) {
-            this(name, self, founders, !founders.contains(self));
-        }
-
-        public static Group ofCatalog(int self, List<Integer> founders, boolean joined) {
-            return new Group("catalog", self, founders, joined, Limits.USUAL, Kind.CATALOG, 0);
-        }
-
-        boolean foundsAlone() {
-            return founders.equals(List.of(self));
-        }
-    }
-
-    /**
-     * A snapshot replaces the log once it reaches either limit.
-     *
-     * @param bytes also the most that may be proposed and not yet committed
-     */
-    public record Limits(int entries, long bytes) {
-        public static final Limits USUAL = new Limits(400, 32L << 20);
-    }
-
     /** Beyond a round trip. A replica that lags by more could not answer a target in time. */
     private static final long MAX_LAG_MILLIS = 2_000;
 
-    private final Group group;
+    private final RaftGroup group;
     private final Disk disk;
-    private final Outlet outlet;
+    private final EnvelopeOutlet outlet;
     private final StepLoop steps;
-    private final Pulse pulse;
-    private final Sleeper sleeper;
-    private final Ties ties;
+    private final FailureDetector detector;
+    private final OnDemandTicker ticker;
+    private final PeerTies ties;
     private final RaftTime time;
     private final RoundTrip roundTrip;
-    private final Presence presence;
-    private final Store store;
+    private final NodePresence presence;
+    private final LogStore store;
     private final Applier applier;
-    private final Lineage lineage;
-    private final RollCall rollCall;
-    private final Reads reads;
+    private final LogLineage lineage;
+    private final RestartRollCall rollCall;
+    private final PendingReads reads;
     private Optional<IntConsumer> onDiskLag = Optional.empty();
-    private final Deadlock deadlock;
+    private final QuorumDeadlock deadlock;
     private final SettledRoster settled;
-    private final Currency currency = new Currency();
+    private final ReplicaFreshness freshness = new ReplicaFreshness();
     private final Set<Integer> unreadablePeers = new HashSet<>();
     private Optional<String> damage;
     private List<Integer> wanted = List.of();
@@ -115,9 +94,9 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private boolean proposed;
 
     private RaftLog(
-            Group group,
+            RaftGroup group,
             Disk disk,
-            Commons commons,
+            SharedLogServices logServices,
             Clock clock,
             Loop loop,
             Wire wire,
@@ -126,38 +105,39 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
             throws IOException {
         this.group = group;
         this.disk = disk;
-        outlet = new Outlet(wire);
-        var header = Store.header(group.name, group.self);
-        SharedSyncs syncs = commons.syncs();
-        Tail tail = syncs == null ? new Tail(group.name, disk, Leftovers.NONE) : syncs.tail(group.name);
-        Recovery.Found found = tail.recover(disk, header, syncs == null ? Inventory.NONE : syncs.inventoryId());
+        outlet = new EnvelopeOutlet(wire);
+        var header = LogStore.header(group.name(), group.self());
+        SharedSyncs syncs = logServices.syncs();
+        LogTail tail = syncs == null ? new LogTail(group.name(), disk, LeftoverAppends.NONE) : syncs.tail(group.name());
+        LogRecovery.Found found =
+                tail.recover(disk, header, syncs == null ? SharedFileInventory.NONE : syncs.inventoryId());
         damage = found.damage();
         steps = new StepLoop(loop, this::beginStep, this::endStep);
-        pulse = commons.pulse();
-        time = new RaftTime(clock, pulse.time());
-        sleeper = new Sleeper(steps, time, this::tick);
-        ties = new Ties(group, pulse, sleeper);
+        detector = logServices.detector();
+        time = new RaftTime(clock, detector.time());
+        ticker = new OnDemandTicker(steps, time, this::tick);
+        ties = new PeerTies(group, detector, ticker);
         roundTrip = new RoundTrip(clock);
-        presence = new Presence(time);
-        store = new Store(
-                new Store.Files(disk, tail, syncs),
+        presence = new NodePresence(time);
+        store = new LogStore(
+                new LogStore.Files(disk, tail, syncs),
                 syncs == null
                         ? header
                         : header.toBuilder().setId(random.nextLong()).build(),
                 found,
                 clock,
                 steps);
-        if (group.joined && found.stored().last().index() == 0) {
+        if (group.joined() && found.stored().last().index() == 0) {
             store.beginCopy();
         }
         applier = new Applier(machine);
-        lineage = new Lineage(group, store, found.ballot(), random);
-        var parts = new Engine.Parts(
+        lineage = new LogLineage(group, store, found.ballot(), random);
+        var parts = new RaftEngine.Parts(
                 group, store, applier, time, roundTrip, presence, ties, steps, this::send, this::handsOverLater);
-        rollCall = new RollCall(parts, found, lineage, random);
-        deadlock = new Deadlock(group.self, presence, lineage, time, roundTrip, ~rollCall.nonce());
+        rollCall = new RestartRollCall(parts, found, lineage, random);
+        deadlock = new QuorumDeadlock(group.self(), presence, lineage, time, roundTrip, ~rollCall.nonce());
         settled = new SettledRoster(store, rollCall.standing().getCommitted());
-        reads = new Reads(group.self, rollCall::engine, this::send, clock, roundTrip, random);
+        reads = new PendingReads(group.self(), rollCall::engine, this::send, clock, roundTrip, random);
     }
 
     /**
@@ -166,18 +146,18 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
      * @throws UncheckedIOException if the folder cannot be read, or is another node's, group's or release's
      */
     public static RaftLog open(
-            Group group,
+            RaftGroup group,
             Disk disk,
-            Commons commons,
+            SharedLogServices logServices,
             Clock clock,
             Loop loop,
             Wire wire,
             StateMachine machine,
             RandomGenerator random) {
         try {
-            var log = new RaftLog(group, disk, commons, clock, loop, wire, machine, random);
+            var log = new RaftLog(group, disk, logServices, clock, loop, wire, machine, random);
             log.damage.ifPresent(LOG::error);
-            log.sleeper.wakeNow();
+            log.ticker.wakeNow();
             return log;
         } catch (IOException e) {
             disk.close();
@@ -185,18 +165,18 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         }
     }
 
-    /** Takes what another replica gave its wire, which a pulse may share. The log keeps parts of {@code message} without copying them. */
+    /** Takes what another replica gave its wire, which a failure detector may share. The log keeps parts of {@code message} without copying them. */
     public void receive(int node, ByteString message) {
         try {
             Envelope envelope = Envelopes.decode(message);
             if (envelope.hasBeat()) {
-                pulse.receive(node, envelope);
+                detector.receive(node, envelope);
             } else {
                 steps.run(() -> receive(node, envelope));
             }
         } catch (InvalidProtocolBufferException e) {
             if (unreadablePeers.add(node)) {
-                LOG.error("{}: cannot read a message from node {}: {}", group.name, node, e.getMessage());
+                LOG.error("{}: cannot read a message from node {}: {}", group.name(), node, e.getMessage());
             }
         }
     }
@@ -207,11 +187,11 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     public void disconnected(int node) {
         steps.run(() -> {
             presence.disconnected(node);
-            Engine engine = rollCall.engine();
+            RaftEngine engine = rollCall.engine();
             if (engine != null) {
                 engine.disconnected(node);
                 if (engine.leads() && members().contains(node)) {
-                    sleeper.wakeAtNextTick();
+                    ticker.wakeAtNextTick();
                 }
             }
         });
@@ -224,12 +204,12 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     public void reconcileMembers(Lineup next) {
         if (!next.equals(lineup)) {
-            sleeper.wakeAtNextTick();
+            ticker.wakeAtNextTick();
             lineup = next;
         }
         newestLineup = Math.max(newestLineup, next.version());
         wanted = next.voters();
-        heldBack |= next.learners().contains(group.self);
+        heldBack |= next.learners().contains(group.self());
         rollCall.expect(next);
     }
 
@@ -248,31 +228,31 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
      * who do not answer, and speaks for none of them. If the word is wrong, committed entries may be lost.
      */
     public boolean vouch() {
-        return vouch(Word.FOR_THE_DISK);
+        return vouch(VouchWord.FOR_THE_DISK);
     }
 
     /**
      * The same, and a word that these nodes will never bring their logs back. If they take in all the lost voters of a {@link
-     * Deadlock}, it ends, and they are kept out until they are emptied. What they committed without the replicas that run is lost.
+     * QuorumDeadlock}, it ends, and they are kept out until they are emptied. What they committed without the replicas that run is lost.
      *
      * @return false if the replica was not waiting for this
      */
     public boolean vouch(List<Integer> gone) {
-        return vouch(new Word(gone, false));
+        return vouch(new VouchWord(gone, false));
     }
 
     /** The same. A replica that is damaged, or began empty, takes only a word that accepts the loss. */
-    public boolean vouch(Word word) {
+    public boolean vouch(VouchWord word) {
         List<Integer> gone = word.gone();
         boolean waited = need() == Need.WORD_FOR_DISK || (need().isForALoss() && word.acceptsDamage());
         if (waited) {
-            LOG.warn("{}: the disk is vouched for, so the replica does not wait for {}", group.name, waitingFor());
+            LOG.warn("{}: the disk is vouched for, so the replica does not wait for {}", group.name(), waitingFor());
             rollCall.vouch(need().isForALoss());
         }
         boolean gaveUp = need() == Need.WORD_FOR_LOST_VOTERS
                 && deadlock.giveUp(gone, Objects.requireNonNull(rollCall.engine()), wanted);
         if (gaveUp) {
-            LOG.warn("{} goes on without {}, which a person has given up", group.name, gone);
+            LOG.warn("{} goes on without {}, which a person has given up", group.name(), gone);
         }
         steps.endSoon();
         return waited || gaveUp;
@@ -286,7 +266,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     public boolean foundAlone() {
         boolean founded = rollCall.foundAlone();
         if (founded) {
-            LOG.warn("{} is founded anew, without the founders that do not answer", group.name);
+            LOG.warn("{} is founded anew, without the founders that do not answer", group.name());
             steps.endSoon();
         }
         return founded;
@@ -317,7 +297,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         return store.problem()
                 .or(() -> damage)
                 .or(() -> store.hangs()
-                        ? Optional.of("a write has waited for over " + Store.HUNG_MILLIS / 1_000 + " s")
+                        ? Optional.of("a write has waited for over " + LogStore.HUNG_MILLIS / 1_000 + " s")
                         : Optional.empty());
     }
 
@@ -326,11 +306,11 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         noteCurrency();
         return diskProblem().isEmpty()
                 && store.lagMillis() <= MAX_LAG_MILLIS
-                && currency.holdsSince(time.realMillis() - MAX_LAG_MILLIS - roundTrip.millis());
+                && freshness.holdsSince(time.realMillis() - MAX_LAG_MILLIS - roundTrip.millis());
     }
 
     private List<Integer> waitingFor() {
-        Engine engine = rollCall.engine();
+        RaftEngine engine = rollCall.engine();
         if (lineage.superseded() || leader() != NOBODY) {
             return List.of();
         }
@@ -358,7 +338,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
             return Need.WORD_FOR_LOST_VOTERS;
         }
         // The node may have been a member before, and deleted that log. Its person cannot know what the disk lacks.
-        if (group.joined && store.holdsUnfinishedCopy()) {
+        if (group.joined() && store.holdsUnfinishedCopy()) {
             return Need.NOTHING;
         }
         if (rollCall.lacksEntries()) {
@@ -381,19 +361,19 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public long term() {
-        Engine engine = rollCall.engine();
+        RaftEngine engine = rollCall.engine();
         return engine == null ? rollCall.standing().getTerm() : engine.term();
     }
 
     @Override
     public int leader() {
-        Engine engine = rollCall.engine();
+        RaftEngine engine = rollCall.engine();
         return engine == null || steps.stopped() || lineage.superseded() ? NOBODY : engine.leader();
     }
 
     @Override
     public boolean leads() {
-        Engine engine = rollCall.engine();
+        RaftEngine engine = rollCall.engine();
         return engine != null && mayServe(engine) && engine.leads();
     }
 
@@ -401,16 +381,16 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
      * One that was kept from voting serves units already, and goes on while it is promoted. */
     @Override
     public boolean caughtUp() {
-        Engine engine = rollCall.engine();
+        RaftEngine engine = rollCall.engine();
         return floorDurable
                 && engine != null
                 && !lineage.superseded()
-                && (engine.votes() || heldBack || !wanted.contains(group.self));
+                && (engine.votes() || heldBack || !wanted.contains(group.self()));
     }
 
     @Override
     public boolean propose(ByteString entry) {
-        Engine engine = rollCall.engine();
+        RaftEngine engine = rollCall.engine();
         if (engine == null || !mayServe(engine)) {
             return false;
         }
@@ -424,7 +404,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public void together(Runnable proposals) {
-        Engine engine = rollCall.engine();
+        RaftEngine engine = rollCall.engine();
         if (engine == null) {
             proposals.run();
             return;
@@ -465,7 +445,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     @Override
     public void handOver(int node) {
         steps.execute(() -> {
-            Engine engine = rollCall.engine();
+            RaftEngine engine = rollCall.engine();
             if (engine != null) {
                 engine.handOver(node);
             }
@@ -482,14 +462,14 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         disk.close();
     }
 
-    private boolean mayServe(Engine engine) {
+    private boolean mayServe(RaftEngine engine) {
         return !steps.stopped()
                 && !lineage.superseded()
                 && deadlock.standIn(engine).isEmpty();
     }
 
     private void receive(int node, Envelope envelope) {
-        if (!lineage.admits(node, envelope, rollCall.logEnd(), voters().equals(List.of(group.self)))) {
+        if (!lineage.admits(node, envelope, rollCall.logEnd(), voters().equals(List.of(group.self())))) {
             if (!lineage.superseded()) {
                 rollCall.forked(node);
             }
@@ -507,10 +487,10 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         roundTrip.heard(node, envelope);
         rollCall.heard(node, envelope.getLineupVersion());
         deadlock.heard(node);
-        Engine engine = rollCall.engine();
-        Optional<StandIn> restsOnSender = standIn().filter(it -> it.back() == node);
+        RaftEngine engine = rollCall.engine();
+        Optional<StandInVoter> restsOnSender = standIn().filter(it -> it.back() == node);
         if (Envelopes.isRequest(envelope) && envelope.getTerm() >= term()) {
-            currency.leaderHas(
+            freshness.leaderHas(
                     Math.max(envelope.getLeaderAppliedIndex(), Envelopes.commitIndexTold(envelope)), time.realMillis());
         }
         switch (envelope.getKindCase()) {
@@ -545,12 +525,12 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         }
     }
 
-    private Optional<StandIn> standIn() {
+    private Optional<StandInVoter> standIn() {
         return Optional.ofNullable(rollCall.engine()).flatMap(deadlock::standIn);
     }
 
     private boolean tick(long lateMillis) {
-        Engine engine = rollCall.engine();
+        RaftEngine engine = rollCall.engine();
         rollCall.tick();
         if (engine != null) {
             engine.tick(lateMillis);
@@ -564,7 +544,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         }
         if ((engine == null || engine.leader() == NOBODY) && voters().size() % 2 == 0) {
             // A deadlock is judged by the answers of all who run. One word may end both it and the roll call.
-            askAllBut(List.of(group.self), deadlock.nonce());
+            askAllBut(List.of(group.self()), deadlock.nonce());
         }
         return engine == null || rollCall.mustAsk() || !engine.isCalm(aim());
     }
@@ -581,14 +561,14 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     }
 
     private void beginStep() {
-        Engine engine = rollCall.engine();
+        RaftEngine engine = rollCall.engine();
         if (engine != null) {
             engine.beginStep();
         }
     }
 
     private void endStep() {
-        Engine engine = rollCall.engine();
+        RaftEngine engine = rollCall.engine();
         store.flush();
         if (engine != null) {
             engine.endStep(lineage, lineup, newestLineup);
@@ -598,7 +578,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         reads.answer(applier.applied().index());
         noteCurrency();
         if (rollCall.mustAsk() || !reads.idle() || store.lagMillis() > MAX_LAG_MILLIS) {
-            sleeper.wakeAtNextTick();
+            ticker.wakeAtNextTick();
         }
         if (!appliedFloor
                 && engine != null
@@ -610,21 +590,21 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     }
 
     private void noteCurrency() {
-        Engine engine = rollCall.engine();
+        RaftEngine engine = rollCall.engine();
         if (engine == null) {
             return;
         }
         long nowMillis = time.realMillis();
         long appliedIndex = applier.applied().index();
         if (engine.leads()) {
-            currency.leaderHas(appliedIndex, nowMillis);
+            freshness.leaderHas(appliedIndex, nowMillis);
         }
-        for (Tie tie : ties.all()) {
-            if (tie.side == Tie.Side.FOLLOWS && tie.agreesOn(tie.state())) {
-                currency.leaderHas(appliedIndex, tie.vouched().realMillis());
+        for (PeerTie tie : ties.all()) {
+            if (tie.side == PeerTie.Side.FOLLOWS && tie.agreesOn(tie.state())) {
+                freshness.leaderHas(appliedIndex, tie.vouched().realMillis());
             }
         }
-        currency.moved(engine.last().index(), appliedIndex, nowMillis);
+        freshness.moved(engine.last().index(), appliedIndex, nowMillis);
     }
 
     /** Only once the disk has it all, since an operator who sees this may go on to replace the next disk. */
@@ -641,13 +621,13 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         floorDurable = true;
         steps.endSoon();
         if (damage.isPresent()) {
-            LOG.warn("{}: the damage in {} is repaired", group.name, disk);
+            LOG.warn("{}: the damage in {} is repaired", group.name(), disk);
             damage = Optional.empty();
         }
     }
 
     private Roster roster() {
-        Engine engine = rollCall.engine();
+        RaftEngine engine = rollCall.engine();
         return engine == null ? rollCall.standing().getLatest() : engine.roster();
     }
 
@@ -656,8 +636,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
             return;
         }
         standIn().filter(it -> it.gone() == node).ifPresent(it -> {
-            Engine engine = Objects.requireNonNull(rollCall.engine());
-            StandIn.vote(envelope).ifPresent(vote -> steps.execute(() -> engine.receive(node, vote)));
+            RaftEngine engine = Objects.requireNonNull(rollCall.engine());
+            StandInVoter.vote(envelope).ifPresent(vote -> steps.execute(() -> engine.receive(node, vote)));
             if (it.passesOn(envelope, engine)) {
                 send(it.back(), envelope);
             }

@@ -16,6 +16,14 @@ import tidewell.protocol.Wire;
 import tidewell.replication.format.Ballot;
 import tidewell.replication.format.DiskRecord;
 import tidewell.replication.format.LogItem;
+import tidewell.replication.liveness.FailureDetector;
+import tidewell.replication.model.RaftGroup;
+import tidewell.replication.storage.FileDisk;
+import tidewell.replication.storage.Frames;
+import tidewell.replication.storage.LogStore;
+import tidewell.replication.storage.StoredFile;
+import tidewell.replication.storage.StoredState;
+import tidewell.replication.storage.UnsentEntries;
 
 class LargeEntryTest {
     private static final int TOO_LARGE_BYTES = 65 << 20;
@@ -35,7 +43,7 @@ class LargeEntryTest {
         var place = LogItem.newBuilder().setIndex(1).setTerm(1).build();
         var large =
                 place.toBuilder().setPayload(SoleReplica.entry(TOO_LARGE_BYTES)).build();
-        var found = new Stored(1, Optional.empty(), List.of(large), 0);
+        var found = new StoredState(1, Optional.empty(), List.of(large), 0);
 
         assertThat(UnsentEntries.voided(found, List.of(0, 1, 2)).entries().equals(List.of(place)))
                 .isTrue();
@@ -46,7 +54,7 @@ class LargeEntryTest {
     void aGroupThatItHadStoppedGoesOnAfterAStart(@TempDir Path folder) throws Exception {
         var large = LogItem.newBuilder().setIndex(1).setTerm(1).setPayload(SoleReplica.entry(TOO_LARGE_BYTES));
         List<ByteString> records = Stream.of(
-                        DiskRecord.newBuilder().setHeader(Store.header("pair", 0)),
+                        DiskRecord.newBuilder().setHeader(LogStore.header("pair", 0)),
                         DiskRecord.newBuilder().setBallot(Ballot.newBuilder().setTerm(1)),
                         DiskRecord.newBuilder().setEntry(large))
                 .map(record -> record.build().toByteString())
@@ -64,9 +72,9 @@ class LargeEntryTest {
                     }
                 };
                 logs.add(RaftLog.open(
-                        new RaftLog.Group("pair", node, List.of(0, 1)),
+                        new RaftGroup("pair", node, List.of(0, 1)),
                         new FileDisk(folder.resolve(Integer.toString(node))),
-                        new Commons(null, Pulse.start(loop, loop, (_, _) -> {})),
+                        new SharedLogServices(null, FailureDetector.start(loop, loop, (_, _) -> {})),
                         loop,
                         loop,
                         wire,

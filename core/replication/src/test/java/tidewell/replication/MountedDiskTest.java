@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import tidewell.replication.storage.FileDisk;
 
 /** The kernel's own failures, on file systems that the test mounts. */
 // -Dmounts=true adds the kernel's own full disks and failed write-backs to the simulated ones. The gain was not

@@ -23,6 +23,10 @@ import org.junit.jupiter.api.io.TempDir;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Loop;
 import tidewell.protocol.Wire;
+import tidewell.replication.liveness.FailureDetector;
+import tidewell.replication.model.LogLimits;
+import tidewell.replication.model.RaftGroup;
+import tidewell.replication.storage.FileDisk;
 
 /** Real files, threads and time. The faults are tested in virtual time, in the verification module. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -112,9 +116,9 @@ class RealDiskTest {
         Replica(int node, Path dir) {
             Wire wire = (to, message) -> execute(() -> deliver(node, to, message));
             log = RaftLog.open(
-                    new RaftLog.Group("pool", node, NODES, false, new RaftLog.Limits(SNAPSHOT_ENTRIES, 32L << 20)),
+                    new RaftGroup("pool", node, NODES, false, new LogLimits(SNAPSHOT_ENTRIES, 32L << 20)),
                     new FileDisk(dir),
-                    new Commons(null, Pulse.start(this, this, wire)),
+                    new SharedLogServices(null, FailureDetector.start(this, this, wire)),
                     this,
                     this,
                     wire,

@@ -13,6 +13,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Loop;
+import tidewell.replication.liveness.FailureDetector;
+import tidewell.replication.model.RaftGroup;
+import tidewell.replication.storage.Disk;
 
 /** A group of one on real files. Its loop is the test's thread, and runs while the test waits. */
 final class SoleReplica extends KeepsEntries implements Clock, Loop, AutoCloseable {
@@ -23,9 +26,9 @@ final class SoleReplica extends KeepsEntries implements Clock, Loop, AutoCloseab
 
     SoleReplica(Disk disk) {
         log = RaftLog.open(
-                new RaftLog.Group("pool", 0, List.of(0)),
+                new RaftGroup("pool", 0, List.of(0)),
                 disk,
-                new Commons(null, Pulse.start(this, this, (_, _) -> {})),
+                new SharedLogServices(null, FailureDetector.start(this, this, (_, _) -> {})),
                 this,
                 this,
                 (_, _) -> {},

@@ -10,8 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tidewell.settlement.export.Edition;
 import tidewell.settlement.query.Selection;
+import tidewell.settlement.statement.Edition;
 import tidewell.settlement.wire.Restoration;
 
 /** A restore loses the records that followed the backup, so no later one shows that a command was refused. */

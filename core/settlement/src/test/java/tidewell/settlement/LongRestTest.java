@@ -21,9 +21,9 @@ import tidewell.protocol.log.Phase;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
-import tidewell.settlement.export.Edition;
 import tidewell.settlement.ledger.CutRule;
 import tidewell.settlement.query.Selection;
+import tidewell.settlement.statement.Edition;
 
 /** What stood while a pool made no revision. Hours count from 08:00 on the statement's day. */
 class LongRestTest {

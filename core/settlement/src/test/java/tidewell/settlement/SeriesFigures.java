@@ -20,7 +20,7 @@ import tidewell.settlement.ledger.PoolLedger;
 import tidewell.settlement.query.LogRecord;
 import tidewell.settlement.query.PoolRecord;
 import tidewell.settlement.segment.SegmentFolder;
-import tidewell.settlement.series.Settling;
+import tidewell.settlement.series.QuarterSettling;
 import tidewell.testkit.SteadyLog;
 import tidewell.testkit.VirtualTime;
 
@@ -100,8 +100,8 @@ public final class SeriesFigures {
         }
         commit(Entry.newBuilder().setDeliveries(records));
         ledger.proposal().ifPresent(step -> commit(Entry.newBuilder().setLedger(step)));
-        if (Settling.ripeUntil(time.wallSeconds()) != Settling.ripeUntil(time.wallSeconds() - 2)) {
-            ledger.file(Settling.pagesDue(record(), time.wallSeconds()));
+        if (QuarterSettling.ripeUntil(time.wallSeconds()) != QuarterSettling.ripeUntil(time.wallSeconds() - 2)) {
+            ledger.file(QuarterSettling.pagesDue(record(), time.wallSeconds()));
         }
     }
 

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.protocol.Counted;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Timeline;
@@ -25,7 +25,6 @@ import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Second;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Shard;
-import tidewell.settlement.export.Edition;
 import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.query.LogRecord;
 import tidewell.settlement.query.PoolRecord;
@@ -33,7 +32,8 @@ import tidewell.settlement.query.Times;
 import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.segment.Draft;
 import tidewell.settlement.segment.SegmentFile;
-import tidewell.settlement.series.Settling;
+import tidewell.settlement.series.QuarterSettling;
+import tidewell.settlement.statement.Edition;
 import tidewell.settlement.wire.Names;
 import tidewell.settlement.wire.Page;
 
@@ -237,11 +237,11 @@ class SeriesTest {
         var whole = new PoolRecord(
                 record().own(), List.copyOf(shards.keySet()), name -> Objects.requireNonNull(shards.get(name)));
 
-        List<Page> pages = Settling.pagesDue(whole, second(1_080), 2);
+        List<Page> pages = QuarterSettling.pagesDue(whole, second(1_080), 2);
 
         assertThat(pages)
-                .isEqualTo(Settling.pagesDue(whole, second(1_080), 1))
-                .isNotEqualTo(Settling.pagesDue(record(), second(1_080)));
+                .isEqualTo(QuarterSettling.pagesDue(whole, second(1_080), 1))
+                .isNotEqualTo(QuarterSettling.pagesDue(record(), second(1_080)));
         assertThat(pages.getFirst().hasAgainS()).isTrue();
     }
 
@@ -294,7 +294,7 @@ class SeriesTest {
 
     /** Gives the number of pages. */
     private int settleAt(int seconds) throws IOException {
-        List<Page> pages = Settling.pagesDue(record(), second(seconds));
+        List<Page> pages = QuarterSettling.pagesDue(record(), second(seconds));
         books.replicas.ledger(0).file(pages);
         books.replicas.sealAll();
         return pages.size();

@@ -10,19 +10,22 @@ import org.junit.jupiter.api.io.TempDir;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Entry;
+import tidewell.protocol.log.Prequalification;
 import tidewell.protocol.log.Setpoints;
-import tidewell.protocol.log.Trial;
 
 class TestEnergyIsMeteredTest {
     @Test
     void inBothDirectionsOfOneEpochAndIsNoDelivery(@TempDir Path root) {
         long second = Books.micros(0) / 1_000_000;
-        var trial = Trial.newBuilder()
+        var prequalification = Prequalification.newBuilder()
                 .setFromS(second)
                 .setUntilS(second + 60)
                 .addSlots(0)
                 .setUnits(1);
-        var books = new Books(root, Books.POOL.toBuilder().setTrial(trial).build(), "Ada");
+        var books = new Books(
+                root,
+                Books.POOL.toBuilder().setPrequalification(prequalification).build(),
+                "Ada");
         for (int revision = 0; revision < 2; revision++) {
             int watts = revision == 0 ? 9_000 : -9_000;
             books.revise(Books.epoch(1, revision * 4_000L)

@@ -29,7 +29,7 @@ import tidewell.settlement.ledger.CutRule;
 import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.query.LogRecord;
 import tidewell.settlement.query.PoolRecord;
-import tidewell.settlement.series.Settling;
+import tidewell.settlement.series.QuarterSettling;
 import tidewell.settlement.wire.Restoration;
 
 /**
@@ -284,7 +284,7 @@ final class WeeksOfAPool {
         var log = new LogRecord(view, Optional.of(view.tail()));
         books.replicas
                 .ledger(0)
-                .file(Settling.pagesDue(new PoolRecord(log, List.of(), _ -> log), micros(now) / 1_000_000));
+                .file(QuarterSettling.pagesDue(new PoolRecord(log, List.of(), _ -> log), micros(now) / 1_000_000));
         books.replicas.ledger(0).hurry(view);
         pass(10 + (int) view.head().number());
     }

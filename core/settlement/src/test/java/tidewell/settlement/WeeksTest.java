@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 
 /** Each table of each day agrees with what happened, and so with the others, in any zone and however much later it is read. */
 class WeeksTest {

@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import tidewell.dispatch.Condition;
+import tidewell.dispatch.status.Condition;
 
 /** The whole cluster, put together from the nodes that answered. Its size depends on pools and makers, not on units. */
 record Overview(int servedBy, List<Pool> pools, List<Node> nodes, List<NoticeView> notices) {

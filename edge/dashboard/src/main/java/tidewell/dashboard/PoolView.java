@@ -2,11 +2,11 @@ package tidewell.dashboard;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tidewell.dispatch.Condition;
-import tidewell.dispatch.Lack;
-import tidewell.dispatch.PoolStatus;
+import tidewell.dispatch.status.Condition;
+import tidewell.dispatch.status.LackOfCover;
+import tidewell.dispatch.status.PoolStatus;
 import tidewell.dispatch.wire.Alarm;
-import tidewell.planner.Figures;
+import tidewell.planner.model.Figures;
 import tidewell.protocol.Orders;
 import tidewell.protocol.log.Order;
 
@@ -43,9 +43,9 @@ public record PoolView(
         List<Sample> history) {
 
     /** What is sold one way now, what the pool lacks to cover it, if anything, and how much of that it needs. */
-    public record Cover(long soldWatts, @Nullable Lack lack, long neededWatts) {
+    public record Cover(long soldWatts, @Nullable LackOfCover lack, long neededWatts) {
         static Cover of(PoolStatus status, int sign, long soldWatts) {
-            Lack lack = status.lack(sign).orElse(null);
+            LackOfCover lack = status.lack(sign).orElse(null);
             return new Cover(soldWatts, lack, lack == null ? 0 : status.neededWatts(sign, lack));
         }
     }

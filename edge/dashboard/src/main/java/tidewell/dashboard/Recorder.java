@@ -5,7 +5,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import tidewell.dispatch.PoolStatus;
+import tidewell.dispatch.status.PoolStatus;
 import tidewell.protocol.Pools;
 
 /** The last minutes of each local replica, so that a page opened during an incident shows how it began. */

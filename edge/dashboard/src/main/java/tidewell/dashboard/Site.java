@@ -4,7 +4,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import tidewell.dispatch.PoolStatus;
+import tidewell.dispatch.status.PoolStatus;
 import tidewell.protocol.log.Notice;
 
 /** What the dashboard needs from the node that serves it. Any thread may call, and no method may wait. */

@@ -7,12 +7,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
-import tidewell.dispatch.Lack;
-import tidewell.dispatch.Lingering;
-import tidewell.dispatch.PoolStatus;
-import tidewell.dispatch.Quality;
+import tidewell.dispatch.status.LackOfCover;
+import tidewell.dispatch.status.LingeringLack;
+import tidewell.dispatch.status.MeterSumQuality;
+import tidewell.dispatch.status.PoolStatus;
 import tidewell.dispatch.wire.Alarm;
-import tidewell.planner.Figures;
+import tidewell.planner.model.Figures;
 import tidewell.protocol.Orders;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Notice;
@@ -69,14 +69,14 @@ final class FakeCluster implements Site {
     }
 
     /** Its figures have just come to cover what it sold. */
-    static Seen lately(String pool, Lack lack) {
-        var troubles = new Lingering.Troubles(Optional.of(lack), Optional.empty(), false);
+    static Seen lately(String pool, LackOfCover lack) {
+        var troubles = new LingeringLack.Troubles(Optional.of(lack), Optional.empty(), false);
         return new Seen(seen(pool, 0, 1, true, 0).status().with(troubles), 0);
     }
 
     /** It is untested upward, and lacks charge downward. */
     static Seen lackingBothWays(String pool) {
-        var troubles = new Lingering.Troubles(Optional.of(Lack.UNTESTED), Optional.empty(), false);
+        var troubles = new LingeringLack.Troubles(Optional.of(LackOfCover.UNTESTED), Optional.empty(), false);
         return new Seen(seen(pool, 0, 1, false, 0).status().with(troubles), 0);
     }
 
@@ -172,7 +172,7 @@ final class FakeCluster implements Site {
                 0,
                 0,
                 figures,
-                Orders.overrides(order) ? Quality.LACKS_POWER : Quality.GOOD,
+                Orders.overrides(order) ? MeterSumQuality.LACKS_POWER : MeterSumQuality.GOOD,
                 alarm,
                 Optional.empty(),
                 silent,
@@ -180,7 +180,7 @@ final class FakeCluster implements Site {
                 false,
                 0,
                 order,
-                Lingering.Troubles.NONE);
+                LingeringLack.Troubles.NONE);
         return new Seen(status, ageMillis);
     }
 

@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tidewell.dispatch.Lack;
+import tidewell.dispatch.status.LackOfCover;
 import tidewell.protocol.Clock;
 import tidewell.protocol.log.Notice.Kind;
 import tidewell.testkit.Browser;
@@ -396,13 +396,13 @@ class PageTest {
         cluster.replicas.set(0, seen("a", 0, 1, true, 0));
         cluster.replicas.add(seen("b", 0, 1, true, 0));
         assertThat(page("/", 3)).contains("No pool needs attention");
-        cluster.replicas.set(1, FakeCluster.lately("b", Lack.SPEED));
+        cluster.replicas.set(1, FakeCluster.lately("b", LackOfCover.SPEED));
         assertThat(page("/", 3)).containsSubsequence("<h3>b</h3>", "Reserve low", "<h3>a</h3>");
     }
 
     @Test
     void aReasonGivesWhatIsNeededAndSaysOnlyOfNoMoreThanThat() throws Exception {
-        cluster.replicas.add(FakeCluster.lately("b", Lack.SPEED));
+        cluster.replicas.add(FakeCluster.lately("b", LackOfCover.SPEED));
         assertThat(page("/", 3))
                 .contains("By the deadline it reaches 3.90 MW upward, against the 2.00 MW that it needs")
                 .doesNotContain("only 3.90");

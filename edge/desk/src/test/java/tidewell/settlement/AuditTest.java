@@ -13,7 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tidewell.input.FolderLock;
+import tidewell.common.FolderLock;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Unit;

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.Counted;
-import tidewell.protocol.log.Trial;
+import tidewell.protocol.log.Prequalification;
 
 /** What each kind of doubt adds to a statement's bounds. One unit gives 9 kW, in records of 2 s. */
 class BoundsTest {
@@ -107,7 +107,7 @@ class BoundsTest {
     @Test
     void theFallIntoATestIsInNoLaterRecord() {
         long second = Books.micros(0) / 1_000_000;
-        var trial = Trial.newBuilder()
+        var prequalification = Prequalification.newBuilder()
                 .setFromS(second + 200)
                 .setUntilS(second + 210)
                 .addSlots(0)
@@ -118,7 +118,7 @@ class BoundsTest {
             books.command(epoch, 188_000 + epoch * 2_000L, 10_000, epoch == 1 ? 0 : 9_000);
             books.report(0, epoch, joules / 2, 2_000, epoch == 1, new Counted(COUNTED, epoch * 2_000, joules, 0, 0, 0));
         }
-        books.enrol(Books.POOL.toBuilder().setTrial(trial).build());
+        books.enrol(Books.POOL.toBuilder().setPrequalification(prequalification).build());
         books.command(6, 200_000, 10_000, 0);
         books.report(0, 6, 900, 10_000, false, new Counted(COUNTED, 12_000, 9_000, 0, 0, 0));
         books.enrol(Books.POOL);

@@ -13,15 +13,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.log.Second;
-import tidewell.settlement.export.Edition;
 import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.query.LogRecord;
 import tidewell.settlement.query.PoolRecord;
 import tidewell.settlement.query.Selection;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentFolder;
+import tidewell.settlement.series.QuarterSettling;
 import tidewell.settlement.series.SeriesEvidence;
-import tidewell.settlement.series.Settling;
+import tidewell.settlement.statement.Edition;
 
 /** A pool works for some seconds of each hour from 08:00 on, and each page is sealed an hour after its rows. */
 class ExportedSeriesTest {
@@ -43,7 +43,7 @@ class ExportedSeriesTest {
             books.replicas.pass(500);
             LedgerView view = books.replicas.view(2);
             var log = new LogRecord(view, Optional.of(view.tail()));
-            books.replicas.ledger(0).file(Settling.pagesDue(new PoolRecord(log, List.of(), _ -> log), second));
+            books.replicas.ledger(0).file(QuarterSettling.pagesDue(new PoolRecord(log, List.of(), _ -> log), second));
             books.replicas.sealAll();
         }
     }

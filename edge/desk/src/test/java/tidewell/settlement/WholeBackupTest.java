@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.input.FolderLock;
+import tidewell.common.FolderLock;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;

@@ -2,11 +2,11 @@ package tidewell.iec104;
 
 import java.util.Optional;
 import java.util.Set;
-import tidewell.dispatch.Condition;
-import tidewell.dispatch.PoolStatus;
-import tidewell.dispatch.Quality;
+import tidewell.dispatch.status.Condition;
+import tidewell.dispatch.status.MeterSumQuality;
+import tidewell.dispatch.status.PoolStatus;
 import tidewell.dispatch.wire.Alarm;
-import tidewell.planner.Figures;
+import tidewell.planner.model.Figures;
 
 /**
  * What the operator is shown of a pool. Powers are positive for upward regulation.
@@ -24,7 +24,7 @@ public record Feed(
         boolean awaitingMeters,
         Optional<Alarm.Severity> alarm,
         Figures figures,
-        Quality quality) {
+        MeterSumQuality quality) {
 
     public static Feed of(PoolStatus status) {
         return new Feed(

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
-import tidewell.dispatch.Quality;
-import tidewell.planner.Figures;
+import tidewell.dispatch.status.MeterSumQuality;
+import tidewell.planner.model.Figures;
 
 /** One pool's points, as one master should see them and as it last did. */
 final class Image {
@@ -96,8 +96,9 @@ final class Image {
             return INVALID;
         }
         boolean partial = lacksSilentUnits
-                ? feed.quality() != Quality.GOOD
-                : sumsMeters && (feed.quality() == Quality.LACKS_POWER || feed.quality() == Quality.UNKNOWN);
+                ? feed.quality() != MeterSumQuality.GOOD
+                : sumsMeters
+                        && (feed.quality() == MeterSumQuality.LACKS_POWER || feed.quality() == MeterSumQuality.UNKNOWN);
         return partial || (!feed.ready() && point != Point.READY) ? NOT_TOPICAL : 0;
     }
 

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import tidewell.dispatch.Answer;
-import tidewell.dispatch.LastTarget;
-import tidewell.dispatch.Offer;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.host.Offer;
+import tidewell.dispatch.status.LastTarget;
 import tidewell.protocol.log.PoolSettings;
 
 /** The pools behind the station, wherever they live. No call blocks, and each future has a value within about 3 s. */

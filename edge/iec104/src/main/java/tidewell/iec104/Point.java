@@ -1,6 +1,6 @@
 package tidewell.iec104;
 
-import tidewell.dispatch.Condition;
+import tidewell.dispatch.status.Condition;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.protocol.log.PoolSettings;
 

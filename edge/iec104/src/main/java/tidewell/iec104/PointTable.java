@@ -12,12 +12,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import tidewell.input.Headings;
-import tidewell.input.InputException;
-import tidewell.input.PoolRow;
-import tidewell.input.Table;
-import tidewell.input.TextFiles;
-import tidewell.input.Words;
+import tidewell.common.Headings;
+import tidewell.common.InputException;
+import tidewell.common.PoolRow;
+import tidewell.common.Table;
+import tidewell.common.TextFiles;
+import tidewell.common.Words;
 
 /** Where a grid operator wants each point of each pool. */
 public final class PointTable {

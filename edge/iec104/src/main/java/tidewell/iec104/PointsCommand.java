@@ -10,10 +10,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import tidewell.input.InputException;
-import tidewell.input.Subcommand;
-import tidewell.input.TableWriter;
-import tidewell.input.Words;
+import tidewell.common.InputException;
+import tidewell.common.Subcommand;
+import tidewell.common.TableWriter;
+import tidewell.common.Words;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.web.NodeOptions;
 

@@ -7,13 +7,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import tidewell.dispatch.Answer;
-import tidewell.dispatch.Condition;
-import tidewell.dispatch.LastTarget;
-import tidewell.dispatch.Offer;
-import tidewell.dispatch.Quality;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.host.Offer;
+import tidewell.dispatch.status.Condition;
+import tidewell.dispatch.status.LastTarget;
+import tidewell.dispatch.status.MeterSumQuality;
 import tidewell.dispatch.wire.Alarm;
-import tidewell.planner.Figures;
+import tidewell.planner.model.Figures;
 import tidewell.protocol.Pools;
 
 /** Two pools that judge a seq as a real coordinator does. */
@@ -83,7 +83,9 @@ final class FakePlant implements Plant {
                 awaitingMeters,
                 alarm,
                 figures,
-                lacksPower ? Quality.LACKS_POWER : figures.lacksManyUnits() ? Quality.LACKS_UNITS : Quality.GOOD);
+                lacksPower
+                        ? MeterSumQuality.LACKS_POWER
+                        : figures.lacksManyUnits() ? MeterSumQuality.LACKS_UNITS : MeterSumQuality.GOOD);
         return reply.thenApply(_ -> Optional.of(feed).filter(_ -> reachable));
     }
 

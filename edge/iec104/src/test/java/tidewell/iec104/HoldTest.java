@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.dispatch.Offer;
+import tidewell.dispatch.host.Offer;
 
 /** A master that sends only on a change. */
 class HoldTest {

@@ -41,7 +41,7 @@ import org.openmuc.j60870.ie.IeSingleCommand;
 import org.openmuc.j60870.ie.IeSinglePointWithQuality;
 import org.openmuc.j60870.ie.IeTime56;
 import org.openmuc.j60870.ie.InformationElement;
-import tidewell.dispatch.Offer;
+import tidewell.dispatch.host.Offer;
 import tidewell.protocol.Clock;
 import tidewell.web.identity.Identity;
 

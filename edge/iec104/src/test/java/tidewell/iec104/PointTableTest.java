@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidewell.dispatch.Offer;
+import tidewell.dispatch.host.Offer;
 
 class PointTableTest {
     private static final String HEADER = "pool,common_address,object_address,name,type,unit,scale,hold\n";

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.dispatch.Condition;
+import tidewell.dispatch.status.Condition;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.protocol.Pools;
 

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.dispatch.Offer;
+import tidewell.dispatch.host.Offer;
 import tidewell.web.identity.Identity;
 import tidewell.web.identity.Role;
 

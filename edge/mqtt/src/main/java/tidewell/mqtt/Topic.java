@@ -5,7 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import tidewell.input.Names;
+import tidewell.common.Names;
 
 /** A topic that a client may publish to. */
 record Topic(String pool, boolean hello) {

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.web.identity.Identity;
 
 /**

@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import tidewell.input.InputException;
-import tidewell.input.Labels;
+import tidewell.common.InputException;
+import tidewell.common.Labels;
 
 /** The picocli mixin of the commands that select units by their labels. */
 public final class LabelOptions {

@@ -17,7 +17,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.web.identity.Credentials;
 import tools.jackson.core.JacksonException;
 

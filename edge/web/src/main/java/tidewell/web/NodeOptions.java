@@ -5,7 +5,7 @@ import java.net.URISyntaxException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.web.identity.Credentials;
 
 /** The picocli mixin of every command that talks to a running node. */

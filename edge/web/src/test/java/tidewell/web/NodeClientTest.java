@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.web.identity.Authority;
 import tidewell.web.identity.Credentials;
 import tidewell.web.identity.Identity;

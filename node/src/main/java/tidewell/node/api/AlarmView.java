@@ -3,8 +3,8 @@ package tidewell.node.api;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
+import tidewell.common.Words;
 import tidewell.dispatch.wire.Alarm;
-import tidewell.input.Words;
 
 /**
  * An {@link Alarm} as the stream and the status give it.

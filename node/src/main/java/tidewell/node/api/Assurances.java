@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import tidewell.dispatch.notices.Watchdog;
+import tidewell.dispatch.notices.NoticeWatchdog;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
@@ -41,7 +41,8 @@ final class Assurances {
     private List<Long> leftMillis(List<String> names) {
         var all = new ArrayList<Long>(names.size());
         for (String name : names) {
-            Watchdog timer = pools.find(name).flatMap(HostedPool::watchdog).orElse(null);
+            NoticeWatchdog timer =
+                    pools.find(name).flatMap(HostedPool::watchdog).orElse(null);
             all.add(timer == null ? 0 : Math.max(0, timer.assuredUntilMillis() - clock.nowMillis()));
         }
         return all;

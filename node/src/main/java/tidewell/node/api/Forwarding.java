@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
-import tidewell.dispatch.Answer;
+import tidewell.dispatch.host.Answer;
 
 /**
  * Takes a target to the replicas of a pool that this node does not host. It asks one, and the next as soon as that one

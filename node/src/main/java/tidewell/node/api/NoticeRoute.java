@@ -17,11 +17,11 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tidewell.dispatch.notices.Repeats;
-import tidewell.input.Words;
-import tidewell.node.pool.Bulletin;
+import tidewell.common.Words;
+import tidewell.dispatch.notices.RepeatNumbers;
 import tidewell.node.pool.NoticeBoard;
 import tidewell.node.pool.NoticeBoard.Posted;
+import tidewell.node.pool.NoticeBulletin;
 import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
@@ -82,7 +82,7 @@ public final class NoticeRoute {
     }
 
     /** A bulletin, and what begins the ids of its events in this process. */
-    private record Source(Bulletin bulletin, String idPrefix) {
+    private record Source(NoticeBulletin bulletin, String idPrefix) {
         long place(String lastEventId) {
             String number = lastEventId.startsWith(idPrefix) ? lastEventId.substring(idPrefix.length()) : "";
             return PLACE.matcher(number).matches() ? Math.min(Long.parseLong(number), bulletin.count()) : 0;
@@ -94,7 +94,7 @@ public final class NoticeRoute {
         mount(router, "/v1/verdicts", board.verdicts());
     }
 
-    private void mount(Router router, String path, Bulletin bulletin) {
+    private void mount(Router router, String path, NoticeBulletin bulletin) {
         var source = new Source(
                 bulletin, HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()) + "-");
         router.get(path, Access.LISTEN, request -> streams.open(request, out -> listen(source, request, out)));
@@ -147,7 +147,7 @@ public final class NoticeRoute {
     private static Notice bare(Notice notice) {
         return Notice.newBuilder()
                 .setKind(Notice.Kind.UNCONFIRMED)
-                .setRepeat(Repeats.ofLookout(notice.getRaisedUs()))
+                .setRepeat(RepeatNumbers.ofRemoteWatchdog(notice.getRaisedUs()))
                 .setCause(BARE_CAUSE)
                 .setNode(notice.getNode())
                 .setRaisedUs(notice.getRaisedUs())

@@ -6,9 +6,9 @@ import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.Objects;
 import java.util.Optional;
+import tidewell.common.InputException;
 import tidewell.desk.fleet.OrderJson;
-import tidewell.dispatch.Answer;
-import tidewell.input.InputException;
+import tidewell.dispatch.host.Answer;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
 import tidewell.node.runtime.Machine;
@@ -29,12 +29,12 @@ public final class OrderRoute {
     /** A little longer than a replica whose loop runs takes to answer. */
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
-    private final Whereabouts whereabouts;
+    private final PoolFinder poolFinder;
     private final HostedPools pools;
     private final Machine machine;
 
-    public OrderRoute(Whereabouts whereabouts, HostedPools pools, Machine machine) {
-        this.whereabouts = whereabouts;
+    public OrderRoute(PoolFinder poolFinder, HostedPools pools, Machine machine) {
+        this.poolFinder = poolFinder;
         this.pools = pools;
         this.machine = machine;
     }
@@ -70,9 +70,9 @@ public final class OrderRoute {
     }
 
     private HostedPool replica(Request request) {
-        return pools.find(whereabouts.require(request).pool())
+        return pools.find(poolFinder.require(request).pool())
                 .filter(hosted -> hosted.sighting().isPresent())
-                .orElseThrow(() -> whereabouts.elsewhere(request));
+                .orElseThrow(() -> poolFinder.elsewhere(request));
     }
 
     private static Order.Builder read(OrderJson.Wanted wanted) {

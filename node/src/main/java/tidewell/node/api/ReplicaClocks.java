@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import tidewell.dispatch.PeerClock;
+import tidewell.dispatch.fence.PeerClock;
 import tidewell.node.peer.Calls;
 import tidewell.protocol.Clock;
 

@@ -3,8 +3,8 @@ package tidewell.node.api;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import tidewell.dispatch.Answer;
-import tidewell.input.Words;
+import tidewell.common.Words;
+import tidewell.dispatch.host.Answer;
 import tidewell.web.Response;
 
 /**

@@ -7,8 +7,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import tidewell.dispatch.Answer;
-import tidewell.dispatch.Offer;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.host.Offer;
 
 /**
  * Lets one attempt at a target be under way at a time. All that come meanwhile go on as one. They cannot just share the

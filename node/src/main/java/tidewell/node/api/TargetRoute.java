@@ -3,10 +3,10 @@ package tidewell.node.api;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
-import tidewell.catalog.Placement;
-import tidewell.dispatch.Answer;
-import tidewell.dispatch.Offer;
-import tidewell.input.InputException;
+import tidewell.catalog.directory.Placement;
+import tidewell.common.InputException;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.host.Offer;
 import tidewell.web.Access;
 import tidewell.web.Json;
 import tidewell.web.Request;
@@ -23,11 +23,11 @@ public final class TargetRoute {
             @Nullable Double targetKw,
             @Nullable Double ageMs) {}
 
-    private final Whereabouts whereabouts;
+    private final PoolFinder poolFinder;
     private final Targets targets;
 
-    public TargetRoute(Whereabouts whereabouts, Targets targets) {
-        this.whereabouts = whereabouts;
+    public TargetRoute(PoolFinder poolFinder, Targets targets) {
+        this.poolFinder = poolFinder;
         this.targets = targets;
     }
 
@@ -59,9 +59,9 @@ public final class TargetRoute {
             throw new InputException(
                     "field age_ms must be from 0 to " + MAX_AGE_MILLIS + ": how long ago the target was due");
         }
-        Placement placement = whereabouts.find(request).orElse(null);
+        Placement placement = poolFinder.find(request).orElse(null);
         if (placement == null) {
-            return unavailable(Whereabouts.UNINFORMED);
+            return unavailable(PoolFinder.UNINFORMED);
         }
         long watts = OperatorSign.of(placement.settings()).toWatts(target.targetKw());
         var offer = new Offer(target.seq(), watts, Math.round(ageMillis), Offer.OWN_SEQ).readBy(placement.settings());

@@ -8,12 +8,12 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import tidewell.catalog.Placement;
-import tidewell.dispatch.Answer;
-import tidewell.dispatch.Offer;
-import tidewell.dispatch.StallWatch;
-import tidewell.dispatch.Strain;
-import tidewell.dispatch.Triage;
+import tidewell.catalog.directory.Placement;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.host.Offer;
+import tidewell.dispatch.overload.CpuStrain;
+import tidewell.dispatch.overload.PoolTriage;
+import tidewell.dispatch.overload.StallWatch;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
@@ -113,8 +113,8 @@ public final class Targets {
         Answer answer;
         if (stalls.justWoke()) {
             answer = turnAway(pool, offer, AGE_UNKNOWN);
-        } else if (machine.metronome().triage().refuses(pool)) {
-            answer = turnAway(pool, offer, unavailable(Triage.REFUSAL));
+        } else if (machine.tickLength().triage().refuses(pool)) {
+            answer = turnAway(pool, offer, unavailable(PoolTriage.REFUSAL));
         } else if (!withinRate(pool, clock.nowMillis())) {
             answer =
                     unavailable("more than " + PER_POOL_AND_SECOND + " targets a second came for this pool: slow down");
@@ -180,7 +180,7 @@ public final class Targets {
     private CompletableFuture<Answer> offerHere(String pool, Offer offer, long waitedMillis) {
         long cameMillis = clock.nowMillis();
         // With processor to spare a retry goes on at once, since the message of the attempt before it may be lost.
-        return machine.metronome().strain().sheds(Strain.Work.READING, cameMillis)
+        return machine.tickLength().strain().sheds(CpuStrain.Work.READING, cameMillis)
                 ? retries.merge(pool, offer, () -> attempt(pool, offer, waitedMillis + clock.nowMillis() - cameMillis))
                 : attempt(pool, offer, waitedMillis);
     }

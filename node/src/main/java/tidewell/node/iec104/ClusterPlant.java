@@ -12,18 +12,18 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Catalog;
-import tidewell.catalog.Directory;
-import tidewell.catalog.Placement;
-import tidewell.dispatch.Answer;
-import tidewell.dispatch.LastTarget;
-import tidewell.dispatch.Offer;
+import tidewell.catalog.directory.Directory;
+import tidewell.catalog.directory.Placement;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.host.Offer;
+import tidewell.dispatch.status.LastTarget;
 import tidewell.iec104.Feed;
 import tidewell.iec104.Plant;
 import tidewell.node.api.Targets;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
-import tidewell.node.pool.Sighting;
+import tidewell.node.pool.ReplicaSighting;
 import tidewell.protocol.Clock;
 
 /** Every pool of the cluster, for the station. For one that this node does not replicate, it asks those that do. */
@@ -35,7 +35,7 @@ public final class ClusterPlant implements Plant {
     private static final Duration LONGEST_WAIT = Duration.ofMillis(2_500);
 
     /** A master switches nodes when the heartbeat stands still for this long, so a stuck replica's must not go on. */
-    private static final long SIGHTING_GOOD_MILLIS = Sighting.LIVE_MILLIS;
+    private static final long SIGHTING_GOOD_MILLIS = ReplicaSighting.LIVE_MILLIS;
 
     private record FeedReply(@Nullable Feed feed) {}
 
@@ -171,7 +171,7 @@ public final class ClusterPlant implements Plant {
         hosted.ifPresent(replica -> replica.atNextWarning(asker, () -> warn(asker, pool)));
         var status = hosted.flatMap(HostedPool::sighting)
                 .filter(seen -> clock.nowMillis() - seen.takenMillis() < SIGHTING_GOOD_MILLIS)
-                .flatMap(Sighting::pool);
+                .flatMap(ReplicaSighting::pool);
         return CompletableFuture.completedFuture(
                 new FeedReply(status.map(Feed::of).orElse(null)));
     }

@@ -15,10 +15,10 @@ import tidewell.mqtt.Outlet;
 import tidewell.mqtt.Server;
 import tidewell.node.runtime.AcceptLimiter;
 import tidewell.node.runtime.Door;
-import tidewell.node.runtime.Pace;
+import tidewell.node.runtime.NodeCounters;
 import tidewell.node.runtime.QuietLog;
 import tidewell.node.runtime.Sockets;
-import tidewell.node.runtime.Tally;
+import tidewell.node.runtime.WritePace;
 import tidewell.protocol.Clock;
 import tidewell.web.identity.Credentials;
 import tidewell.web.identity.Identity;
@@ -46,7 +46,7 @@ public final class MqttServer implements Host {
 
     private final Sockets sockets;
     private final Clock clock;
-    private final Tally tally;
+    private final NodeCounters counters;
     private final QuietLog log;
     private final Server server;
     private final FairShare inboxes = new FairShare(Runtime.getRuntime().maxMemory() / HEAP_PER_INBOX_BYTE);
@@ -54,10 +54,10 @@ public final class MqttServer implements Host {
     private volatile @Nullable Uplink uplink;
     private volatile IntSupplier roundMillis = () -> 0;
 
-    public MqttServer(Sockets sockets, Clock clock, Tally tally) {
+    public MqttServer(Sockets sockets, Clock clock, NodeCounters counters) {
         this.sockets = sockets;
         this.clock = clock;
-        this.tally = tally;
+        this.counters = counters;
         this.log = new QuietLog(MqttServer.class, clock);
         this.server = new Server(this, clock::nowMillis);
     }
@@ -121,7 +121,7 @@ public final class MqttServer implements Host {
         return Integer.MAX_VALUE;
     }
 
-    public void paceBy(Pace pace) {
+    public void paceBy(WritePace pace) {
         roundMillis = () -> pace.gait().unitMillis;
     }
 
@@ -156,23 +156,23 @@ public final class MqttServer implements Host {
 
     @Override
     public Inlet open(Outlet outlet) {
-        return new ClientLink(outlet, Objects.requireNonNull(uplink), tally, inboxes);
+        return new ClientLink(outlet, Objects.requireNonNull(uplink), counters, inboxes);
     }
 
     @Override
     public void droppedLate() {
-        tally.add(Tally.Count.DOWNLINKS_SHED);
+        counters.add(NodeCounters.Count.DOWNLINKS_SHED);
     }
 
     @Override
     public void droppedFromBridge(Channel channel, String reason) {
-        tally.add(Tally.Count.REPORT_MESSAGES_SHED);
+        counters.add(NodeCounters.Count.REPORT_MESSAGES_SHED);
         log.warn("dropped a message from the MQTT bridge at " + channel.remoteAddress() + ": " + reason);
     }
 
     @Override
     public void rejected(Channel channel, String reason) {
-        tally.add(Tally.Count.CLIENTS_REJECTED);
+        counters.add(NodeCounters.Count.CLIENTS_REJECTED);
         log.warn("closed the MQTT connection from " + channel.remoteAddress() + ": " + reason);
     }
 }

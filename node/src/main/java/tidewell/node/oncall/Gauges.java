@@ -7,9 +7,9 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
-import tidewell.dispatch.Condition;
-import tidewell.dispatch.Strain;
-import tidewell.input.Words;
+import tidewell.common.Words;
+import tidewell.dispatch.overload.CpuStrain;
+import tidewell.dispatch.status.Condition;
 
 /** The gauges of one status of a node. */
 final class Gauges {
@@ -19,7 +19,7 @@ final class Gauges {
         add("ready", "1 if every pool on this node is ready and whole", Labels.EMPTY, one(status.ready()));
         add("build_info", "Always 1, with the release as its label", Labels.of("version", Release.VERSION), 1);
         add("links", "Connected MQTT clients", Labels.EMPTY, status.links());
-        for (Strain.Work work : Strain.Work.values()) {
+        for (CpuStrain.Work work : CpuStrain.Work.values()) {
             String word = Words.of(work);
             add(
                     "shedding",
@@ -45,7 +45,7 @@ final class Gauges {
         }
     }
 
-    void ofStrain(Strain strain) {
+    void ofStrain(CpuStrain strain) {
         add("strain_seconds", "How late ticks have lately been", Labels.EMPTY, strain.lateMillis() / 1_000);
     }
 

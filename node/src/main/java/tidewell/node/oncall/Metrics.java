@@ -8,10 +8,10 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.IOException;
 import java.io.OutputStream;
-import tidewell.dispatch.Answer;
-import tidewell.input.Words;
+import tidewell.common.Words;
+import tidewell.dispatch.host.Answer;
 import tidewell.node.api.Targets;
-import tidewell.node.runtime.Tally;
+import tidewell.node.runtime.NodeCounters;
 import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.log.Notice;
 import tidewell.web.Access;
@@ -43,12 +43,12 @@ public final class Metrics {
             .withoutExemplars()
             .register(registry);
 
-    public Metrics(Tally tally) {
-        for (Tally.Count count : Tally.Count.values()) {
+    public Metrics(NodeCounters counters) {
+        for (NodeCounters.Count count : NodeCounters.Count.values()) {
             CounterWithCallback.builder()
                     .name(PREFIX + Words.of(count))
                     .help(count.meaning())
-                    .callback(counter -> counter.call((double) tally.get(count)))
+                    .callback(counter -> counter.call((double) counters.get(count)))
                     .register(registry);
         }
     }

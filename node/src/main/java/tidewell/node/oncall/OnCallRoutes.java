@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Catalog;
-import tidewell.catalog.Directory;
+import tidewell.catalog.directory.Directory;
 import tidewell.desk.fleet.DeskTime;
 import tidewell.desk.fleet.Proposals;
 import tidewell.node.peer.Calls;
@@ -95,6 +95,6 @@ public final class OnCallRoutes {
         NodeStatus own = self.status();
         answers.put(own.node(), own);
         asked.forEach(CompletableFuture::join);
-        return Diagnosis.of(own, catalog.informed(), directory.nodes(), directory.groups(), answers);
+        return ClusterDiagnosis.of(own, catalog.informed(), directory.nodes(), directory.groups(), answers);
     }
 }

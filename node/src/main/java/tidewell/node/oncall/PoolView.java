@@ -4,19 +4,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tidewell.catalog.Directory;
+import tidewell.catalog.directory.Directory;
 import tidewell.catalog.wire.PoolRow;
+import tidewell.common.Words;
 import tidewell.desk.fleet.OrderJson;
-import tidewell.dispatch.Condition;
-import tidewell.dispatch.Lack;
-import tidewell.dispatch.PoolStatus;
-import tidewell.dispatch.Quality;
-import tidewell.input.Words;
+import tidewell.dispatch.status.Condition;
+import tidewell.dispatch.status.LackOfCover;
+import tidewell.dispatch.status.MeterSumQuality;
+import tidewell.dispatch.status.PoolStatus;
 import tidewell.node.api.AlarmView;
 import tidewell.node.pool.HostedPool;
-import tidewell.node.pool.Sighting;
-import tidewell.planner.Figures;
-import tidewell.planner.Rebalance;
+import tidewell.node.pool.ReplicaSighting;
+import tidewell.planner.figures.Rebalance;
+import tidewell.planner.model.Figures;
 import tidewell.protocol.Award;
 import tidewell.protocol.Orders;
 import tidewell.protocol.Pools;
@@ -92,7 +92,7 @@ public record PoolView(
     /**
      * See {@link Figures.Direction}.
      *
-     * @param lacks the {@link Lack} while it is not covered.
+     * @param lacks the {@link LackOfCover} while it is not covered.
      */
     public record Direction(
             double soldKw,
@@ -127,8 +127,8 @@ public record PoolView(
     }
 
     static PoolView of(HostedPool hosted, Directory directory, long nowMillis) {
-        Optional<Sighting> seen = hosted.sighting();
-        Optional<ReplicaStatus> log = seen.map(Sighting::log);
+        Optional<ReplicaSighting> seen = hosted.sighting();
+        Optional<ReplicaStatus> log = seen.map(ReplicaSighting::log);
         Optional<PoolStatus> status = seen.flatMap(it -> it.shown(nowMillis));
         PoolSettings settings =
                 status.map(PoolStatus::settings).orElse(hosted.placement().settings());
@@ -158,7 +158,7 @@ public record PoolView(
                 log.map(it -> Words.of(it.phase())).orElse("starting"),
                 log.map(ReplicaStatus::waitingFor).orElse(List.of()),
                 log.map(ReplicaStatus::voters).orElse(List.of()),
-                seen.filter(Sighting::whole).isPresent(),
+                seen.filter(ReplicaSighting::whole).isPresent(),
                 status.map(PoolStatus::enrolmentVersion).orElse(0L),
                 Math.max(
                         figures.units(),
@@ -182,7 +182,7 @@ public record PoolView(
                 kilo(Math.round(Pools.bandWatts(settings, targetWatts))),
                 kilo(figures.deliveredWatts()),
                 kilo(figures.baselineWatts()),
-                status.map(PoolStatus::quality).orElse(Quality.SILENT).word(),
+                status.map(PoolStatus::quality).orElse(MeterSumQuality.SILENT).word(),
                 kilo(figures.heldWatts()),
                 kilo(figures.uncoveredWatts()),
                 kilo(status.map(PoolStatus::shortWatts).orElse(0L)),
@@ -205,12 +205,12 @@ public record PoolView(
         return conditions.contains(Words.of(condition));
     }
 
-    boolean lacks(Lack lack) {
+    boolean lacks(LackOfCover lack) {
         return Words.of(lack).equals(up.lacks()) || Words.of(lack).equals(down.lacks());
     }
 
     boolean hasGoodFigures() {
-        return Quality.GOOD.word().equals(quality);
+        return MeterSumQuality.GOOD.word().equals(quality);
     }
 
     boolean covered() {

@@ -13,14 +13,14 @@ import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import tidewell.catalog.Catalog;
-import tidewell.dispatch.Strain;
-import tidewell.input.Folders;
-import tidewell.input.Words;
+import tidewell.common.Folders;
+import tidewell.common.Words;
+import tidewell.dispatch.overload.CpuStrain;
 import tidewell.node.clock.AgreedClock;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.HostedPools;
-import tidewell.node.pool.Premises;
-import tidewell.node.pool.Sighting;
+import tidewell.node.pool.ReplicaSighting;
+import tidewell.node.pool.SharedPoolServices;
 import tidewell.node.runtime.Machine;
 import tidewell.node.runtime.TaskFailures;
 import tidewell.protocol.Clock;
@@ -36,7 +36,7 @@ public final class SelfCheck {
      * @param catalogFailure what stopped this node's part in the catalog, if anything has
      */
     public record Subject(
-            Premises premises,
+            SharedPoolServices services,
             Path data,
             HostedPools pools,
             Catalog catalog,
@@ -48,7 +48,7 @@ public final class SelfCheck {
             IntSupplier links) {}
 
     private final Subject subject;
-    private final Premises premises;
+    private final SharedPoolServices services;
     private final Usage usage;
     private final String self;
     private final String processId =
@@ -57,27 +57,27 @@ public final class SelfCheck {
 
     public SelfCheck(Subject subject) {
         this.subject = subject;
-        this.premises = subject.premises();
-        this.usage = new Usage(subject.data(), premises.clock());
-        this.self = "node " + premises.node();
-        this.startedMillis = premises.clock().nowMillis();
+        this.services = subject.services();
+        this.usage = new Usage(subject.data(), services.clock());
+        this.self = "node " + services.node();
+        this.startedMillis = services.clock().nowMillis();
     }
 
     /** It blocks for a moment, while the pools' threads say how they stand. */
     public NodeStatus status() {
         subject.pools().refresh().join();
-        long nowMillis = premises.clock().nowMillis();
+        long nowMillis = services.clock().nowMillis();
         List<PoolView> views = subject.pools().all().stream()
                 .map(pool -> PoolView.of(pool, subject.catalog().directory(), nowMillis))
                 .toList();
         List<Finding> findings = findings(nowMillis);
         Long folderBytes = usage.folderBytes();
         return new NodeStatus(
-                premises.node(),
+                services.node(),
                 processId,
                 Release.VERSION,
                 ready(subject.pools(), subject.catalog()),
-                premises.clock().wallMicros(),
+                services.clock().wallMicros(),
                 (nowMillis - startedMillis) / 1_000,
                 usage.cpuSeconds(),
                 usage.peakResidentBytes() >> 20,
@@ -103,16 +103,16 @@ public final class SelfCheck {
     }
 
     Machine machine() {
-        return premises.machine();
+        return services.machine();
     }
 
-    Strain strain() {
-        return premises.machine().metronome().strain();
+    CpuStrain strain() {
+        return services.machine().tickLength().strain();
     }
 
     /** Why a restart of the process would help, if it would. */
     Optional<String> needsRestart() {
-        long nowMillis = premises.clock().nowMillis();
+        long nowMillis = services.clock().nowMillis();
         return subject.catalogFailure()
                 .get()
                 .map(cause -> "its part in the catalog failed: " + cause)
@@ -126,7 +126,7 @@ public final class SelfCheck {
 
     private static boolean stuck(HostedPool pool, long nowMillis) {
         return pool.sighting()
-                .filter(seen -> nowMillis - seen.takenMillis() > Sighting.STALE_MILLIS)
+                .filter(seen -> nowMillis - seen.takenMillis() > ReplicaSighting.STALE_MILLIS)
                 .isPresent();
     }
 
@@ -171,7 +171,7 @@ public final class SelfCheck {
     }
 
     private void checkReleases(List<Finding> found) {
-        for (int node : premises.peers().ofOtherReleases()) {
+        for (int node : services.peers().ofOtherReleases()) {
             found.add(Finding.critical(
                     "node " + node + " runs a release that cannot work with that of " + self
                             + ", and they ignore each other",
@@ -180,7 +180,7 @@ public final class SelfCheck {
     }
 
     private void checkStrangers(List<Finding> found) {
-        premises.peers()
+        services.peers()
                 .strangers()
                 .forEach(
                         node -> found.add(
@@ -209,17 +209,17 @@ public final class SelfCheck {
             found.add(
                     Finding.critical(
                             "the catalog has two histories, of which nodes %d and %d hold one each"
-                                    .formatted(Math.min(node, premises.node()), Math.max(node, premises.node())),
+                                    .formatted(Math.min(node, services.node()), Math.max(node, services.node())),
                             "If only a minority of the catalog's members had old disks, empty the nodes that had. Otherwise restore the cluster."));
         }
     }
 
     private void checkRecord(List<Finding> found) {
-        premises.archive()
+        services.archive()
                 .diskWarning()
                 .ifPresent(warning -> found.add(Finding.warning(
                         self + ": " + warning, "Check the disk: free space, enlarge it, or lower retention_days.")));
-        premises.archive()
+        services.archive()
                 .troubles()
                 .forEach((pool, troubles) -> troubles.forEach(trouble -> found.add(new Finding(
                         trouble.critical() ? Finding.CRITICAL : Finding.WARNING,
@@ -307,7 +307,7 @@ public final class SelfCheck {
                         "Stop that node, move its data folder away, and start it empty while the others run. If it is then named again, it had the only vote: move that log out of pools/ on all nodes, and restore a backup.",
                         pools)));
         String nodes = awaited(log);
-        String vouch = "tidewell vouch " + premises.node();
+        String vouch = "tidewell vouch " + services.node();
         switch (log.need()) {
             case NOTHING -> {}
             case WORD_FOR_DISK ->

@@ -5,9 +5,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.Words;
-import tidewell.planner.Figures;
-import tidewell.planner.Troubles;
+import tidewell.common.Words;
+import tidewell.planner.model.Figures;
+import tidewell.planner.model.Troubles;
 
 /**
  * A page of a pool's silent and misbehaving units, worst trouble first over all its shards.

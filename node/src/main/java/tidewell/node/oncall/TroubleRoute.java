@@ -8,12 +8,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Catalog;
-import tidewell.catalog.Placement;
-import tidewell.input.InputException;
-import tidewell.node.api.Whereabouts;
+import tidewell.catalog.directory.Placement;
+import tidewell.common.InputException;
+import tidewell.node.api.PoolFinder;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPools;
-import tidewell.planner.Troubles;
+import tidewell.planner.model.Troubles;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
 import tidewell.web.Request;
@@ -37,14 +37,14 @@ public final class TroubleRoute {
             new Calls.Kind<>("troubles", Question.class, Reply.class);
 
     private final Catalog catalog;
-    private final Whereabouts whereabouts;
+    private final PoolFinder poolFinder;
     private final HostedPools pools;
     private final Calls calls;
     /** A list walks all units on the thread that dispatches them, so readers take turns. */
     private final Semaphore turn = new Semaphore(1, true);
 
-    public TroubleRoute(Catalog catalog, Whereabouts whereabouts, HostedPools pools, Calls calls) {
-        this.whereabouts = whereabouts;
+    public TroubleRoute(Catalog catalog, PoolFinder poolFinder, HostedPools pools, Calls calls) {
+        this.poolFinder = poolFinder;
         this.catalog = catalog;
         this.pools = pools;
         this.calls = calls;
@@ -57,7 +57,7 @@ public final class TroubleRoute {
 
     private Response list(Request request) throws InterruptedException {
         String name = request.path("pool");
-        Placement pool = whereabouts.require(request);
+        Placement pool = poolFinder.require(request);
         long offset = request.queryLong("offset", 0);
         long limit = request.queryLong("limit", DEFAULT_LIMIT);
         if (offset < 0 || offset > Integer.MAX_VALUE || limit < 0 || limit > MAX_LIMIT) {

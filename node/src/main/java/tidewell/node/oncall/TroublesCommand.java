@@ -6,8 +6,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tidewell.input.Subcommand;
-import tidewell.input.TableWriter;
+import tidewell.common.Subcommand;
+import tidewell.common.TableWriter;
 import tidewell.web.NodeClient;
 import tidewell.web.NodeOptions;
 

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidewell.input.Folders;
+import tidewell.common.Folders;
 import tidewell.protocol.Clock;
 
 /** What this process uses of its machine. */

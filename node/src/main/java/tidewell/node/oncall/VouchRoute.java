@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.catalog.Catalog;
-import tidewell.catalog.NodeAddress;
+import tidewell.catalog.directory.NodeAddress;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.PoolEdits;
@@ -23,7 +23,7 @@ import tidewell.node.runtime.Machine;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Shards;
 import tidewell.replication.ReplicaStatus;
-import tidewell.replication.Word;
+import tidewell.replication.VouchWord;
 import tidewell.settlement.Leap;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
@@ -47,7 +47,7 @@ final class VouchRoute {
     /** The groups on a node that were waiting for this word, and whether any did not take it since it is damaged or began empty. */
     record Vouched(int node, List<String> pools, boolean catalog, boolean damaged) {}
 
-    record Signed(String person, Word word) {}
+    record Signed(String person, VouchWord word) {}
 
     private static final Calls.Kind<Signed, Vouched> VOUCH = new Calls.Kind<>("vouch", Signed.class, Vouched.class);
 
@@ -86,7 +86,7 @@ final class VouchRoute {
             return Response.error(400, "node " + node + " cannot be both vouched for and gone");
         }
         String person = request.identity().toString();
-        return calls.ask(node, VOUCH, new Signed(person, new Word(gone, request.flag("damaged"))), PATIENCE)
+        return calls.ask(node, VOUCH, new Signed(person, new VouchWord(gone, request.flag("damaged"))), PATIENCE)
                 .thenApply(Response::json)
                 .exceptionally(_ -> Response.error(
                         504,
@@ -105,7 +105,7 @@ final class VouchRoute {
     }
 
     private CompletableFuture<Vouched> vouchHere(Signed signed) {
-        Word word = signed.word();
+        VouchWord word = signed.word();
         boolean seatDamaged =
                 catalog.seatStatus().filter(log -> log.need().isForALoss()).isPresent();
         var seat = inTime(catalog.vouch(word));
@@ -122,7 +122,7 @@ final class VouchRoute {
             var fit = damaged.contains(pool) ? leapt : CompletableFuture.completedFuture(false);
             byPool.put(
                     pool.placement().pool(),
-                    fit.thenCompose(hasLeapt -> inTime(pool.vouch(new Word(word.gone(), hasLeapt)))));
+                    fit.thenCompose(hasLeapt -> inTime(pool.vouch(new VouchWord(word.gone(), hasLeapt)))));
         }
         return CompletableFuture.allOf(byPool.values().toArray(CompletableFuture<?>[]::new))
                 .thenCompose(_ -> started)

@@ -22,7 +22,7 @@ public final class Calls {
     /** A kind of question, and the type of its answer. */
     public record Kind<Q, A>(String name, Class<Q> question, Class<A> answer) {}
 
-    private final Peers peers;
+    private final NodePeers peers;
     private final Machine machine;
     private final QuietLog unanswered;
     // A random start keeps a reply to an earlier process from being taken for one to this.
@@ -31,7 +31,7 @@ public final class Calls {
     private final Map<String, BiFunction<Integer, ByteString, CompletableFuture<?>>> handlers =
             new ConcurrentHashMap<>();
 
-    public Calls(Peers peers, Machine machine) {
+    public Calls(NodePeers peers, Machine machine) {
         this.machine = machine;
         unanswered = new QuietLog(Calls.class, machine.clock());
         ids = new AtomicLong(machine.random().nextLong());
@@ -49,12 +49,12 @@ public final class Calls {
         return peers.self;
     }
 
-    /** See {@link Peers#linked}. */
+    /** See {@link NodePeers#linked}. */
     public boolean linked(int node) {
         return peers.linked(node);
     }
 
-    /** See {@link Peers#absent}. */
+    /** See {@link NodePeers#absent}. */
     public boolean absent(int node) {
         return peers.absent(node);
     }

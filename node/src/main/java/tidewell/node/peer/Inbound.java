@@ -10,7 +10,7 @@ import io.netty.handler.timeout.ReadTimeoutException;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tidewell.catalog.Origin;
+import tidewell.catalog.directory.ClusterOrigin;
 import tidewell.node.runtime.Sockets;
 
 /** A connection that another node dialled. Nothing goes back on it but a byte now and then, as a sign of life. */
@@ -20,7 +20,7 @@ final class Inbound extends ByteToMessageDecoder {
     private final SocketPeers peers;
     private @Nullable Greeting greeting;
     private int version;
-    private @Nullable Origin origin;
+    private @Nullable ClusterOrigin origin;
     private long nextSignMillis = Long.MIN_VALUE;
 
     Inbound(SocketPeers peers) {
@@ -79,7 +79,7 @@ final class Inbound extends ByteToMessageDecoder {
     }
 
     private void receive(int from, Message message) {
-        origin = Strangers.introduced(message).orElse(origin);
+        origin = StrangerFilter.introduced(message).orElse(origin);
         peers.arrived(from, origin, message);
     }
 

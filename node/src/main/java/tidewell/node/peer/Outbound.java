@@ -21,9 +21,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import tidewell.catalog.Origin;
+import tidewell.catalog.directory.ClusterOrigin;
+import tidewell.node.runtime.NodeCounters.Count;
 import tidewell.node.runtime.Sockets;
-import tidewell.node.runtime.Tally.Count;
 import tidewell.protocol.Background;
 
 /**
@@ -78,7 +78,7 @@ final class Outbound {
 
     void send(Message message) {
         if (unsentBytes.get() > lane.maxQueuedBytes) {
-            peers.tally.add(Count.PEER_MESSAGES_SHED);
+            peers.counters.add(Count.PEER_MESSAGES_SHED);
             return;
         }
         unsentBytes.addAndGet(weight(message));
@@ -173,7 +173,7 @@ final class Outbound {
         private final Channel channel;
         private int ticksToLive = peers.sockets.secure() ? HANDSHAKE_TICKS : DEAD_AFTER_TICKS;
         private int idleTicks;
-        private @Nullable Origin introduced;
+        private @Nullable ClusterOrigin introduced;
         private boolean heard;
         private boolean closedByUs;
         private @Nullable String cause = "it closed the connection";
@@ -219,11 +219,11 @@ final class Outbound {
         }
 
         private void introduce() {
-            Origin origin = peers.origin();
+            ClusterOrigin origin = peers.origin();
             if (!origin.equals(introduced)) {
                 introduced = origin;
                 ByteBuf frame = channel.alloc().ioBuffer();
-                Strangers.introduction(origin).writeFrame(frame);
+                StrangerFilter.introduction(origin).writeFrame(frame);
                 Sockets.send(channel, frame);
             }
         }
@@ -243,7 +243,7 @@ final class Outbound {
                 message.writeFrame(frames);
                 payloadBytes += message.payload().size();
             }
-            peers.tally.add(Count.PEER_BYTES_SENT, payloadBytes);
+            peers.counters.add(Count.PEER_BYTES_SENT, payloadBytes);
             long weight = payloadBytes + (long) messages.size() * MESSAGE_OVERHEAD_BYTES;
             channel.write(frames).addListener(_ -> unsentBytes.addAndGet(-weight));
         }

@@ -13,16 +13,16 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import tidewell.node.runtime.AcceptLimiter;
 import tidewell.node.runtime.Door;
-import tidewell.node.runtime.Pace;
+import tidewell.node.runtime.NodeCounters;
 import tidewell.node.runtime.Sockets;
-import tidewell.node.runtime.Tally;
+import tidewell.node.runtime.WritePace;
 import tidewell.protocol.Clock;
 import tidewell.web.Handshakes;
 import tidewell.web.identity.Identity;
 import tidewell.web.identity.Role;
 
-/** {@link Peers} over TCP. */
-public final class SocketPeers extends Peers {
+/** {@link NodePeers} over TCP. */
+public final class SocketPeers extends NodePeers {
     public static final int MAX_CONNECTIONS = 8_192;
 
     private static final int ADMITTED_PER_SECOND = 1_000;
@@ -31,18 +31,18 @@ public final class SocketPeers extends Peers {
     private record Route(int node, Lane lane) {}
 
     final Sockets sockets;
-    final Tally tally;
+    final NodeCounters counters;
     private final String cluster;
     private final Map<Route, Outbound> lanes = new ConcurrentHashMap<>();
     private final Map<Lane, Outbound.Carrier> carriers = new ConcurrentHashMap<>();
     private @Nullable Channel listener;
     private volatile IntSupplier lingerMillis = () -> 0;
 
-    public SocketPeers(String cluster, int self, Sockets sockets, Clock clock, Tally tally) {
+    public SocketPeers(String cluster, int self, Sockets sockets, Clock clock, NodeCounters counters) {
         super(self, clock);
         this.cluster = cluster;
         this.sockets = sockets;
-        this.tally = tally;
+        this.counters = counters;
     }
 
     /** Takes the port and returns its number. Nothing is read until {@link #serve}. */
@@ -58,7 +58,7 @@ public final class SocketPeers extends Peers {
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
-    public void paceBy(Pace pace) {
+    public void paceBy(WritePace pace) {
         lingerMillis = () -> pace.gait().peerMillis;
     }
 

@@ -11,9 +11,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidewell.catalog.PoolHost.Departure;
-import tidewell.input.CheckedLines;
-import tidewell.input.Durable;
+import tidewell.catalog.hosting.PoolHost.Departure;
+import tidewell.common.CheckedLines;
+import tidewell.common.Durable;
 
 /** When each log last left this node. It is kept apart from the catalog's folder, since it is to show that to be old. */
 record Departures(Path folder) {

@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidewell.input.Folders;
+import tidewell.common.Folders;
 
 /** The logs of replicas that have moved away. They are kept for a while, in case the word to drop them was wrong. */
 final class DroppedLogs {

@@ -14,31 +14,31 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
-import tidewell.catalog.NodeAddress;
-import tidewell.catalog.Placement;
-import tidewell.catalog.PoolHost;
-import tidewell.catalog.ReplicaView;
-import tidewell.dispatch.PoolStatus;
-import tidewell.input.Folders;
-import tidewell.input.Names;
+import tidewell.catalog.directory.NodeAddress;
+import tidewell.catalog.directory.Placement;
+import tidewell.catalog.hosting.PoolHost;
+import tidewell.catalog.hosting.ReplicaView;
+import tidewell.common.Folders;
+import tidewell.common.Names;
+import tidewell.dispatch.status.PoolStatus;
 import tidewell.node.peer.Message;
 import tidewell.node.peer.Part;
-import tidewell.node.runtime.Pace;
-import tidewell.node.runtime.Tally;
+import tidewell.node.runtime.NodeCounters;
+import tidewell.node.runtime.WritePace;
 import tidewell.protocol.Findings;
 import tidewell.protocol.Shards;
 import tidewell.protocol.kinds.KindFinding;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
-import tidewell.replication.Pulse;
+import tidewell.replication.liveness.FailureDetector;
 
 /** The pools and shards that this node replicates. The catalog starts, changes and drops them. */
 public final class HostedPools implements PoolHost, AutoCloseable {
     private static final Duration REFRESH_PATIENCE = Duration.ofMillis(300);
 
-    private final Premises premises;
+    private final SharedPoolServices services;
     private final Consumer<NodeAddress> locate;
-    private final Pace pace;
+    private final WritePace pace;
     private final Logs logs;
     private final DroppedLogs dropped;
     private final Departures departures;
@@ -48,29 +48,29 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     private volatile List<HostedPool> byName = List.of();
 
     /** {@code locate} is told the address of each node of the cluster. */
-    public HostedPools(Premises premises, Consumer<NodeAddress> locate) {
-        this.premises = premises;
+    public HostedPools(SharedPoolServices services, Consumer<NodeAddress> locate) {
+        this.services = services;
         this.locate = locate;
-        dropped = new DroppedLogs(premises.logs().resolveSibling("dropped"));
-        departures = new Departures(premises.logs().resolveSibling("departures"));
-        Folders.list(premises.logs(), "").stream()
+        dropped = new DroppedLogs(services.logs().resolveSibling("dropped"));
+        departures = new Departures(services.logs().resolveSibling("departures"));
+        Folders.list(services.logs(), "").stream()
                 .filter(Files::isDirectory)
                 .map(folder -> folder.getFileName().toString())
                 .filter(name -> Names.poolProblem(Shards.poolOf(name)).isEmpty())
                 .forEach(idleLogs::add);
-        pace = new Pace(premises.clock(), () -> all().size());
-        logs = new Logs(premises, idleLogs, pace);
+        pace = new WritePace(services.clock(), () -> all().size());
+        logs = new Logs(services, idleLogs, pace);
         for (Part part : List.of(Part.RAFT, Part.DISPATCH, Part.LEDGER, Part.SHARES)) {
-            premises.peers().on(part, this::receive);
+            services.peers().on(part, this::receive);
         }
     }
 
     /** The catalog's log is vouched for by the same beats. */
-    public Pulse pulse() {
-        return logs.commons().pulse();
+    public FailureDetector detector() {
+        return logs.logServices().detector();
     }
 
-    public Pace pace() {
+    public WritePace pace() {
         return pace;
     }
 
@@ -103,8 +103,8 @@ public final class HostedPools implements PoolHost, AutoCloseable {
 
     /** True when every pool's sighting is fresh, or false after a short wait for one that is busy. */
     public CompletableFuture<Boolean> refresh() {
-        var each = pools.values().stream().flatMap(pool -> pool.life().stream()).map(Life::refresh);
-        return premises.machine()
+        var each = pools.values().stream().flatMap(pool -> pool.life().stream()).map(ReplicaLife::refresh);
+        return services.machine()
                 .within(
                         REFRESH_PATIENCE,
                         CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
@@ -113,9 +113,9 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     }
 
     private void receive(int from, Message message) {
-        Life life = find(message.group()).flatMap(HostedPool::life).orElse(null);
+        ReplicaLife life = find(message.group()).flatMap(HostedPool::life).orElse(null);
         if (life != null && !life.receive(from, message)) {
-            premises.tally().add(Tally.Count.PEER_MESSAGES_SHED);
+            services.counters().add(NodeCounters.Count.PEER_MESSAGES_SHED);
         }
     }
 
@@ -128,14 +128,14 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     public void host(Placement placement) {
         idleLogs.remove(placement.pool());
         HostedPool running = pools.get(placement.pool());
-        if (running != null && placement.continues(running.placement(), premises.node())) {
+        if (running != null && placement.continues(running.placement(), services.node())) {
             running.place(placement);
         } else {
             if (running != null) {
                 running.stop();
             }
-            var pool =
-                    new HostedPool(premises, logs.commons(), pace, placement, index(Shards.poolOf(placement.pool())));
+            var pool = new HostedPool(
+                    services, logs.logServices(), pace, placement, index(Shards.poolOf(placement.pool())));
             pool.start();
             pools.put(placement.pool(), pool);
             list();
@@ -159,8 +159,8 @@ public final class HostedPools implements PoolHost, AutoCloseable {
         }
         logs.release(name);
         dropped.add(
-                premises.logs().resolve(name),
-                Instant.EPOCH.plus(premises.clock().wallMicros(), ChronoUnit.MICROS));
+                services.logs().resolve(name),
+                Instant.EPOCH.plus(services.clock().wallMicros(), ChronoUnit.MICROS));
     }
 
     @Override
@@ -180,12 +180,12 @@ public final class HostedPools implements PoolHost, AutoCloseable {
 
     @Override
     public void kindsStored(Findings findings) {
-        premises.kinds().stored(findings);
+        services.kinds().stored(findings);
     }
 
     @Override
     public List<KindFinding> takeKindsFound() {
-        return premises.kinds().takeFound();
+        return services.kinds().takeFound();
     }
 
     @Override
@@ -201,13 +201,13 @@ public final class HostedPools implements PoolHost, AutoCloseable {
                 .toList();
     }
 
-    private ReplicaView view(String pool, Sighting seen) {
+    private ReplicaView view(String pool, ReplicaSighting seen) {
         return new ReplicaView(
                 pool,
                 seen.log().leader(),
                 seen.members(),
                 seen.log().voters(),
-                seen.ready(premises.clock().nowMillis()),
+                seen.ready(services.clock().nowMillis()),
                 seen.whole(),
                 seen.pool().map(PoolStatus::enrolmentVersion).orElse(0L),
                 seen.pool().map(status -> status.figures().answering()).orElse(0),

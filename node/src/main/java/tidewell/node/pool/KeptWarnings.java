@@ -12,10 +12,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidewell.input.CheckedLines;
-import tidewell.input.Durable;
-import tidewell.input.Folders;
-import tidewell.input.InputException;
+import tidewell.common.CheckedLines;
+import tidewell.common.Durable;
+import tidewell.common.Folders;
+import tidewell.common.InputException;
 import tidewell.protocol.log.Notice;
 
 /** The warnings that replicas had streamed, and not seen in their logs. Each is a checked line of a file. */
@@ -31,8 +31,8 @@ public record KeptWarnings(Path folder) {
     /** @param whole false if damage may have taken some */
     record Content(Map<String, List<Notice>> byPool, boolean whole) {}
 
-    public static KeptWarnings of(Premises premises) {
-        return new KeptWarnings(premises.logs().resolveSibling("notices"));
+    public static KeptWarnings of(SharedPoolServices services) {
+        return new KeptWarnings(services.logs().resolveSibling("notices"));
     }
 
     Path write(Map<String, List<Notice>> warningsByPool, String name, long wallMicros) throws IOException {

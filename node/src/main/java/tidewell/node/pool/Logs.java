@@ -6,10 +6,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.node.peer.Part;
 import tidewell.node.runtime.Machine;
-import tidewell.node.runtime.Pace;
-import tidewell.replication.Commons;
-import tidewell.replication.Pulse;
-import tidewell.replication.SharedSyncs;
+import tidewell.node.runtime.WritePace;
+import tidewell.replication.SharedLogServices;
+import tidewell.replication.liveness.FailureDetector;
+import tidewell.replication.storage.SharedSyncs;
 
 /** Runs what the pools' logs share. Its timers have a thread of their own, since the loops' can be seconds behind. */
 final class Logs implements AutoCloseable {
@@ -17,25 +17,26 @@ final class Logs implements AutoCloseable {
 
     private final Machine.Worker timer;
     private final SharedSyncs syncs;
-    private final Pulse pulse;
+    private final FailureDetector detector;
 
-    Logs(Premises premises, Collection<String> stored, Pace pace) {
-        Machine machine = premises.machine();
+    Logs(SharedPoolServices services, Collection<String> stored, WritePace pace) {
+        Machine machine = services.machine();
         timer = machine.worker("logs");
         syncs = new SharedSyncs(
-                machine.disk(premises.logs().resolveSibling("syncs")),
-                name -> machine.disk(premises.logs().resolve(name)),
+                machine.disk(services.logs().resolveSibling("syncs")),
+                name -> machine.disk(services.logs().resolve(name)),
                 stored,
-                premises.clock(),
+                services.clock(),
                 timer,
                 SharedSyncs.USUAL_SHARE_BYTES);
         syncs.paceBy(() -> pace.gait().syncMillis);
-        pulse = Pulse.start(premises.clock(), timer, premises.peers().wire(Part.PULSE, ""));
-        premises.peers().on(Part.PULSE, (from, beat) -> pulse.receive(from, beat.payload()));
+        detector =
+                FailureDetector.start(services.clock(), timer, services.peers().wire(Part.PULSE, ""));
+        services.peers().on(Part.PULSE, (from, beat) -> detector.receive(from, beat.payload()));
     }
 
-    Commons commons() {
-        return new Commons(syncs, pulse);
+    SharedLogServices logServices() {
+        return new SharedLogServices(syncs, detector);
     }
 
     /** For a log whose folder is about to be set aside. */
@@ -49,7 +50,7 @@ final class Logs implements AutoCloseable {
 
     @Override
     public void close() {
-        pulse.close();
+        detector.close();
         syncs.close();
         timer.close();
     }

@@ -21,14 +21,14 @@ public final class NoticeBoard {
         }
     }
 
-    private final Bulletin warnings;
-    private final Bulletin verdicts;
+    private final NoticeBulletin warnings;
+    private final NoticeBulletin verdicts;
     private final BiConsumer<String, Notice> observer;
 
     public NoticeBoard(Clock clock, BiConsumer<String, Notice> observer) {
         this.observer = observer;
-        warnings = new Bulletin(clock);
-        verdicts = new Bulletin(clock);
+        warnings = new NoticeBulletin(clock);
+        verdicts = new NoticeBulletin(clock);
     }
 
     public void post(String pool, Notice notice) {
@@ -41,11 +41,11 @@ public final class NoticeBoard {
         }
     }
 
-    public Bulletin warnings() {
+    public NoticeBulletin warnings() {
         return warnings;
     }
 
-    public Bulletin verdicts() {
+    public NoticeBulletin verdicts() {
         return verdicts;
     }
 

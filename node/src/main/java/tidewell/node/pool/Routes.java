@@ -6,7 +6,7 @@ import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import tidewell.catalog.Placement;
+import tidewell.catalog.directory.Placement;
 import tidewell.protocol.Shards;
 import tidewell.protocol.unit.Reports;
 import tidewell.protocol.unit.Welcome;

@@ -16,7 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import tidewell.catalog.Placement;
+import tidewell.catalog.directory.Placement;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.UnitIndex.Listing;
 import tidewell.node.runtime.Machine;

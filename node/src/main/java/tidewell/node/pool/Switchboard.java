@@ -11,14 +11,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tidewell.catalog.Directory;
-import tidewell.catalog.Placement;
+import tidewell.catalog.directory.Directory;
+import tidewell.catalog.directory.Placement;
 import tidewell.node.mqtt.ClientLink;
 import tidewell.node.mqtt.Uplink;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.UnitIndex.Listing;
 import tidewell.node.runtime.Machine;
-import tidewell.node.runtime.Tally;
+import tidewell.node.runtime.NodeCounters;
 import tidewell.protocol.Background;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Unit;
@@ -36,19 +36,20 @@ public final class Switchboard implements Uplink {
     private final HostedPools pools;
     private final Supplier<Directory> directory;
     private final SlotFinder finder;
-    private final Tally tally;
+    private final NodeCounters counters;
     private final Map<String, Routes> routesByPool = new ConcurrentHashMap<>();
     /** Those that said Hello before this node knew their pool. They may report by buckets that have been split since. */
     private final Set<ClientLink> undirected = ConcurrentHashMap.newKeySet();
 
-    public Switchboard(HostedPools pools, Supplier<Directory> directory, Calls calls, Machine machine, Tally tally) {
+    public Switchboard(
+            HostedPools pools, Supplier<Directory> directory, Calls calls, Machine machine, NodeCounters counters) {
         largeHellos = new Inbox(
                 machine.loop("hellos"),
                 item -> Background.task("reading a Hello", () -> deal((Inbox.Greeted) item))
                         .run());
         this.pools = pools;
         this.directory = directory;
-        this.tally = tally;
+        this.counters = counters;
         finder = new SlotFinder(pools, calls, machine, pool -> directory.get().shardsOf(pool));
     }
 
@@ -73,7 +74,7 @@ public final class Switchboard implements Uplink {
         } else if (largeHellos.offer(greeted)) {
             largeHellos.drainSoon();
         } else {
-            tally.add(Tally.Count.REPORT_MESSAGES_SHED);
+            counters.add(NodeCounters.Count.REPORT_MESSAGES_SHED);
         }
     }
 
@@ -166,13 +167,16 @@ public final class Switchboard implements Uplink {
     private boolean pass(String group, Inbox.Item item) {
         Inbox inbox = inboxOf(group);
         if (inbox != null && !inbox.offer(item)) {
-            tally.add(Tally.Count.REPORT_MESSAGES_SHED);
+            counters.add(NodeCounters.Count.REPORT_MESSAGES_SHED);
         }
         return inbox != null;
     }
 
     private @Nullable Inbox inboxOf(String group) {
-        return pools.find(group).flatMap(HostedPool::life).map(Life::inbox).orElse(null);
+        return pools.find(group)
+                .flatMap(HostedPool::life)
+                .map(ReplicaLife::inbox)
+                .orElse(null);
     }
 
     private Routes routes(String pool) {

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidewell.dispatch.notices.Outlet;
+import tidewell.dispatch.notices.NoticeOutlet;
 import tidewell.node.peer.Calls;
 import tidewell.node.runtime.QuietLog;
 import tidewell.protocol.Background;
@@ -142,7 +142,7 @@ public final class WarningCourier {
         }
         var pieces = new ArrayList<Piece>();
         content.byPool().forEach((pool, warnings) -> {
-            for (int first = 0; first < warnings.size(); first += Outlet.MAX_HANDED_OVER) {
+            for (int first = 0; first < warnings.size(); first += NoticeOutlet.MAX_HANDED_OVER) {
                 pieces.add(new Piece(file, first));
                 queuesByPool.computeIfAbsent(pool, _ -> new ArrayDeque<>()).addFirst(pieces.getLast());
             }
@@ -166,7 +166,7 @@ public final class WarningCourier {
                 Piece piece = pool.getValue();
                 List<Notice> its = warnings.getOrDefault(pool.getKey(), List.of()).stream()
                         .skip(piece.first)
-                        .limit(Outlet.MAX_HANDED_OVER)
+                        .limit(NoticeOutlet.MAX_HANDED_OVER)
                         .toList();
                 recipient.offer(pool.getKey(), its, () -> piece.done = true);
             });

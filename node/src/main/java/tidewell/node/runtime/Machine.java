@@ -6,11 +6,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import tidewell.dispatch.Metronome;
+import tidewell.dispatch.overload.TickLength;
 import tidewell.protocol.Background;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Loop;
-import tidewell.replication.Disk;
+import tidewell.replication.storage.Disk;
 
 /**
  * What a node's core runs on, and its only source of time, threads and chance. A process gives it the real ones, and the
@@ -40,7 +40,7 @@ public interface Machine {
     Worker worker(String name);
 
     /** The same at each call. */
-    Metronome metronome();
+    TickLength tickLength();
 
     Disk disk(Path folder);
 

@@ -8,17 +8,17 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import tidewell.dispatch.Metronome;
+import tidewell.dispatch.overload.TickLength;
 import tidewell.protocol.Clock;
-import tidewell.replication.Disk;
-import tidewell.replication.FileDisk;
+import tidewell.replication.storage.Disk;
+import tidewell.replication.storage.FileDisk;
 
 /** The threads, files and chance of this process. */
-public record RealMachine(Clock clock, Metronome metronome) implements Machine {
+public record RealMachine(Clock clock, TickLength tickLength) implements Machine {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     public RealMachine(Clock clock) {
-        this(clock, new Metronome());
+        this(clock, new TickLength());
     }
 
     @Override

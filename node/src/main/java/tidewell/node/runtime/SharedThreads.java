@@ -14,7 +14,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import tidewell.node.runtime.Agenda.Job;
+import tidewell.node.runtime.JobAgenda.Job;
 
 /**
  * Threads that wake as seldom as they can. Waking one, with its caches cold, costs more than most jobs do. So a thread
@@ -61,11 +61,11 @@ final class SharedThreads {
 
     private final QuietLog log = new QuietLog(SharedThreads.class, new ProcessClock());
     private final int mostAtWork;
-    private final Headroom headroom;
+    private final JobHeadroom headroom;
     private final LongSupplier nanos;
     private final long originNanos;
-    private final Agenda jobs = new Agenda();
-    private final Agenda routineJobs = new Agenda();
+    private final JobAgenda jobs = new JobAgenda();
+    private final JobAgenda routineJobs = new JobAgenda();
     private final List<Worker> workers = new CopyOnWriteArrayList<>();
 
     /** The thread that stopped last comes first, since its caches are the warmest. */
@@ -101,7 +101,7 @@ final class SharedThreads {
         this.threads = threads;
         this.mostAtWork = mostAtWork;
         this.nanos = nanos;
-        headroom = new Headroom(mostAtWork);
+        headroom = new JobHeadroom(mostAtWork);
         originNanos = nanos.getAsLong();
         supervisor = Thread.ofPlatform().name(name + "-rounds").daemon().unstarted(this::doRounds);
         supervisor.start();
@@ -127,7 +127,7 @@ final class SharedThreads {
         wakeTheCalled();
     }
 
-    private synchronized void add(Agenda agenda, Runnable work, long delayMillis) {
+    private synchronized void add(JobAgenda agenda, Runnable work, long delayMillis) {
         long nowNanos = nowNanos();
         Job job = agenda.add(work, nowNanos, TimeUnit.MILLISECONDS.toNanos(delayMillis));
         if (awake > 0) {
@@ -215,7 +215,7 @@ final class SharedThreads {
             newThreadWanted = true;
             called.add(supervisor);
         } else {
-            relieveFromLookout(thread);
+            relieveFromRemoteWatchdog(thread);
             called.add(thread);
         }
     }
@@ -226,7 +226,7 @@ final class SharedThreads {
         }
     }
 
-    private void relieveFromLookout(Thread thread) {
+    private void relieveFromRemoteWatchdog(Thread thread) {
         if (thread.equals(lookout)) {
             lookout = null;
         }
@@ -260,7 +260,7 @@ final class SharedThreads {
     private void getUp() {
         if (resting.remove(Thread.currentThread())) {
             awake++;
-            relieveFromLookout(Thread.currentThread());
+            relieveFromRemoteWatchdog(Thread.currentThread());
         }
     }
 

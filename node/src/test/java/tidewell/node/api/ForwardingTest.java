@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import tidewell.dispatch.Answer;
+import tidewell.dispatch.host.Answer;
 
 @Timeout(30)
 class ForwardingTest {

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import tidewell.dispatch.Answer;
-import tidewell.dispatch.Offer;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.host.Offer;
 
 class RetriesTest {
     private final Retries retries = new Retries();

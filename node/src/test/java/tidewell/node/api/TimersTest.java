@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tidewell.dispatch.notices.Outlet;
-import tidewell.dispatch.notices.Watchdog;
+import tidewell.dispatch.notices.NoticeOutlet;
+import tidewell.dispatch.notices.NoticeWatchdog;
 import tidewell.protocol.Clock;
 import tidewell.protocol.log.Notice;
 import tidewell.testkit.VirtualTime;
@@ -32,8 +32,8 @@ class TimersTest {
         var warnings = new ArrayList<Notice>();
         var failures = new ArrayList<Throwable>();
         var watchdogs = List.of(
-                new Watchdog(failing, new Outlet(0, time, _ -> {})),
-                new Watchdog(time, new Outlet(0, time, warnings::add)));
+                new NoticeWatchdog(failing, new NoticeOutlet(0, time, _ -> {})),
+                new NoticeWatchdog(time, new NoticeOutlet(0, time, warnings::add)));
         new Timers(() -> watchdogs, time, time).keepTicking();
 
         Thread.ofPlatform()

@@ -22,9 +22,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tidewell.node.runtime.NodeCounters;
 import tidewell.node.runtime.ProcessClock;
 import tidewell.node.runtime.Sockets;
-import tidewell.node.runtime.Tally;
 import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Welcome;
@@ -45,7 +45,7 @@ class BridgeTest implements Uplink {
     void oneDevicesBadMessagesLeaveTheBridgeUp(@TempDir Path folder) throws Exception {
         assumeTrue(Files.exists(MOSQUITTO), "needs Debian's mosquitto");
         try (var sockets = new Sockets("test", 1, null)) {
-            var nodes = List.of(new MqttServer(sockets, new ProcessClock(), new Tally()));
+            var nodes = List.of(new MqttServer(sockets, new ProcessClock(), new NodeCounters()));
             int brokerPort = TestPorts.claim();
             Process broker = bridgedTo(nodes, brokerPort, folder);
             try {
@@ -64,7 +64,7 @@ class BridgeTest implements Uplink {
     void theManualsBlockServesEachOfThreeNodes(@TempDir Path folder) throws Exception {
         assumeTrue(Files.exists(MOSQUITTO), "needs Debian's mosquitto");
         try (var sockets = new Sockets("test", 1, null)) {
-            var nodes = Stream.generate(() -> new MqttServer(sockets, new ProcessClock(), new Tally()))
+            var nodes = Stream.generate(() -> new MqttServer(sockets, new ProcessClock(), new NodeCounters()))
                     .limit(3)
                     .toList();
             Process broker = bridgedTo(nodes, TestPorts.claim(), folder);

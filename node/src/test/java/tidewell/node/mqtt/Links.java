@@ -3,7 +3,7 @@ package tidewell.node.mqtt;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import tidewell.mqtt.Outlet;
-import tidewell.node.runtime.Tally;
+import tidewell.node.runtime.NodeCounters;
 import tidewell.protocol.unit.Downlink;
 import tidewell.web.identity.Identity;
 
@@ -23,7 +23,7 @@ public final class Links implements Outlet, Uplink {
     public static ClientLink of(Identity client, Runnable onSend) {
         var nowhere = new Links(client);
         nowhere.onSend = onSend;
-        return new ClientLink(nowhere, nowhere, new Tally(), new FairShare(Long.MAX_VALUE));
+        return new ClientLink(nowhere, nowhere, new NodeCounters(), new FairShare(Long.MAX_VALUE));
     }
 
     public static ClientLink unconnected() {
@@ -32,7 +32,7 @@ public final class Links implements Outlet, Uplink {
 
     public static ClientLink unconnected(FairShare inboxes) {
         var nowhere = new Links(Identity.LOCAL);
-        return new ClientLink(nowhere, nowhere, new Tally(), inboxes);
+        return new ClientLink(nowhere, nowhere, new NodeCounters(), inboxes);
     }
 
     @Override

@@ -33,9 +33,9 @@ import org.junit.jupiter.api.Timeout;
 import tidewell.node.Eventually;
 import tidewell.node.RawClient;
 import tidewell.node.StockClient;
+import tidewell.node.runtime.NodeCounters;
 import tidewell.node.runtime.ProcessClock;
 import tidewell.node.runtime.Sockets;
-import tidewell.node.runtime.Tally;
 import tidewell.protocol.unit.Admission;
 import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
@@ -51,9 +51,9 @@ class MqttServerTest implements Uplink {
     private record Report(ClientLink link, ByteString payload, long readMillis) {}
 
     private final ProcessClock clock = new ProcessClock();
-    private final Tally tally = new Tally();
+    private final NodeCounters counters = new NodeCounters();
     private final Sockets sockets = new Sockets("test", 1, null, Duration.ofMillis(1));
-    private final MqttServer server = new MqttServer(sockets, clock, tally);
+    private final MqttServer server = new MqttServer(sockets, clock, counters);
     private final BlockingQueue<Report> reports = new LinkedBlockingQueue<>();
     private final BlockingQueue<ClientLink> closed = new LinkedBlockingQueue<>();
     private final int port;
@@ -200,7 +200,7 @@ class MqttServerTest implements Uplink {
             for (int i = 0; i < 200; i++) {
                 link.send(large);
             }
-            assertThat(tally.get(Tally.Count.DOWNLINKS_SHED)).isGreaterThan(100);
+            assertThat(counters.get(NodeCounters.Count.DOWNLINKS_SHED)).isGreaterThan(100);
         }
     }
 
@@ -244,7 +244,7 @@ class MqttServerTest implements Uplink {
                     sendAndDrain(client, bytes);
                 }
             }
-            assertThat(tally.get(Tally.Count.CLIENTS_REJECTED)).isGreaterThan(100);
+            assertThat(counters.get(NodeCounters.Count.CLIENTS_REJECTED)).isGreaterThan(100);
             assertGreeted(bystander);
             Eventually.holds("only the bystander is left", () -> server.links() == 1);
         }

@@ -2,8 +2,8 @@ package tidewell.node.oncall;
 
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
-import static tidewell.planner.Figures.Trouble.METER_WRONG;
-import static tidewell.planner.Figures.Trouble.SILENT;
+import static tidewell.planner.model.Figures.Trouble.METER_WRONG;
+import static tidewell.planner.model.Figures.Trouble.SILENT;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.planner.Figures.Suspect;
-import tidewell.planner.Troubles;
+import tidewell.planner.model.Figures.Suspect;
+import tidewell.planner.model.Troubles;
 
 class TroubleListTest {
     private static final List<TroubleList.Source> SHARDS = List.of(

@@ -3,7 +3,7 @@ package tidewell.node.oncall;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import tidewell.catalog.ShardTree;
+import tidewell.catalog.directory.ShardTree;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Shard;

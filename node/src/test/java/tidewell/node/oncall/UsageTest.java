@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tidewell.input.Folders;
+import tidewell.common.Folders;
 import tidewell.node.runtime.ProcessClock;
 
 class UsageTest {

@@ -16,20 +16,20 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import tidewell.catalog.Placement;
-import tidewell.dispatch.Answer;
-import tidewell.dispatch.Offer;
-import tidewell.dispatch.StallWatch;
-import tidewell.dispatch.Triage;
+import tidewell.catalog.directory.Placement;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.host.Offer;
+import tidewell.dispatch.overload.PoolTriage;
+import tidewell.dispatch.overload.StallWatch;
 import tidewell.node.Eventually;
 import tidewell.node.api.Targets;
 import tidewell.node.pool.HostedPools;
 import tidewell.node.pool.NoticeBoard;
-import tidewell.node.pool.Premises;
+import tidewell.node.pool.SharedPoolServices;
 import tidewell.node.runtime.Machine;
+import tidewell.node.runtime.NodeCounters;
 import tidewell.node.runtime.RealMachine;
 import tidewell.node.runtime.Sockets;
-import tidewell.node.runtime.Tally;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Pools;
 import tidewell.settlement.Archive;
@@ -48,14 +48,14 @@ class CutOffWithoutAReplicaTest {
     private final VirtualTime time = new VirtualTime(0);
     private final Machine machine = new RealMachine(time);
     private final Machine.Worker worker = machine.worker("archive");
-    private final Tally tally = new Tally();
+    private final NodeCounters counters = new NodeCounters();
     private final Sockets sockets = new Sockets("test", 1, null);
-    private final SocketPeers peers = new SocketPeers("c", 1, sockets, time, tally);
+    private final SocketPeers peers = new SocketPeers("c", 1, sockets, time, counters);
 
     /** The kinds of call that have reached node 3, which answers none. */
     private final BlockingQueue<String> received = new LinkedBlockingQueue<>();
 
-    private final SocketPeers replica = new SocketPeers("c", 3, sockets, time, tally);
+    private final SocketPeers replica = new SocketPeers("c", 3, sockets, time, counters);
 
     @TempDir
     Path folder;
@@ -67,7 +67,8 @@ class CutOffWithoutAReplicaTest {
         var archive = new Archive(folder.resolve("archive"), 1, Duration.ZERO, time, worker);
         var notices = new NoticeBoard(time, (_, _) -> {});
         pools = new HostedPools(
-                new Premises(1, folder.resolve("pools"), machine, time, peers, archive, notices, tally), _ -> {});
+                new SharedPoolServices(1, folder.resolve("pools"), machine, time, peers, archive, notices, counters),
+                _ -> {});
         replica.on(Part.CALL, (_, call) -> received.add(call.group()));
     }
 
@@ -139,9 +140,9 @@ class CutOffWithoutAReplicaTest {
 
     @Test
     void aPoolThatIsSetAsideIsRefusedAtTheDoorWithNoNodeAsked() throws InterruptedException {
-        machine.metronome().triage().ticked("a", true, 0, time.nowMillis());
+        machine.tickLength().triage().ticked("a", true, 0, time.nowMillis());
 
-        assertThat(offer()).isEqualTo(new Answer.Refused(Answer.Cause.UNAVAILABLE, Triage.REFUSAL));
+        assertThat(offer()).isEqualTo(new Answer.Refused(Answer.Cause.UNAVAILABLE, PoolTriage.REFUSAL));
     }
 
     private void startTheReplicasProcess() {

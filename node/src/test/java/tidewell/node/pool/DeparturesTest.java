@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tidewell.catalog.PoolHost.Departure;
+import tidewell.catalog.hosting.PoolHost.Departure;
 import tidewell.node.Flips;
 
 class DeparturesTest {

@@ -21,35 +21,35 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import tidewell.catalog.Placement;
-import tidewell.catalog.PoolHost;
-import tidewell.dispatch.Answer;
-import tidewell.dispatch.Offer;
+import tidewell.catalog.directory.Placement;
+import tidewell.catalog.hosting.PoolHost;
 import tidewell.dispatch.PoolReplica;
-import tidewell.dispatch.PoolStatus;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.host.Offer;
+import tidewell.dispatch.status.PoolStatus;
 import tidewell.node.Eventually;
 import tidewell.node.peer.Calls;
 import tidewell.node.peer.SocketPeers;
 import tidewell.node.runtime.Machine;
+import tidewell.node.runtime.NodeCounters;
 import tidewell.node.runtime.ProcessClock;
 import tidewell.node.runtime.RealMachine;
 import tidewell.node.runtime.Sockets;
-import tidewell.node.runtime.Tally;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Loop;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Notice;
-import tidewell.replication.Disk;
+import tidewell.replication.storage.Disk;
 import tidewell.settlement.Archive;
 
 @Timeout(90)
 class HostedPoolsTest {
     private final ProcessClock clock = new ProcessClock();
-    private final Tally tally = new Tally();
+    private final NodeCounters counters = new NodeCounters();
     private final Sockets sockets = new Sockets("test", 1, null);
     private final Path logs;
     private final Machine.Worker worker;
-    private final Premises premises;
+    private final SharedPoolServices services;
     private final HostedPools pools;
 
     HostedPoolsTest(@TempDir Path folder) {
@@ -57,9 +57,10 @@ class HostedPoolsTest {
         var machine = new RealMachine(clock);
         worker = machine.worker("archive");
         var archive = new Archive(folder.resolve("archive"), 0, Duration.ZERO, clock, worker);
-        var peers = new SocketPeers("c", 0, sockets, clock, tally);
-        premises = new Premises(0, logs, machine, clock, peers, archive, new NoticeBoard(clock, (_, _) -> {}), tally);
-        pools = new HostedPools(premises, _ -> {});
+        var peers = new SocketPeers("c", 0, sockets, clock, counters);
+        services = new SharedPoolServices(
+                0, logs, machine, clock, peers, archive, new NoticeBoard(clock, (_, _) -> {}), counters);
+        pools = new HostedPools(services, _ -> {});
     }
 
     @AfterEach
@@ -75,9 +76,9 @@ class HostedPoolsTest {
         HostedPool bystander = host("b");
         awaitAccepted(faulty, 1, 1);
         awaitAccepted(faulty, 2, 2);
-        Life untouched = bystander.life().orElseThrow();
+        ReplicaLife untouched = bystander.life().orElseThrow();
         var ranAfter = new CountDownLatch(1);
-        Life doomed = faulty.life().orElseThrow();
+        ReplicaLife doomed = faulty.life().orElseThrow();
 
         doomed.run(_ -> {
             throw new IllegalStateException("a bug");
@@ -88,7 +89,7 @@ class HostedPoolsTest {
         assertThat(faulty.recentFailure().orElseThrow()).contains("a bug");
         awaitAccepted(faulty, 3, 3);
         assertThat(ranAfter.getCount()).isOne();
-        assertThat(tally.get(Tally.Count.REPLICA_FAILURES)).isOne();
+        assertThat(counters.get(NodeCounters.Count.REPLICA_FAILURES)).isOne();
         assertThat(bystander.life()).containsSame(untouched);
     }
 
@@ -108,7 +109,7 @@ class HostedPoolsTest {
         var placement =
                 new Placement(Pools.defaults("a", 1), new Layout(1, List.of()), List.of(0), List.of(0), List.of());
         var closed = new AtomicBoolean();
-        Machine real = premises.machine();
+        Machine real = services.machine();
         Machine watched = proxy(Machine.class, (_, method, arguments) -> {
             Object result = method.invoke(real, arguments);
             return result instanceof Disk
@@ -126,13 +127,13 @@ class HostedPoolsTest {
             }
             return 0L;
         });
-        var around =
-                new Premises(0, logs, watched, clock, premises.peers(), premises.archive(), premises.notices(), tally);
+        var around = new SharedPoolServices(
+                0, logs, watched, clock, services.peers(), services.archive(), services.notices(), counters);
 
-        try (var shared = new Logs(premises, List.of(), pools.pace())) {
+        try (var shared = new Logs(services, List.of(), pools.pace())) {
             assertThatThrownBy(() -> Replica.start(
                             around,
-                            shared.commons(),
+                            shared.logServices(),
                             placement,
                             logs.resolve("a"),
                             pools.index("a"),
@@ -153,8 +154,8 @@ class HostedPoolsTest {
         HostedPool pool = host("a");
         awaitAccepted(pool, 1, 1);
         Eventually.holds("it is ready", pool::readyAndWhole);
-        Sighting last = pool.sighting().orElseThrow();
-        long laterMillis = last.takenMillis() + Sighting.STALE_MILLIS;
+        ReplicaSighting last = pool.sighting().orElseThrow();
+        long laterMillis = last.takenMillis() + ReplicaSighting.STALE_MILLIS;
 
         assertThat(last.current(laterMillis)).isEmpty();
         assertThat(last.ready(laterMillis)).isFalse();
@@ -165,7 +166,7 @@ class HostedPoolsTest {
         HostedPool pool = host("a");
         awaitAccepted(pool, 1, 1);
         var seen = new CompletableFuture<Optional<PoolStatus>>();
-        pool.atNextWarning(7, () -> seen.complete(pool.sighting().flatMap(Sighting::pool)));
+        pool.atNextWarning(7, () -> seen.complete(pool.sighting().flatMap(ReplicaSighting::pool)));
         var _ = pool.offer(new Offer(2, 50_000, 0));
         assertThat(seen.get()
                         .filter(status ->
@@ -202,13 +203,13 @@ class HostedPoolsTest {
         Eventually.holds(
                 "it waits", () -> pool.watchdog().orElseThrow().unlogged().contains(warning));
         pools.close();
-        var kept = KeptWarnings.of(premises);
+        var kept = KeptWarnings.of(services);
         assertThat(KeptWarnings.read(kept.files().getFirst()).byPool().getOrDefault("a", List.of()))
                 .contains(warning);
 
-        try (var restarted = new HostedPools(premises, _ -> {})) {
+        try (var restarted = new HostedPools(services, _ -> {})) {
             HostedPool again = host(restarted, "a");
-            var calls = new Calls(premises.peers(), premises.machine());
+            var calls = new Calls(services.peers(), services.machine());
             WarningCourier.of(kept, restarted, calls, _ -> List.of(0), clock).keepOffering(worker);
             Eventually.holds(
                     "it is handed over",
@@ -227,7 +228,7 @@ class HostedPoolsTest {
     void soAreThoseOfARunningReplicaInOneFileInCaseItCrashes() throws Exception {
         HostedPool pool = host("a");
         awaitAccepted(pool, 1, 1);
-        var kept = KeptWarnings.of(premises);
+        var kept = KeptWarnings.of(services);
         new WarningKeeper(kept, pools, clock).keepWriting(worker);
 
         var waiting = new ArrayList<Notice>();
@@ -256,7 +257,7 @@ class HostedPoolsTest {
         var departure = new PoolHost.Departure.Noted(-7, 12);
         pools.noteDeparture("a~1", departure);
 
-        try (var restarted = new HostedPools(premises, _ -> {})) {
+        try (var restarted = new HostedPools(services, _ -> {})) {
             assertThat(restarted.departure("a~1")).contains(departure);
             assertThat(restarted.departure("a")).isEmpty();
         }
@@ -267,7 +268,7 @@ class HostedPoolsTest {
         for (String folder : List.of("a", "b~1", "lost+found")) {
             Files.createDirectories(logs.resolve(folder));
         }
-        try (var restarted = new HostedPools(premises, _ -> {})) {
+        try (var restarted = new HostedPools(services, _ -> {})) {
             assertThat(restarted.idleLogs()).containsExactlyInAnyOrder("a", "b~1");
             host(restarted, "a");
             assertThat(restarted.idleLogs()).containsExactly("b~1");
@@ -277,7 +278,7 @@ class HostedPoolsTest {
     @Test
     void anIdleLogThatIsDroppedIsSetAsideToo() throws Exception {
         Files.writeString(Files.createDirectories(logs.resolve("b~1")).resolve("1.log"), "entries");
-        try (var restarted = new HostedPools(premises, _ -> {})) {
+        try (var restarted = new HostedPools(services, _ -> {})) {
             restarted.drop("b~1");
 
             assertThat(restarted.idleLogs()).isEmpty();

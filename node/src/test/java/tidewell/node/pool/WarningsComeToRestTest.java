@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tidewell.dispatch.notices.Outlet;
+import tidewell.dispatch.notices.NoticeOutlet;
 import tidewell.protocol.log.Notice;
 import tidewell.testkit.VirtualTime;
 
@@ -20,7 +20,7 @@ class WarningsComeToRestTest {
     private static final long UNCOMMITTED_EPOCH = 2;
 
     private final VirtualTime time = new VirtualTime(1_800_000_000_000_000L);
-    private final Outlet outlet = new Outlet(0, time, _ -> {});
+    private final NoticeOutlet outlet = new NoticeOutlet(0, time, _ -> {});
     private final List<Notice> logged = new ArrayList<>();
     private final KeptWarnings kept;
 

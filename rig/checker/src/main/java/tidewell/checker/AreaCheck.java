@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.FleetRow;
+import tidewell.common.FleetRow;
 import tidewell.scenario.GridLimit;
 import tidewell.scenario.SimUnit;
 

@@ -1,6 +1,6 @@
 package tidewell.checker;
 
-import tidewell.input.Table;
+import tidewell.common.Table;
 
 /** Reads the cells of a history, in which empty means unknown. */
 final class Cell {

@@ -1,12 +1,12 @@
 package tidewell.checker;
 
-import static tidewell.input.Markup.escape;
+import static tidewell.common.Markup.escape;
 
 import java.util.Formatter;
 import java.util.Locale;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
-import tidewell.input.Numbers;
+import tidewell.common.Numbers;
 
 /** A plot against scenario time, as inline SVG. Styles are classes of report.html. */
 final class Chart {

@@ -9,8 +9,8 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tidewell.input.InputException;
-import tidewell.input.Subcommand;
+import tidewell.common.InputException;
+import tidewell.common.Subcommand;
 import tidewell.scenario.Scenario;
 
 @Command(

@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.InputException;
-import tidewell.input.Table;
+import tidewell.common.InputException;
+import tidewell.common.Table;
 
 /** How far the other machines' clocks were ahead of the operator's, from {@code clocks.csv}. */
 record Clocks(Machines nodes, Machines simulators) {

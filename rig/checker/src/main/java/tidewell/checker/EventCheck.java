@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import tidewell.checker.Journals.Fault;
-import tidewell.input.Numbers;
+import tidewell.common.Numbers;
 import tidewell.scenario.Event;
 import tidewell.scenario.NodeFault;
 import tidewell.scenario.NodeSelector;

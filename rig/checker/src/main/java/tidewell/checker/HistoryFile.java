@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 import tidewell.checker.Findings.RowDoubt;
 import tidewell.checker.UnitHistory.Command;
 import tidewell.checker.UnitHistory.Outcome;
-import tidewell.input.InputException;
-import tidewell.input.Table;
+import tidewell.common.InputException;
+import tidewell.common.Table;
 
 /** One file of a large table, once read: its summary, and its rows packed by batch of units. */
 final class HistoryFile {

@@ -1,7 +1,7 @@
 package tidewell.checker;
 
 import static java.util.stream.Collectors.joining;
-import static tidewell.input.Markup.escape;
+import static tidewell.common.Markup.escape;
 
 import java.util.List;
 import java.util.Locale;

@@ -11,8 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import tidewell.input.InputException;
-import tidewell.input.Table;
+import tidewell.common.InputException;
+import tidewell.common.Table;
 
 /** The small files of a history: what the operator, the drill and the cluster say happened. Times are wall-clock. */
 record Journals(

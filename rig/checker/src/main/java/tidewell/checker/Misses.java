@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import tidewell.checker.Judged.Outcome;
-import tidewell.input.Numbers;
+import tidewell.common.Numbers;
 import tidewell.scenario.Event;
 
 /** The report's first section: the targets that were not delivered, by the fault behind them and then one by one. */

@@ -3,7 +3,7 @@ package tidewell.checker;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import tidewell.input.Numbers;
+import tidewell.common.Numbers;
 import tidewell.scenario.Target;
 
 /**

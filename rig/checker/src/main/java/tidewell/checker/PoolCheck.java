@@ -9,7 +9,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import tidewell.checker.Journals.Exported;
-import tidewell.input.Numbers;
+import tidewell.common.Numbers;
 import tidewell.scenario.Target;
 
 /** Scores each pool's targets against its true power, and checks promise 3. */

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static tidewell.checker.Html.seconds;
 import static tidewell.checker.Html.table;
-import static tidewell.input.Markup.escape;
+import static tidewell.common.Markup.escape;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,7 +17,7 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import tidewell.input.Words;
+import tidewell.common.Words;
 import tidewell.scenario.Event;
 import tidewell.scenario.NodeSelector;
 import tidewell.scenario.UnitSelector;

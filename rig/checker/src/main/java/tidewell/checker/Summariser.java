@@ -11,7 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import tidewell.input.Folders;
+import tidewell.common.Folders;
 
 /**
  * Boils the large tables in a folder down to a {@link Summary}. Files are read side by side into packed rows, and then

@@ -8,7 +8,7 @@ import tidewell.checker.UnitHistory.Command;
 import tidewell.checker.UnitHistory.Delivery;
 import tidewell.checker.UnitHistory.Outcome;
 import tidewell.checker.UnitHistory.Settled;
-import tidewell.input.Table;
+import tidewell.common.Table;
 
 /**
  * The tables with rows for each unit and revision, and how a row is held as whole numbers. The first three

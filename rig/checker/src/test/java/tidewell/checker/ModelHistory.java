@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
-import tidewell.input.TableWriter;
+import tidewell.common.TableWriter;
 import tidewell.scenario.Scenario;
 import tidewell.scenario.Share;
 import tidewell.scenario.SimulatorRun;

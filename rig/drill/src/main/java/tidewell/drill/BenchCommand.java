@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tidewell.checker.Result;
+import tidewell.common.Table;
 import tidewell.drill.support.LongCommand;
 import tidewell.drill.support.Progress;
-import tidewell.input.Table;
 import tidewell.scenario.Recipe;
 
 @Command(

@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tidewell.checker.Result;
+import tidewell.common.Folders;
+import tidewell.common.InputException;
+import tidewell.drill.campaign.CampaignTally;
 import tidewell.drill.campaign.Plot;
-import tidewell.drill.campaign.Tally;
 import tidewell.drill.support.DrillFailure;
 import tidewell.drill.support.LongCommand;
 import tidewell.drill.support.Progress;
-import tidewell.input.Folders;
-import tidewell.input.InputException;
 
 @Command(
         name = "campaign",
@@ -60,7 +60,7 @@ public final class CampaignCommand extends LongCommand {
     @Override
     protected boolean run(Progress progress) throws IOException, InterruptedException {
         checkOptions();
-        var tally = new Tally();
+        var tally = new CampaignTally();
         for (long runSeed = seed; runSeed < seed + runs; runSeed++) {
             try {
                 runOne(runSeed, tally, progress);
@@ -84,7 +84,7 @@ public final class CampaignCommand extends LongCommand {
     }
 
     /** A run that passes gives up its large files, and one that fails keeps them all. */
-    private void runOne(long runSeed, Tally tally, Progress progress) throws IOException, InterruptedException {
+    private void runOne(long runSeed, CampaignTally tally, Progress progress) throws IOException, InterruptedException {
         Path history = out.resolve("campaign-" + runSeed);
         var plot = new Plot(runSeed, replicas, episodes == null ? List.of(Plot.Episode.values()) : episodes);
         Path scenario = plot.recipe().with("units", units).writeTo(HistoryFolder.generated(history));

@@ -9,9 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import tidewell.common.Folders;
+import tidewell.common.InputException;
 import tidewell.drill.profile.Profiler;
-import tidewell.input.Folders;
-import tidewell.input.InputException;
 
 /** The folder of one drill, locked against a second, and cleared of an earlier drill's files. */
 final class HistoryFolder implements AutoCloseable {

@@ -10,6 +10,7 @@ import java.util.OptionalInt;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tidewell.common.PoolRow;
 import tidewell.drill.local.Jvms;
 import tidewell.drill.local.LocalCluster;
 import tidewell.drill.local.LocalNode;
@@ -21,7 +22,6 @@ import tidewell.drill.support.EventLog;
 import tidewell.drill.support.LongCommand;
 import tidewell.drill.support.Progress;
 import tidewell.drill.support.WallClock;
-import tidewell.input.PoolRow;
 import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
 

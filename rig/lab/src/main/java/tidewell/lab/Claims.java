@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import tidewell.planner.Proof;
+import tidewell.planner.model.Proof;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
 

@@ -12,11 +12,11 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import tidewell.catalog.Handover;
-import tidewell.catalog.ShardTree;
+import tidewell.catalog.directory.ShardTree;
+import tidewell.catalog.placement.ShardHandover;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.dispatch.PoolReplica;
-import tidewell.dispatch.PoolStatus;
+import tidewell.dispatch.status.PoolStatus;
 import tidewell.planner.Planner;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Shards;
@@ -41,7 +41,7 @@ final class Cluster {
     private final SplittableRandom random;
     private final Sharding sharding;
     private final Map<Integer, Group> groups = new TreeMap<>();
-    private final Handover handover = new Handover();
+    private final ShardHandover handover = new ShardHandover();
     private final Node.State[] states;
     private final int[] cuts;
     private final long[] lagMillis;
@@ -103,7 +103,7 @@ final class Cluster {
                 .filter(status -> status.enrolmentVersion() >= version)
                 .map(PoolStatus::epoch);
         handover.next(tree, epochs, time.nowMillis()).map(tree::with).ifPresent(this::redefine);
-        if (Handover.isUnderWay(tree)) {
+        if (ShardHandover.isUnderWay(tree)) {
             time.schedule(this::handOver, CATALOG_EVERY_MILLIS);
         }
     }

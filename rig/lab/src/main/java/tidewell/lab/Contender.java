@@ -1,7 +1,7 @@
 package tidewell.lab;
 
 import tidewell.planner.Planner;
-import tidewell.planner.Substitution;
+import tidewell.planner.model.Substitution;
 
 /** The planners that the lab can compare. */
 enum Contender {

@@ -1,8 +1,8 @@
 package tidewell.lab;
 
 import java.time.Duration;
-import tidewell.dispatch.PoolStatus;
-import tidewell.planner.Proposal;
+import tidewell.dispatch.status.PoolStatus;
+import tidewell.planner.figures.Proposal;
 import tidewell.protocol.Award;
 import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.StepFunction;

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.InputException;
-import tidewell.input.TextFiles;
-import tidewell.input.Yaml;
+import tidewell.common.InputException;
+import tidewell.common.TextFiles;
+import tidewell.common.Yaml;
 import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
 

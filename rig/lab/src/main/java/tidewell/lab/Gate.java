@@ -11,7 +11,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.DoubleStream;
-import tidewell.input.Words;
+import tidewell.common.Words;
 
 /**
  * Holds runs against a baseline's of the same seeds. Any change to the planner draws each seed's luck anew, so a

@@ -15,8 +15,8 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tidewell.input.InputException;
-import tidewell.input.Subcommand;
+import tidewell.common.InputException;
+import tidewell.common.Subcommand;
 import tidewell.simulator.AgentLog;
 
 @Command(name = "gate", description = "Run the lab's families on many seeds, and fail if any is worse than a baseline.")

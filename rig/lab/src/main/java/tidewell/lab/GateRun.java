@@ -5,9 +5,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import tidewell.input.Table;
-import tidewell.input.TableWriter;
-import tidewell.input.Words;
+import tidewell.common.Table;
+import tidewell.common.TableWriter;
+import tidewell.common.Words;
 
 /**
  * One family on one seed. A baseline is a table of these.
@@ -25,7 +25,7 @@ record GateRun(String family, long seed, List<Double> values, int breaches) {
             .toList();
 
     static GateRun of(String family, long seed) {
-        var tally = new Tally();
+        var tally = new ScoreTally();
         for (PoolCase pool : FLEETS.cases(family, seed)) {
             Recording recording = Trial.run(pool, Contender.TIDEWELL);
             tally.add(pool, recording, pool.judge(recording));

@@ -20,11 +20,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tidewell.checker.PoolScore;
-import tidewell.input.InputException;
-import tidewell.input.Subcommand;
-import tidewell.input.Words;
+import tidewell.common.InputException;
+import tidewell.common.Subcommand;
+import tidewell.common.Words;
 import tidewell.planner.Planner;
-import tidewell.planner.Proposal;
+import tidewell.planner.figures.Proposal;
 import tidewell.protocol.Findings;
 import tidewell.protocol.Shards;
 import tidewell.scenario.Hardware;
@@ -133,14 +133,14 @@ public final class LabCommand implements Subcommand, Runnable {
         var families = new Families(units, pools, signal);
         chosen.forEach(name -> families.cases(name, firstSeed));
         PrintWriter out = spec.commandLine().getOut();
-        out.println("| family | planner " + Tally.HEADER);
-        out.println("| --- ".repeat(Tally.HEADER.split("\\|").length + 1) + "|");
-        Map<Contender, Tally> totals = new EnumMap<>(Contender.class);
+        out.println("| family | planner " + ScoreTally.HEADER);
+        out.println("| --- ".repeat(ScoreTally.HEADER.split("\\|").length + 1) + "|");
+        Map<Contender, ScoreTally> totals = new EnumMap<>(Contender.class);
         try (var workers = new ForkJoinPool(threads)) {
             List<ForkJoinTask<String>> rows = new ArrayList<>();
             for (String name : chosen) {
                 for (Contender contender : contenders) {
-                    Tally total = totals.computeIfAbsent(contender, _ -> new Tally());
+                    ScoreTally total = totals.computeIfAbsent(contender, _ -> new ScoreTally());
                     rows.add(workers.submit(() -> row(name, contender, tally(families, name, contender, total))));
                 }
             }
@@ -152,8 +152,8 @@ public final class LabCommand implements Subcommand, Runnable {
         totals.forEach((contender, total) -> out.println(row("all", contender, total)));
     }
 
-    private Tally tally(Families families, String name, Contender contender, Tally total) {
-        var tally = new Tally();
+    private ScoreTally tally(Families families, String name, Contender contender, ScoreTally total) {
+        var tally = new ScoreTally();
         Supplier<Planner> planners =
                 knownKinds && contender == Contender.TIDEWELL ? informedPlanners(families, name) : contender::create;
         LongStream.range(0, seeds)
@@ -195,7 +195,7 @@ public final class LabCommand implements Subcommand, Runnable {
         return shards == null ? pool : pool.with(Sharding.of(shards, shards, splitAtSeconds));
     }
 
-    private static String row(String family, Contender contender, Tally tally) {
+    private static String row(String family, Contender contender, ScoreTally tally) {
         return String.format("| %-24s | %-12s %s", family, Words.of(contender), tally.row());
     }
 

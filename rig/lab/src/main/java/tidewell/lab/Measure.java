@@ -29,7 +29,7 @@ enum Measure {
     }
 
     /** Rounded as a baseline keeps it. */
-    double of(Tally tally) {
+    double of(ScoreTally tally) {
         double value = switch (this) {
             case DELIVERED_PCT -> tally.deliveredPercent();
             case OVERSHOOT_PCT -> tally.overshootPercent();

@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Supplier;
 import tidewell.dispatch.PoolReplica;
-import tidewell.dispatch.Surroundings;
+import tidewell.dispatch.host.ReplicaEnvironment;
 import tidewell.planner.Planner;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Loop;
@@ -38,7 +38,7 @@ final class Node implements Clock, Loop {
         this.id = id;
         this.cluster = cluster;
         originMillis = processId * CLOCK_ORIGINS_APART_MILLIS;
-        var world = new Surroundings(
+        var environment = new ReplicaEnvironment(
                 id,
                 processId,
                 this,
@@ -46,7 +46,7 @@ final class Node implements Clock, Loop {
                 (to, message) -> cluster.send(id, to, shard, peer -> peer.receive(id, message)),
                 cluster::noticed);
         replica = new PoolReplica(
-                world,
+                environment,
                 () -> planner = planners.get(),
                 new NoLedger(),
                 shard,

@@ -5,14 +5,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
-import tidewell.planner.Aggregate;
-import tidewell.planner.Figures;
-import tidewell.planner.Outlook;
-import tidewell.planner.Plan;
 import tidewell.planner.Planner;
-import tidewell.planner.Proof;
-import tidewell.planner.Standing;
-import tidewell.planner.Troubles;
+import tidewell.planner.model.Aggregate;
+import tidewell.planner.model.CorridorStanding;
+import tidewell.planner.model.Figures;
+import tidewell.planner.model.Outlook;
+import tidewell.planner.model.Plan;
+import tidewell.planner.model.Proof;
+import tidewell.planner.model.Troubles;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
 import tidewell.protocol.ReportRow;
@@ -268,8 +268,9 @@ final class PlainPlanner implements Planner {
     }
 
     @Override
-    public Standing standing(long nowMillis) {
-        return new Standing(Standing.NEVER, new Outlook.Unconfirmed(0, "this planner proves nothing"), false);
+    public CorridorStanding standing(long nowMillis) {
+        return new CorridorStanding(
+                CorridorStanding.NEVER, new Outlook.Unconfirmed(0, "this planner proves nothing"), false);
     }
 
     @Override

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import tidewell.checker.PoolScore;
-import tidewell.input.PoolRow;
+import tidewell.common.PoolRow;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;

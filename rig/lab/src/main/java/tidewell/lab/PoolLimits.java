@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
-import tidewell.input.FleetRow;
+import tidewell.common.FleetRow;
 import tidewell.protocol.AreaLimits;
 import tidewell.protocol.log.AreaLimit;
 import tidewell.protocol.log.PoolSettings;

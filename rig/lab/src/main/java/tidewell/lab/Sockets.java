@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import tidewell.dispatch.UnitLink;
+import tidewell.dispatch.host.UnitLink;
 import tidewell.protocol.Layout;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Downlink;

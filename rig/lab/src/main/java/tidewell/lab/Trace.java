@@ -3,8 +3,8 @@ package tidewell.lab;
 import java.nio.file.Path;
 import java.util.List;
 import tidewell.checker.PoolScore;
-import tidewell.input.TableWriter;
-import tidewell.input.Words;
+import tidewell.common.TableWriter;
+import tidewell.common.Words;
 import tidewell.protocol.log.Allocation;
 
 /** Writes one trial as a table, with a row for every 100 ms. */

@@ -14,7 +14,7 @@ class CoarseStepsTest {
                 {units: 60, pools: 1, columns: {sim_setpoint_step_w: %d},
                  activations: [{from_s: 0, to_s: 60, level: 0.5}, {from_s: 60, to_s: 120, level: -0.2}]}
                 """.formatted(stepWatts));
-        var tally = new Tally();
+        var tally = new ScoreTally();
 
         for (int seed = 1; seed <= 16; seed++) {
             Run run = Run.of(recipe.with("seed", seed), Contender.TIDEWELL);

@@ -41,7 +41,7 @@ class EnergyScheduleTest {
 
         Recording recording = new Trial(pool, settings, Contender.TIDEWELL::create).runPastTheLastTarget(100_000);
 
-        var tally = new Tally();
+        var tally = new ScoreTally();
         tally.add(pool, recording, pool.judge(recording));
         assertThat(tally.misses()).isZero();
         double bandKw = 0.003 * pool.pool().soldWatts() / 1e3;

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.planner.Figures;
+import tidewell.planner.model.Figures;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;

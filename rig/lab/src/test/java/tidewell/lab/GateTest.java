@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 
 class GateTest {
     private static GateRun run(String family, int seed, Measure measure, double value) {

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.lab.LimitedRun.Limits;
-import tidewell.planner.Figures;
+import tidewell.planner.model.Figures;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Order;
 import tidewell.protocol.log.PoolSettings;
@@ -275,7 +275,7 @@ class GridLimitsTest {
     @Test
     void aGroupUnderTestAndItsPoolKeepTheLimitTogether() {
         var limited = new LimitedRun(pool(90, ""), Limits.lasting(4, 4, 0.2));
-        var test = tidewell.protocol.log.Trial.newBuilder()
+        var test = tidewell.protocol.log.Prequalification.newBuilder()
                 .setGroup("g")
                 .addAllSlots(IntStream.range(0, 100).boxed().toList())
                 .setUnits(100)
@@ -284,7 +284,7 @@ class GridLimitsTest {
                 .setSteps(Steps.newBuilder().addFromS(0).addWatts(600_000));
         test.addPartsBuilder().setShard(Shards.NONE).setUp(1).setDown(1);
         limited.trial.cluster.settings(
-                settings -> settings.toBuilder().setTrial(test).build());
+                settings -> settings.toBuilder().setPrequalification(test).build());
         List<Double> used = usedShares(limited, 1, 33, 53, 88);
 
         limited.run();

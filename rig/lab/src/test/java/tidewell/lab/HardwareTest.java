@@ -75,7 +75,7 @@ class HardwareTest {
                           {at_s: 44.7, do: drain, units: {maker: m3}, to_pct: 1},
                           {at_s: 50.7, do: pause, node: 0, for_s: 10}]}""".formatted(seed));
 
-        Tally tally = Run.of(recipe, Contender.TIDEWELL).tally();
+        ScoreTally tally = Run.of(recipe, Contender.TIDEWELL).tally();
 
         assertThat(tally.silentMisses()).isZero();
         return tally.misses();

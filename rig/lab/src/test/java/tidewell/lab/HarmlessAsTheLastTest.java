@@ -6,7 +6,7 @@ import java.util.Collection;
 import java.util.DoubleSummaryStatistics;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tidewell.dispatch.Metronome;
+import tidewell.dispatch.overload.TickLength;
 import tidewell.protocol.Shards;
 import tidewell.testkit.ManySeeds;
 
@@ -128,7 +128,7 @@ class HarmlessAsTheLastTest {
     private static Hearing starved(Hearing run) {
         run.trial.cluster.gatherBuckets();
         for (Node node : nodes(run)) {
-            node.replica.tickBy(new Metronome(1));
+            node.replica.tickBy(new TickLength(1));
             run.at(STARVED_MILLIS, () -> node.backlogMillis = 100);
         }
         return run;

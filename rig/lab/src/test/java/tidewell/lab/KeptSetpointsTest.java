@@ -10,8 +10,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.planner.Figures;
 import tidewell.planner.Planner;
+import tidewell.planner.model.Figures;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
@@ -218,7 +218,7 @@ class KeptSetpointsTest {
         PoolCase pool = pool(NEVER, "", _ -> 0.5);
         long fromSecond = 1_800_000_050;
         PoolSettings.Builder settings = pool.settings().toBuilder().setUnfencedW(200_000);
-        settings.getTrialBuilder()
+        settings.getPrequalificationBuilder()
                 .setGroup("half")
                 .addAllSlots(IntStream.range(0, 100).boxed().toList())
                 .setUnits(100)

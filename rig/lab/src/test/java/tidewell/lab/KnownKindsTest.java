@@ -24,7 +24,7 @@ class KnownKindsTest {
     }
 
     private static double deliveredPercent(Findings findings) {
-        var tally = new Tally();
+        var tally = new ScoreTally();
         IntStream.rangeClosed(1, 60)
                 .parallel()
                 .mapToObj(seed -> smallPool(seed, EarlierPools.exchangeWith(findings)))

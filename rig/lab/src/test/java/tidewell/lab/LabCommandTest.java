@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 
 class LabCommandTest {
     private static String lab(String... arguments) {

@@ -7,9 +7,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import tidewell.dispatch.PoolStatus;
-import tidewell.dispatch.Quality;
-import tidewell.planner.Figures;
+import tidewell.dispatch.status.MeterSumQuality;
+import tidewell.dispatch.status.PoolStatus;
+import tidewell.planner.model.Figures;
 import tidewell.testkit.ManySeeds;
 
 class LiveDeliveryTest {
@@ -111,7 +111,7 @@ class LiveDeliveryTest {
                     .forEach(at -> run.at(at, () -> {
                         PoolStatus status =
                                 run.trial.coordinator().replica.status().orElseThrow();
-                        if (status.quality() == Quality.GOOD) {
+                        if (status.quality() == MeterSumQuality.GOOD) {
                             unmarkedKw.put(at, status.figures().deliveredWatts() / 1e3);
                         }
                     }));

@@ -7,8 +7,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.dispatch.Answer;
-import tidewell.dispatch.Offer;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.host.Offer;
 import tidewell.protocol.log.Notice;
 
 /** A deadline can be far longer than the 16 s that a proof reaches back. */

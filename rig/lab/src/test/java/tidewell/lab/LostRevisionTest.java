@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import tidewell.dispatch.Metronome;
+import tidewell.dispatch.overload.TickLength;
 import tidewell.planner.Planner;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
@@ -78,7 +78,7 @@ class LostRevisionTest {
             var run = new Hearing(pool, pool.settings(), loss::planner);
             run.trial.cluster.gatherBuckets();
             for (Node node : run.trial.cluster.group(Shards.NONE).nodeByMachine.values()) {
-                node.replica.tickBy(new Metronome(1));
+                node.replica.tickBy(new TickLength(1));
                 run.at(6_000, () -> node.backlogMillis = 100);
             }
 

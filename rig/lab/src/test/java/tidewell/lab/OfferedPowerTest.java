@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
-import tidewell.planner.Figures;
+import tidewell.planner.model.Figures;
 
 /** Power is offered only as far as charge and evidence bear it out. */
 class OfferedPowerTest {

@@ -7,7 +7,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import tidewell.dispatch.Metronome;
+import tidewell.dispatch.overload.TickLength;
 import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.Shards;
 import tidewell.protocol.unit.Report;
@@ -64,7 +64,7 @@ final class PlainMisses {
                 .mapToObj(run.trial.cluster::group)
                 .flatMap(group -> group.nodeByMachine.values().stream())
                 .filter(crowded::add)
-                .forEach(node -> node.replica.tickBy(new Metronome(1)));
+                .forEach(node -> node.replica.tickBy(new TickLength(1)));
         run.at(run.trial.nowMillis() + 500, () -> crowd(crowded));
     }
 

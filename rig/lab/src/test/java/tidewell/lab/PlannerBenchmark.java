@@ -11,8 +11,8 @@ import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
-import tidewell.planner.Plan;
 import tidewell.planner.Planner;
+import tidewell.planner.model.Plan;
 import tidewell.protocol.Aim;
 import tidewell.scenario.Recipe;
 

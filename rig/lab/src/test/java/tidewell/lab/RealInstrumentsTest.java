@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.planner.Figures;
-import tidewell.planner.Figures.Trouble;
+import tidewell.planner.model.Figures;
+import tidewell.planner.model.Figures.Trouble;
 
 /** Meters, links and limits as they are on real sites are no faults, and hide none. */
 class RealInstrumentsTest {

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tidewell.checker.PoolScore;
-import tidewell.planner.Figures;
+import tidewell.planner.model.Figures;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.scenario.Event;
 import tidewell.scenario.Recipe;
@@ -31,8 +31,8 @@ record Run(PoolCase pool, Node coordinator, Recording recording, PoolScore score
         return new Run(pool, trial.coordinator(), recording, pool.judge(recording));
     }
 
-    Tally tally() {
-        var tally = new Tally();
+    ScoreTally tally() {
+        var tally = new ScoreTally();
         tally.add(pool, recording, score);
         return tally;
     }

@@ -3,7 +3,7 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import tidewell.dispatch.Metronome;
+import tidewell.dispatch.overload.TickLength;
 import tidewell.protocol.Shards;
 import tidewell.testkit.ManySeeds;
 
@@ -20,7 +20,7 @@ class ShiftedLoadTest {
                     "units: 120, hardware: real, duration_s: 44, " + late + ", seed: " + seed, _ -> TARGET_SHARE);
             run.trial.cluster.gatherBuckets();
             for (Node node : run.trial.cluster.group(Shards.NONE).nodeByMachine.values()) {
-                node.replica.tickBy(new Metronome(1));
+                node.replica.tickBy(new TickLength(1));
                 run.at(6_000, () -> node.backlogMillis = 100);
             }
 

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import tidewell.planner.Figures;
-import tidewell.planner.Figures.Trouble;
+import tidewell.planner.model.Figures;
+import tidewell.planner.model.Figures.Trouble;
 
 /** What goes wrong on real sites, each kind against the real agents and physics. */
 class SiteTroubleTest {

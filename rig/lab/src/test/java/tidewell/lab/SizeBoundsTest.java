@@ -15,10 +15,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.planner.Outlook;
 import tidewell.planner.Planner;
-import tidewell.planner.Size;
-import tidewell.planner.Standing;
+import tidewell.planner.model.CorridorStanding;
+import tidewell.planner.model.Outlook;
+import tidewell.planner.model.ShortfallSize;
 import tidewell.protocol.Aim;
 import tidewell.testkit.ManySeeds;
 
@@ -30,7 +30,7 @@ class SizeBoundsTest {
     private record Aimed(long watts, long dueMillis) {}
 
     /** It is about how near power came to the aim between two times of the scenario. */
-    private record Said(Aimed aimed, long fromMillis, long toMillis, Size size, boolean alarm) {}
+    private record Said(Aimed aimed, long fromMillis, long toMillis, ShortfallSize size, boolean alarm) {}
 
     private final List<Said> said = new ArrayList<>();
     private LongSupplier clock = () -> 0;
@@ -50,7 +50,7 @@ class SizeBoundsTest {
                     Object answer = method.invoke(planner, arguments);
                     if (method.getName().equals("aim")) {
                         aims.put((long) arguments[0], new Aimed(((Aim) arguments[1]).watts(), (long) arguments[2]));
-                    } else if (answer instanceof Standing standing && !aims.isEmpty()) {
+                    } else if (answer instanceof CorridorStanding standing && !aims.isEmpty()) {
                         note(aims.lastEntry().getValue(), true, (long) arguments[0], standing.otherwise());
                     } else if (answer instanceof Outlook outlook) {
                         Aimed aimed = aims.get((long) arguments[0]);
@@ -63,7 +63,7 @@ class SizeBoundsTest {
     }
 
     private void note(Aimed aimed, boolean standing, long nowMillis, Outlook outlook) {
-        Size size = switch (outlook) {
+        ShortfallSize size = switch (outlook) {
             case Outlook.Shortfall lack -> lack.size();
             case Outlook.Unconfirmed doubt -> doubt.size();
             case Outlook.ReadOff read -> read.size();

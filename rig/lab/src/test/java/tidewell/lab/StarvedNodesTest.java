@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.checker.PoolScore;
-import tidewell.dispatch.Metronome;
+import tidewell.dispatch.overload.TickLength;
 import tidewell.planner.Planner;
 import tidewell.protocol.Shards;
 
@@ -35,7 +35,7 @@ class StarvedNodesTest {
             trial.cluster.gatherBuckets();
         }
         for (Node node : trial.cluster.group(Shards.NONE).nodeByMachine.values()) {
-            node.replica.tickBy(crowded ? new Metronome(1) : new Metronome());
+            node.replica.tickBy(crowded ? new TickLength(1) : new TickLength());
             trial.at(10_000, () -> node.backlogMillis = 100);
         }
         return sent.judge(trial.runPastTheLastTarget(30_000));

@@ -9,9 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
-import tidewell.dispatch.understudy.Checkpoint;
-import tidewell.dispatch.understudy.Practice;
-import tidewell.dispatch.understudy.Understudy;
+import tidewell.dispatch.replay.PlannerCheckpoint;
+import tidewell.dispatch.replay.PracticeTakeover;
+import tidewell.dispatch.replay.ReplayingPlanner;
 import tidewell.planner.Planner;
 import tidewell.protocol.ReportRows;
 import tidewell.testkit.VirtualTime;
@@ -67,17 +67,17 @@ final class TakeoverBenchmark {
 
         static void takeOver(List<List<Object>> calls, int logs, int rounds) throws Exception {
             var time = new VirtualTime(0);
-            List<Understudy> followers = new ArrayList<>();
+            List<ReplayingPlanner> followers = new ArrayList<>();
             while (followers.size() < logs) {
-                followers.add(new Understudy(Planner::create, new Checkpoint(), time));
+                followers.add(new ReplayingPlanner(Planner::create, new PlannerCheckpoint(), time));
             }
             var rows = new ReportRows();
             for (List<Object> call : calls) {
-                for (Understudy follower : followers) {
+                for (ReplayingPlanner follower : followers) {
                     tell(follower, call, time, rows);
                 }
             }
-            Practice practice = followers.getFirst().practice().orElseThrow();
+            PracticeTakeover practice = followers.getFirst().practice().orElseThrow();
             for (int round = 0; round < rounds; round++) {
                 var _ = practice.play();
                 Thread.sleep(60);
@@ -100,7 +100,7 @@ final class TakeoverBenchmark {
                     rounds, (System.nanoTime() - startNanos) / 1_000_000, cpuMillis() - cpuMillis);
         }
 
-        private static void tell(Understudy follower, List<Object> call, VirtualTime time, ReportRows rows)
+        private static void tell(ReplayingPlanner follower, List<Object> call, VirtualTime time, ReportRows rows)
                 throws Exception {
             if (call.getFirst() instanceof byte[] padded && call.getLast() instanceof Long heardMillis) {
                 time.skip(Math.max(0, heardMillis - time.nowMillis()));

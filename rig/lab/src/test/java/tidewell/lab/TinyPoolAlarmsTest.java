@@ -9,7 +9,7 @@ import tidewell.testkit.ManySeeds;
 class TinyPoolAlarmsTest {
     @Test
     void hardlyAnyMissLacksAnAlarmAndMostSoundTargetsHaveNone() {
-        var tally = new Tally();
+        var tally = new ScoreTally();
         for (int seed = 1; seed <= 10; seed++) {
             for (PoolCase pool : new Families(0, 0, null).cases("real-tiny-pools", seed)) {
                 if (pool.units().size() < 40) {

@@ -8,8 +8,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.planner.Figures;
 import tidewell.planner.Planner;
+import tidewell.planner.model.Figures;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
@@ -139,7 +139,7 @@ class UnaskedPowerTest {
         PoolCase pool = Hearing.withTargets(Hearing.pool(keys), _ -> 0);
         long fromSecond = START_SECOND + 50;
         PoolSettings.Builder settings = pool.settings().toBuilder();
-        settings.getTrialBuilder()
+        settings.getPrequalificationBuilder()
                 .setGroup("half")
                 .addAllSlots(IntStream.range(0, 100).boxed().toList())
                 .setUnits(100)

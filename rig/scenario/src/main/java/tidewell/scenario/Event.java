@@ -1,6 +1,6 @@
 package tidewell.scenario;
 
-import tidewell.input.Words;
+import tidewell.common.Words;
 
 /** Something that goes wrong during a drill. Times are scenario seconds. */
 public sealed interface Event {

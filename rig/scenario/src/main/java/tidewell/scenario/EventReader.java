@@ -6,12 +6,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tidewell.input.Default;
-import tidewell.input.FleetRow;
-import tidewell.input.Range;
-import tidewell.input.TextFiles;
-import tidewell.input.Words;
-import tidewell.input.Yaml;
+import tidewell.common.Default;
+import tidewell.common.FleetRow;
+import tidewell.common.Range;
+import tidewell.common.TextFiles;
+import tidewell.common.Words;
+import tidewell.common.Yaml;
 
 /** Reads a scenario's events, and checks that the nodes, pools and makers which they name exist. */
 final class EventReader {

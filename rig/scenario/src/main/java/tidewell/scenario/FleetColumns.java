@@ -6,10 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import tidewell.input.FleetRow;
-import tidewell.input.RevertTimes;
-import tidewell.input.TextFiles;
-import tidewell.input.Yaml;
+import tidewell.common.FleetRow;
+import tidewell.common.RevertTimes;
+import tidewell.common.TextFiles;
+import tidewell.common.Yaml;
 
 /** A recipe's {@code columns}: values that every unit gets, whatever was drawn for it. */
 final class FleetColumns {

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
-import tidewell.input.FleetRow;
-import tidewell.input.PoolRow;
+import tidewell.common.FleetRow;
+import tidewell.common.PoolRow;
 
 /** Draws a fleet from a recipe. {@link Random} and {@link StrictMath} give the same fleet on every JVM. */
 final class FleetMaker {

@@ -4,10 +4,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import tidewell.input.FleetRow;
-import tidewell.input.Labels;
-import tidewell.input.RevertTimes;
-import tidewell.input.TableWriter;
+import tidewell.common.FleetRow;
+import tidewell.common.Labels;
+import tidewell.common.RevertTimes;
+import tidewell.common.TableWriter;
 
 /** Writes a fleet. Columns about hardware are left out where all units have the default, so older versions read it. */
 public final class FleetTable {

@@ -12,8 +12,8 @@ import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tidewell.input.InputException;
-import tidewell.input.Subcommand;
+import tidewell.common.InputException;
+import tidewell.common.Subcommand;
 
 @Command(
         name = "generate",

@@ -4,10 +4,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import tidewell.input.PoolRow;
-import tidewell.input.Table;
-import tidewell.input.TableWriter;
-import tidewell.input.TextFiles;
+import tidewell.common.PoolRow;
+import tidewell.common.Table;
+import tidewell.common.TableWriter;
+import tidewell.common.TextFiles;
 
 /** The most that an area's units may deliver together, in scenario seconds. An end or a power that it lacks is infinite. */
 public record GridLimit(String area, double fromSeconds, double untilSeconds, double upKw, double downKw) {

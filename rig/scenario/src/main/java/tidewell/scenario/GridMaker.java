@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
-import tidewell.input.FleetRow;
+import tidewell.common.FleetRow;
 
 /** A recipe's areas and their limits. They take nothing from the fleet's draws, so the units are the same without them. */
 final class GridMaker {

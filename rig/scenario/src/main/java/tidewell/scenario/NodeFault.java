@@ -1,8 +1,8 @@
 package tidewell.scenario;
 
-import tidewell.input.Default;
-import tidewell.input.InputException;
-import tidewell.input.Range;
+import tidewell.common.Default;
+import tidewell.common.InputException;
+import tidewell.common.Range;
 
 /**
  * What an event does to nodes. Each record is also the syntax: its name goes under {@code do}, and its components are

@@ -2,9 +2,9 @@ package tidewell.scenario;
 
 import java.util.List;
 import java.util.Set;
-import tidewell.input.Range;
-import tidewell.input.TextFiles;
-import tidewell.input.Yaml;
+import tidewell.common.Range;
+import tidewell.common.TextFiles;
+import tidewell.common.Yaml;
 
 /** At this time the desk asks for a pool to have so many shards. */
 public record PoolSplit(

@@ -2,7 +2,7 @@ package tidewell.scenario;
 
 import java.util.List;
 import java.util.Random;
-import tidewell.input.FleetRow;
+import tidewell.common.FleetRow;
 
 /**
  * Gives a generated fleet hardware as it is found on sites. Each maker has one home system, and the few commercial

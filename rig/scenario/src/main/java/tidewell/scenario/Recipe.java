@@ -12,12 +12,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import tidewell.input.InputException;
-import tidewell.input.Numbers;
-import tidewell.input.PoolRow;
-import tidewell.input.TableWriter;
-import tidewell.input.TextFiles;
-import tidewell.input.Yaml;
+import tidewell.common.InputException;
+import tidewell.common.Numbers;
+import tidewell.common.PoolRow;
+import tidewell.common.TableWriter;
+import tidewell.common.TextFiles;
+import tidewell.common.Yaml;
 
 /**
  * A few lines of YAML from which a whole scenario is generated, the same every time. {@link RecipeKeys} has the keys.

@@ -2,12 +2,12 @@ package tidewell.scenario;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.Default;
-import tidewell.input.FleetRow;
-import tidewell.input.InputException;
-import tidewell.input.PoolRow;
-import tidewell.input.Range;
-import tidewell.input.Yaml;
+import tidewell.common.Default;
+import tidewell.common.FleetRow;
+import tidewell.common.InputException;
+import tidewell.common.PoolRow;
+import tidewell.common.Range;
+import tidewell.common.Yaml;
 
 /** The keys of a recipe. The defaults are the unkind fleet of 60,000 units that sells 240 MW in 12 pools. */
 record RecipeKeys(

@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import tidewell.input.PoolRow;
+import tidewell.common.PoolRow;
 
 /**
  * Everything that a drill needs. Pools, fleet and events are in file order, and targets in time order.

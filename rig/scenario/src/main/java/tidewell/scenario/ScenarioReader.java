@@ -14,16 +14,16 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.Default;
-import tidewell.input.FleetRow;
-import tidewell.input.InputException;
-import tidewell.input.Numbers;
-import tidewell.input.PoolRow;
-import tidewell.input.Range;
-import tidewell.input.Replicas;
-import tidewell.input.Table;
-import tidewell.input.TextFiles;
-import tidewell.input.Yaml;
+import tidewell.common.Default;
+import tidewell.common.FleetRow;
+import tidewell.common.InputException;
+import tidewell.common.Numbers;
+import tidewell.common.PoolRow;
+import tidewell.common.Range;
+import tidewell.common.Replicas;
+import tidewell.common.Table;
+import tidewell.common.TextFiles;
+import tidewell.common.Yaml;
 
 /** Reads a scenario file and its tables. */
 final class ScenarioReader {

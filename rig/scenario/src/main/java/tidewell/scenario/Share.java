@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import tidewell.input.FleetRow;
-import tidewell.input.InputException;
+import tidewell.common.FleetRow;
+import tidewell.common.InputException;
 
 /**
  * One simulator's equal share of a fleet. Cloud units and direct units are each lined up by pool and maker, and the

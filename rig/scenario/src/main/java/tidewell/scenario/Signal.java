@@ -6,9 +6,9 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
-import tidewell.input.InputException;
-import tidewell.input.Numbers;
-import tidewell.input.Table;
+import tidewell.common.InputException;
+import tidewell.common.Numbers;
+import tidewell.common.Table;
 
 /** A regulation signal from -1 to 1, positive for upward regulation. */
 @FunctionalInterface

@@ -3,12 +3,12 @@ package tidewell.scenario;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import tidewell.input.FleetRow;
-import tidewell.input.RevertTimes;
-import tidewell.input.Table;
-import tidewell.input.TableWriter;
-import tidewell.input.TextFiles;
-import tidewell.input.Yaml;
+import tidewell.common.FleetRow;
+import tidewell.common.RevertTimes;
+import tidewell.common.Table;
+import tidewell.common.TableWriter;
+import tidewell.common.TextFiles;
+import tidewell.common.Yaml;
 
 /** The columns of a fleet table that only the simulator may read, each with its range and its default. */
 public enum SimColumn {

@@ -2,7 +2,7 @@ package tidewell.scenario;
 
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
-import tidewell.input.FleetRow;
+import tidewell.common.FleetRow;
 
 /** A unit of a scenario: what the dispatcher is told, and the physical truth that only the simulator may read. */
 public record SimUnit(

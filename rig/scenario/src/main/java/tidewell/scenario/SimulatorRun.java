@@ -4,10 +4,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import tidewell.input.Folders;
-import tidewell.input.InputException;
-import tidewell.input.Table;
-import tidewell.input.TableWriter;
+import tidewell.common.Folders;
+import tidewell.common.InputException;
+import tidewell.common.Table;
+import tidewell.common.TableWriter;
 
 /**
  * What a simulator says of its own run, in the history's {@code simulators/} folder. It is written last, so it also

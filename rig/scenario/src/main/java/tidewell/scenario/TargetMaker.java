@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.PoolRow;
+import tidewell.common.PoolRow;
 
 /** Makes a recipe's targets. Those of all pools are due at the same instants. */
 final class TargetMaker {

@@ -1,7 +1,7 @@
 package tidewell.scenario;
 
-import tidewell.input.Default;
-import tidewell.input.Range;
+import tidewell.common.Default;
+import tidewell.common.Range;
 
 /**
  * What an event does to units. Each record is also the syntax: its name goes under {@code do}, and its components are

@@ -1,7 +1,7 @@
 package tidewell.scenario;
 
 import java.util.List;
-import tidewell.input.FleetRow;
+import tidewell.common.FleetRow;
 
 /**
  * The units that an event hits. An empty list selects all. Whether a unit is in the share depends only on its name and

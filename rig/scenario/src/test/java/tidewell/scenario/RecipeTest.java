@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
-import tidewell.input.PoolRow;
+import tidewell.common.PoolRow;
 
 class RecipeTest {
     @TempDir

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidewell.input.FleetRow;
-import tidewell.input.InputException;
+import tidewell.common.FleetRow;
+import tidewell.common.InputException;
 
 class ScenarioTest {
     private static final String FLEET = "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh";

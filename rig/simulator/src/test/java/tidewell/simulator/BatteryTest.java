@@ -8,7 +8,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidewell.input.FleetRow;
+import tidewell.common.FleetRow;
 import tidewell.scenario.SimUnit;
 
 class BatteryTest {

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tidewell.agent.Outcome;
-import tidewell.input.FleetRow.Link;
+import tidewell.common.FleetRow.Link;
 import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Receipt;
 import tidewell.protocol.unit.Receipts;

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidewell.input.FleetRow;
+import tidewell.common.FleetRow;
 import tidewell.scenario.SimColumn;
 
 /** Each column against its closed form, on a 5 kW unit that is dead for 300 ms and settles with a tau of 200. */

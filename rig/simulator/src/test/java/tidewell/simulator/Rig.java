@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tidewell.agent.Outcome;
-import tidewell.input.FleetRow;
+import tidewell.common.FleetRow;
 import tidewell.protocol.unit.Admission;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.Commands;

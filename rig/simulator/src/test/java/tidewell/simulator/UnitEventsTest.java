@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tidewell.agent.Outcome;
-import tidewell.input.FleetRow.Link;
+import tidewell.common.FleetRow.Link;
 import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
 import tidewell.scenario.Event;

@@ -16,19 +16,19 @@ import tidewell.verification.world.Check;
 class CrampedNodesTest {
     /** No promise rests on the size of any of these. */
     private static final List<Mutant> BOUNDS = List.of(
-            cut("catalog.ChangeQueue", "MAX_WAITING", 4),
-            cut("dispatch.Clients", "MAX_COMMANDS_PER_MESSAGE", 2),
-            cut("dispatch.Forwarder", "MAX_FORWARDED", 8),
-            cut("dispatch.Intake", "MAX_WAITING", 8),
-            cut("dispatch.IssuedCommands", "MAX_REVISIONS", 8),
-            cut("dispatch.RecordQueue", "MAX_QUEUED_ENTRIES", 2),
-            cut("dispatch.RecordRouter", "MAX_LATE_REPORTS_A_TICK", 2),
-            cut("dispatch.Reminders", "MAX_NAMES_AT_ONCE", 2),
-            cut("dispatch.Roster", "MAX_UNITS_PER_ENTRY", 3),
-            cut("dispatch.SharedSlots", "MAX_SLOTS", 2),
-            cut("dispatch.understudy.RecentReports", "MOST_WHOLE", 8),
-            cut("replication.Followers", "MAX_AHEAD_ENTRIES", 4),
-            cut("replication.Startup", "MAX_BATCH_ENTRIES", 8),
+            cut("catalog.change.ChangeQueue", "MAX_WAITING", 4),
+            cut("dispatch.links.LinkedClients", "MAX_COMMANDS_PER_MESSAGE", 2),
+            cut("dispatch.peers.TargetForwarder", "MAX_FORWARDED", 8),
+            cut("dispatch.lead.TargetIntake", "MAX_WAITING", 8),
+            cut("dispatch.state.IssuedCommands", "MAX_REVISIONS", 8),
+            cut("dispatch.records.RecordQueue", "MAX_QUEUED_ENTRIES", 2),
+            cut("dispatch.records.RecordRouter", "MAX_LATE_REPORTS_A_TICK", 2),
+            cut("dispatch.links.SlotReminders", "MAX_NAMES_AT_ONCE", 2),
+            cut("dispatch.state.Roster", "MAX_UNITS_PER_ENTRY", 3),
+            cut("dispatch.links.SharedSlots", "MAX_SLOTS", 2),
+            cut("dispatch.replay.RecentReports", "MOST_WHOLE", 8),
+            cut("replication.raft.Followers", "MAX_AHEAD_ENTRIES", 4),
+            cut("replication.raft.RaftStartup", "MAX_BATCH_ENTRIES", 8),
             cut("settlement.ledger.Shelf", "MAX_LINKS_PER_TRACE", 2),
             cut("settlement.query.ChainScan", "MAX_OPEN_SEGMENTS", 2));
 

@@ -47,49 +47,49 @@ class EverySafeguardIsNeededTest {
                         Check.FENCED),
                 inPool(
                         "the process id",
-                        "dispatch.Commander",
-                        "reading.getProcessId() == world.processId()",
+                        "dispatch.links.CommandSender",
+                        "reading.getProcessId() == environment.processId()",
                         "true",
                         Check.FENCED),
                 inPool(
                         "the successor's wait",
-                        "dispatch.FenceWait",
+                        "dispatch.fence.FenceWait",
                         "Math.ceil(fenceMillis *",
                         "Math.ceil(0 *",
                         Check.FENCED),
                 inShards(
                         "clipping a window to its grant",
-                        "dispatch.Reviser",
+                        "dispatch.lead.Reviser",
                         "Math.clamp(leftMillis, 0, wantedMillis)",
                         "wantedMillis",
                         Check.FENCED),
                 inShards(
                         "a grant's echo",
-                        "dispatch.ShardLeader",
+                        "dispatch.lead.ShardLeader",
                         "grant.getEcho().getClockMs() +",
-                        "world.nowMillis() +",
+                        "environment.nowMillis() +",
                         Check.FENCED),
                 inShards(
                         "waiting out the grants",
-                        "dispatch.Succession",
+                        "dispatch.lead.SuccessionWait",
                         "openByShard = fence.grants();",
                         "openByShard = fence.grants(); openByShard.clear();",
                         Check.FENCED),
                 inShards(
                         "waiting for a closed shard's windows",
-                        "dispatch.Succession",
+                        "dispatch.lead.SuccessionWait",
                         "stretched(news.getOpenMs())",
                         "stretched(0)",
                         Check.FENCED),
                 inShards(
                         "waiting for the shards",
-                        "dispatch.Acceptance",
+                        "dispatch.verdict.DurableAcceptance",
                         "if (state.isStored(epoch) || unlogged.contains(epoch) || (!answer.outdated() && epoch <= storedEpoch)) {",
                         "if (state.isStored(epoch) || unlogged.contains(epoch) || !answer.outdated() || openByEpoch.containsKey(epoch)) {",
                         Check.DURABLE),
                 inShards(
                         "passing records back",
-                        "dispatch.RecordRouter",
+                        "dispatch.records.RecordRouter",
                         "!hasRecordsOfParent(report)",
                         "true",
                         Check.RECORDED),
@@ -97,7 +97,7 @@ class EverySafeguardIsNeededTest {
                 commitBeforeSend(Check.MINORITY_REFUSES),
                 inPool(
                         "notices",
-                        "dispatch.notices.Outlet",
+                        "dispatch.notices.NoticeOutlet",
                         "stream.accept(published(notice));",
                         "",
                         Check.NEVER_SILENT),
@@ -107,17 +107,17 @@ class EverySafeguardIsNeededTest {
                         "journal.forgetThrough(stamp)",
                         "journal.forgetThrough(Long.MAX_VALUE)",
                         Check.RECORDED),
-                inLog("a true majority of four", "replication.Peer", "voters > 2 && voters % 2 == 0", "false"),
-                inLog("the sync", "replication.Tail", "disk.sync(to);", ""),
-                inLog("the shared sync", "replication.SharedFile", "disk.sync(name);", ""),
+                inLog("a true majority of four", "replication.model.Peer", "voters > 2 && voters % 2 == 0", "false"),
+                inLog("the sync", "replication.storage.LogTail", "disk.sync(to);", ""),
+                inLog("the shared sync", "replication.storage.SharedFile", "disk.sync(name);", ""),
                 inLog(
                         "a follower's wait for its sync",
-                        "replication.Engine",
+                        "replication.raft.RaftEngine",
                         "default -> sendWhenDurable(",
-                        "default -> post.send("),
+                        "default -> sender.send("),
                 inLog(
                         "a leader's wait for its sync",
-                        "replication.Persistence",
+                        "replication.raft.Persistence",
                         "() -> countOwnCopy(leading, index));",
                         "() -> {}); leading.flushedLogIndex(index);"));
     }
@@ -139,47 +139,48 @@ class EverySafeguardIsNeededTest {
                 restart(
                         "asking all, not a majority",
                         new Mutant(
-                                "replication.RestartRule",
+                                "replication.model.RestartRule",
                                 "waitingFor().isEmpty()",
                                 "waitingFor().size() < answers.size()"),
                         "onlyHolderIsSilent",
                         Check.DURABLE),
                 restart(
                         "the nonce",
-                        new Mutant("replication.RestartRule", "standing.getNonce() == nonce", "true"),
+                        new Mutant("replication.model.RestartRule", "standing.getNonce() == nonce", "true"),
                         "oldAnswerTurnsUp",
                         Check.DURABLE),
                 restart(
                         "keeping out until the answers are in",
                         new Mutant(
-                                "replication.RollCall",
+                                "replication.raft.RestartRollCall",
                                 "if (mustAsk()) { if (rule.complete()) {",
                                 "if (mustAsk()) { if (engine == null || rule.complete()) {"),
                         "onlyHolderIsSilent",
                         Check.DURABLE),
                 restart(
                         "adopting the highest term",
-                        new Mutant("replication.Startup", ".setTerm(outcome.term())", ".setTerm(stored.term())"),
+                        new Mutant(
+                                "replication.raft.RaftStartup", ".setTerm(outcome.term())", ".setTerm(stored.term())"),
                         "deposedLeaderReturns",
                         Check.DURABLE),
                 restart(
                         "never voting in the adopted term",
-                        new Mutant("replication.Startup", ".setVotedFor(self)", ""),
+                        new Mutant("replication.raft.RaftStartup", ".setVotedFor(self)", ""),
                         "secondCandidateAsks",
                         Check.ONE_LEADER),
                 restart(
                         "the floor for other candidates",
-                        new Mutant("replication.Elections", "Envelopes.position(incoming).reaches(floor)", "true"),
+                        new Mutant("replication.raft.Elections", "Envelopes.position(incoming).reaches(floor)", "true"),
                         "laggardStands",
                         Check.DURABLE),
                 restart(
                         "counting a new voter only once it holds its promotion",
-                        new Mutant("replication.Followers", "return unawareOfItsVote ?", "return false ?"),
+                        new Mutant("replication.raft.Followers", "return unawareOfItsVote ?", "return false ?"),
                         "learnerIsPromoted",
                         Check.DURABLE),
                 restart(
                         "the floor for itself",
-                        new Mutant("replication.Elections", "return reachesFloor() &&", "return"),
+                        new Mutant("replication.raft.Elections", "return reachesFloor() &&", "return"),
                         "forgetfulStands",
                         Check.DURABLE));
     }

@@ -46,7 +46,7 @@ class UndoneFixesTest {
                 undo(
                         "L5-death-during-a-move",
                         Check.RECOVERS,
-                        "catalog.Health",
+                        "catalog.placement.GroupHealth",
                         "return census.dead(node) ||",
                         "return false &&"),
                 undo(
@@ -58,40 +58,40 @@ class UndoneFixesTest {
                 undo(
                         "L19-confirmed-and-not-followed",
                         Check.FLEET,
-                        "catalog.Uptake",
+                        "catalog.change.ChangeUptake",
                         "versions.put(name, pool.getDefinitionVersion());",
                         ""),
                 undo(
                         "M3-former-slot",
                         Check.RECORDED,
-                        "dispatch.RecordRouter",
+                        "dispatch.records.RecordRouter",
                         "if (reenrolment == null)",
                         "if (slot >= 0)"),
                 undo(
                         "M3c-new-slot-never-told",
                         Check.RECOVERS,
-                        "dispatch.RetiredSlots",
+                        "dispatch.links.RetiredSlots",
                         "if (state.retirements().any())",
                         "if (nowMillis == 0)"),
                 undo(
                         "N3-blind-replicas",
                         Check.NEVER_SILENT,
-                        "dispatch.notices.Watchdog",
+                        "dispatch.notices.NoticeWatchdog",
                         "if (lastCallMillis >= untilMillis",
                         "if (wordMillis > NEVER && lastCallMillis >= untilMillis"),
                 undo(
                         "N15-owed-notices",
                         Check.NEVER_SILENT,
-                        "dispatch.TargetVerdicts",
+                        "dispatch.verdict.TargetVerdicts",
                         "open.orphans().forEach(this::ownUp);",
                         ""),
                 undo(
                         "R2-whole-fleet",
                         Check.FLEET,
-                        "catalog.FleetRestorer",
+                        "catalog.edit.FleetRestorer",
                         "var settings = saved.getSettings().toBuilder()",
                         "var settings = saved.getSettings().toBuilder().clearSchedule()"),
-                undo("R6-lost-pool", Check.RECORDED, "catalog.LogMarks", "report.getEpoch() > 0", "false")
+                undo("R6-lost-pool", Check.RECORDED, "catalog.placement.LogMarks", "report.getEpoch() > 0", "false")
                         .and("settlement.ledger.LostRecord", "stored != idOf(book)", "false"),
                 undo(
                                 "R16-refused-after-a-restore",
@@ -99,11 +99,11 @@ class UndoneFixesTest {
                                 "settlement.query.LateEvidence",
                                 "selection.heedsLeaps() && records",
                                 "false && records")
-                        .and("settlement.ledger.Tail", "head.number() > 0 && headPosition == 0", "false"),
+                        .and("settlement.ledger.LedgerTail", "head.number() > 0 && headPosition == 0", "false"),
                 undo(
                         "R17-lost-after-a-move",
                         Check.BACKED_UP,
-                        "catalog.Founders",
+                        "catalog.placement.FounderChooser",
                         "hasMoved(group) && isLost",
                         "group.getReplicasCount() < 0 && isLost"));
     }

@@ -28,11 +28,11 @@ import tidewell.agent.DataSheet;
 import tidewell.agent.DirectUnit;
 import tidewell.agent.FileJournal;
 import tidewell.agent.PoolJournals;
-import tidewell.input.FleetRow;
-import tidewell.input.InputException;
-import tidewell.input.Names;
-import tidewell.input.Subcommand;
-import tidewell.input.TextFiles;
+import tidewell.common.FleetRow;
+import tidewell.common.InputException;
+import tidewell.common.Names;
+import tidewell.common.Subcommand;
+import tidewell.common.TextFiles;
 import tidewell.web.identity.Credentials;
 
 /** {@code tidewell sunspec}. */

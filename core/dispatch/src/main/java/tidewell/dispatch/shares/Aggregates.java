@@ -4,11 +4,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import tidewell.dispatch.wire.Sums;
 import tidewell.dispatch.wire.WithheldPower;
-import tidewell.planner.Aggregate;
 import tidewell.planner.Planner;
-import tidewell.planner.Proof;
-import tidewell.planner.Stray;
-import tidewell.planner.Withheld;
+import tidewell.planner.model.Aggregate;
+import tidewell.planner.model.Proof;
+import tidewell.planner.model.StrayPower;
+import tidewell.planner.model.WithheldByGrid;
 
 /** A planner's sums on their way to the pool, and back. */
 public final class Aggregates {
@@ -56,7 +56,7 @@ public final class Aggregates {
                 .setWithheld(of(side.withheld()));
     }
 
-    static WithheldPower.Builder of(Withheld withheld) {
+    static WithheldPower.Builder of(WithheldByGrid withheld) {
         var power = WithheldPower.newBuilder().setWatts(withheld.watts());
         withheld.largest().forEach(area -> power.addAreas(area.name()).addAreaW(area.watts()));
         return power;
@@ -84,13 +84,13 @@ public final class Aggregates {
                 .after(ageMillis);
     }
 
-    static Stray strayIn(Sums sums) {
-        return new Stray(
+    static StrayPower strayIn(Sums sums) {
+        return new StrayPower(
                 sums.getStrayUpW(),
                 sums.getStrayDownW(),
                 sums.getDrawW(),
                 sums.getOwnW(),
-                new Stray.Kept(sums.getKeptUpW(), sums.getKeptDownW(), sums.getKeptMs()));
+                new StrayPower.Kept(sums.getKeptUpW(), sums.getKeptDownW(), sums.getKeptMs()));
     }
 
     private static Aggregate.Side read(Sums.Side side) {
@@ -105,11 +105,11 @@ public final class Aggregates {
                 .with(read(side.getWithheld()));
     }
 
-    static Withheld read(WithheldPower power) {
-        return new Withheld(
+    static WithheldByGrid read(WithheldPower power) {
+        return new WithheldByGrid(
                 power.getWatts(),
                 IntStream.range(0, power.getAreasCount())
-                        .mapToObj(i -> new Withheld.Area(power.getAreas(i), power.getAreaW(i)))
+                        .mapToObj(i -> new WithheldByGrid.Area(power.getAreas(i), power.getAreaW(i)))
                         .toList());
     }
 

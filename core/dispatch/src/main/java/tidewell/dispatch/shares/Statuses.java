@@ -7,8 +7,8 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import tidewell.dispatch.wire.ShardStatus;
-import tidewell.planner.Figures;
-import tidewell.planner.Withheld;
+import tidewell.planner.model.Figures;
+import tidewell.planner.model.WithheldByGrid;
 import tidewell.protocol.Shards;
 
 /** A shard's figures on their way to its pool, and the pool's figures as their sum. */
@@ -125,7 +125,9 @@ public final class Statuses {
                 Math.round(kept * total(parts, ShardStatus.Direction::getSellableQuarterHourW)),
                 Math.round(kept * total(parts, ShardStatus.Direction::getSellableFourHoursW)),
                 Math.round(kept * total(parts, ShardStatus.Direction::getUntestedW)),
-                parts.stream().map(part -> Aggregates.read(part.getWithheld())).reduce(Withheld.NONE, Withheld::plus));
+                parts.stream()
+                        .map(part -> Aggregates.read(part.getWithheld()))
+                        .reduce(WithheldByGrid.NONE, WithheldByGrid::plus));
     }
 
     /** Leaves out a trouble that only a later release knows. */

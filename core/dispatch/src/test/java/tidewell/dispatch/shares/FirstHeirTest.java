@@ -19,7 +19,7 @@ class FirstHeirTest {
     private static final long BAND_WATTS = 2_000;
 
     private final ShardTable table = new ShardTable(1);
-    private final Sharing sharing = new Sharing(table);
+    private final ShardAllocator allocator = new ShardAllocator(table);
 
     @BeforeEach
     void theFirstTakesOver() {
@@ -52,24 +52,24 @@ class FirstHeirTest {
         for (; nowMillis <= 11_000; nowMillis += 200) {
             granted(nowMillis, 100_000, 1);
         }
-        assertThat(sharing.wattsOf(table.ownLog().orElseThrow())).isZero();
+        assertThat(allocator.wattsOf(table.ownLog().orElseThrow())).isZero();
         for (; nowMillis <= 15_000; nowMillis += 200) {
             table.ownLog().orElseThrow().heard(0, news(nowMillis, 100_000).build(), 1, nowMillis);
-            sharing.drawUp(1, TARGET_WATTS, nowMillis);
+            allocator.drawUp(1, TARGET_WATTS, nowMillis);
         }
 
         granted(nowMillis, 100_000, 1);
         granted(nowMillis + 200, 100_000, 1);
 
-        assertThat(sharing.wattsOf(table.ownLog().orElseThrow())).isGreaterThan(TARGET_WATTS * 2 / 5);
+        assertThat(allocator.wattsOf(table.ownLog().orElseThrow())).isGreaterThan(TARGET_WATTS * 2 / 5);
     }
 
     private Map<Integer, Long> granted(long nowMillis, long heirsWatts, long steeredWatts) {
         var steering = Steering.newBuilder().setLowestW(steeredWatts).setHighestW(steeredWatts);
         table.heard(0, news(nowMillis, heirsWatts).setSteering(steering).build(), nowMillis);
         table.ownLog().orElseThrow().heard(0, news(nowMillis, 100_000).build(), 1, nowMillis);
-        sharing.drawUp(1, TARGET_WATTS, nowMillis);
-        return sharing.grantable(TARGET_WATTS, BAND_WATTS, nowMillis);
+        allocator.drawUp(1, TARGET_WATTS, nowMillis);
+        return allocator.grantable(TARGET_WATTS, BAND_WATTS, nowMillis);
     }
 
     private static ShardNews.Builder news(long nowMillis, long watts) {

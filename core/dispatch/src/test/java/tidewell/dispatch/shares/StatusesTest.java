@@ -6,7 +6,7 @@ import java.util.Collections;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.dispatch.wire.ShardStatus;
-import tidewell.planner.Figures;
+import tidewell.planner.model.Figures;
 
 class StatusesTest {
     @ParameterizedTest

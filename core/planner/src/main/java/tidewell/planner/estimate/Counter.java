@@ -96,7 +96,7 @@ final class Counter {
     }
 
     private void watchForRest(ReportRow report, double nameplateWatts) {
-        double noiseJoules = Tuning.NOISE_DEVIATIONS * Response.METER_NOISE * nameplateWatts * newSeconds;
+        double noiseJoules = EstimateTuning.NOISE_DEVIATIONS * UnitResponse.METER_NOISE * nameplateWatts * newSeconds;
         boolean itsOwn = !report.getRecordsFromReadings() && !Float.isNaN(newJoules) && passedOverSeconds == 0;
         if (!itsOwn || report.getSetpointW() != 0 || Math.abs(newJoules) > noiseJoules) {
             creeps = 0;

@@ -1,12 +1,12 @@
 package tidewell.planner.estimate;
 
-import tidewell.planner.estimate.Register.News;
+import tidewell.planner.estimate.MeterRegister.News;
 import tidewell.protocol.MeterError;
 import tidewell.protocol.ReportRow;
 
 /**
  * Takes each report through the parts of its {@link TrackedUnit}. Every report is dated, and says what the unit was told and
- * can do. One that bears out a {@link Plateau} then goes the short way, and any other the long way.
+ * can do. One that bears out a {@link SettledPeriod} then goes the short way, and any other the long way.
  */
 public final class Estimator {
     /** A limit that tapers, or a baseline that wanders, takes less than this share of nameplate between two reports. */
@@ -15,7 +15,7 @@ public final class Estimator {
     private final Evidence evidence;
     private final SuddenLoss suddenLoss;
     private final Trajectory trajectory = new Trajectory();
-    private final Response.Prediction prediction = new Response.Prediction();
+    private final UnitResponse.Prediction prediction = new UnitResponse.Prediction();
 
     // Of the unit in hand, before this report: when it last reported, and what it then delivered.
     private double fromSeconds;
@@ -61,7 +61,7 @@ public final class Estimator {
         if (unbroken) {
             suddenLoss.reported(unit.link.reportSeconds());
         }
-        unit.unchanged = proves && unit.plateau.isBorneOutBy(report, news, unit);
+        unit.unchanged = proves && unit.settledPeriod.isBorneOutBy(report, news, unit);
         if (unit.unchanged) {
             goShortWay(unit, report, news);
             return 0;
@@ -81,7 +81,7 @@ public final class Estimator {
     }
 
     private static void takeLink(TrackedUnit unit, ReportRow report, double heardSeconds, boolean rebooted) {
-        UnitLink link = unit.link;
+        LinkEstimate link = unit.link;
         if (rebooted) {
             unit.identity.bootChanged(link.bootId(), report.getBootId(), heardSeconds);
         }
@@ -97,7 +97,7 @@ public final class Estimator {
 
     /** A reading that is no later than the last is no news. */
     private static News takeRegister(TrackedUnit unit, ReportRow report) {
-        Register register = unit.register;
+        MeterRegister register = unit.register;
         News news = register.read(report, unit.link, unit.kind);
         if (unit.statedDoubt == null && (report.getRecordsFromReadings() || report.hasDoubtW())) {
             unit.statedDoubt = new StatedDoubt();
@@ -111,7 +111,7 @@ public final class Estimator {
 
     /** Takes all that a report says but its meter reading and its records. */
     private void takeState(TrackedUnit unit, ReportRow report, boolean rebooted) {
-        UnitLink link = unit.link;
+        LinkEstimate link = unit.link;
         if (rebooted) {
             unit.commands.rebooted(link.fenceSeconds());
         }
@@ -219,9 +219,9 @@ public final class Estimator {
         }
     }
 
-    private void continueEpisode(TrackedUnit unit, Episode episode, ReportRow report, News news) {
-        Register register = unit.register;
-        if (!Episode.isFree(unit, report.getSetpointW())) {
+    private void continueEpisode(TrackedUnit unit, StepEpisode episode, ReportRow report, News news) {
+        MeterRegister register = unit.register;
+        if (!StepEpisode.isFree(unit, report.getSetpointW())) {
             episode.close();
         } else if (news == News.FRESH) {
             unit.commands.write(trajectory.schedule, unit.link.reportSeconds(), Double.POSITIVE_INFINITY);
@@ -276,7 +276,7 @@ public final class Estimator {
         boolean heads = unit.stalls.isHeadingFor(totalWatts, setpointWatts != 0);
         unit.renewedWatts = heads ? setpointWatts : Double.NaN;
         if (steady && heads) {
-            unit.plateau.beginIfClear(unit, setpointWatts);
+            unit.settledPeriod.beginIfClear(unit, setpointWatts);
         }
     }
 }

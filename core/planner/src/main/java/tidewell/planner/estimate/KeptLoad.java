@@ -207,13 +207,13 @@ public final class KeptLoad {
     /** A unit that has been retired is no longer the pool's, unless it is between two logs. */
     boolean isCounted() {
         return !unit.isRetired()
-                || unit.unasked.custody() == Custody.ARRIVING
+                || unit.unasked.custody() == SplitCustody.ARRIVING
                 || isLeaving()
                 || all.nowSeconds() < leavingSeconds + OVERLAP_SECONDS;
     }
 
     private boolean isLeaving() {
-        return unit.unasked.custody() == Custody.LEAVING && (unit.isHandedOver() || logged != null);
+        return unit.unasked.custody() == SplitCustody.LEAVING && (unit.isHandedOver() || logged != null);
     }
 
     /** No reading shows what it gives, and it may still have a load. */
@@ -279,7 +279,7 @@ public final class KeptLoad {
     }
 
     private @Nullable KeptSetpoint wanted(double listenedSeconds) {
-        if (!isCounted() || (untaught && unit.unasked.custody() == Custody.ARRIVING)) {
+        if (!isCounted() || (untaught && unit.unasked.custody() == SplitCustody.ARRIVING)) {
             return null;
         }
         boolean loadable = all.mayBeLoaded(unit, listenedSeconds)
@@ -320,7 +320,7 @@ public final class KeptLoad {
         float taughtUpWatts = lesson.real(watts(1));
         float taughtDownWatts = lesson.real(watts(-1));
         double taughtEndSeconds = lesson.time(Math.min(FOR_EVER_SECONDS, lastHoldEndSeconds()));
-        if (lesson.isRead() && unit.unasked.custody() == Custody.ARRIVING && !teacherUntaught) {
+        if (lesson.isRead() && unit.unasked.custody() == SplitCustody.ARRIVING && !teacherUntaught) {
             state(Reverts.longer(revertMillis, revert), Reverts.longer(commandDelayMillis, commandDelay));
             upWatts = taughtUpWatts;
             downWatts = taughtDownWatts;

@@ -108,7 +108,7 @@ public final class KeptLoads {
     /** A unit's part of a lesson. */
     void recall(TrackedUnit unit, Lesson lesson) {
         if (lesson.flag(unit.kept != null)) {
-            boolean wanted = unit.kept != null || unit.unasked.custody() == Custody.ARRIVING;
+            boolean wanted = unit.kept != null || unit.unasked.custody() == SplitCustody.ARRIVING;
             (wanted ? of(unit) : new KeptLoad(unit, this)).recall(lesson);
         }
     }

@@ -1,28 +1,28 @@
 package tidewell.planner.estimate;
 
-import static tidewell.planner.estimate.Tuning.DAMPING_PRICE;
-import static tidewell.planner.estimate.Tuning.EPISODES;
-import static tidewell.planner.estimate.Tuning.EPISODE_WORTH_SECONDS;
-import static tidewell.planner.estimate.Tuning.FIT_ROUND_SECONDS;
-import static tidewell.planner.estimate.Tuning.GUESSED_DEAD_SECONDS;
-import static tidewell.planner.estimate.Tuning.GUESSED_GAIN;
-import static tidewell.planner.estimate.Tuning.GUESSED_LOG_LINEAR_SHARE;
-import static tidewell.planner.estimate.Tuning.GUESSED_LOG_TAU;
-import static tidewell.planner.estimate.Tuning.LEAST_EPISODE_SHARE;
-import static tidewell.planner.estimate.Tuning.MOST_UNFITTED_NEWS;
-import static tidewell.planner.estimate.Tuning.NEW_READINGS_SHARE;
-import static tidewell.planner.estimate.Tuning.PROMPT_EPISODES;
-import static tidewell.planner.estimate.Tuning.REST_PRICE;
-import static tidewell.planner.estimate.Tuning.RINGING_PRICE;
-import static tidewell.planner.estimate.Tuning.ROUNDS_PER_FIT;
-import static tidewell.planner.estimate.Tuning.SEARCHED_GROWTH;
-import static tidewell.planner.estimate.Tuning.SLOWER_PER_SECOND_LATER;
-import static tidewell.planner.estimate.Tuning.TAUGHT_WEIGHT;
-import static tidewell.planner.estimate.Tuning.TELLING_COST_SHARE;
-import static tidewell.planner.estimate.Tuning.TELLING_FIT_GAIN;
-import static tidewell.planner.estimate.Tuning.WIDER_WITH_TAU;
-import static tidewell.planner.estimate.Tuning.WORTH_REPLACING;
-import static tidewell.planner.estimate.Tuning.YOUNG_FIT_SECONDS;
+import static tidewell.planner.estimate.EstimateTuning.DAMPING_PRICE;
+import static tidewell.planner.estimate.EstimateTuning.EPISODES;
+import static tidewell.planner.estimate.EstimateTuning.EPISODE_WORTH_SECONDS;
+import static tidewell.planner.estimate.EstimateTuning.FIT_ROUND_SECONDS;
+import static tidewell.planner.estimate.EstimateTuning.GUESSED_DEAD_SECONDS;
+import static tidewell.planner.estimate.EstimateTuning.GUESSED_GAIN;
+import static tidewell.planner.estimate.EstimateTuning.GUESSED_LOG_LINEAR_SHARE;
+import static tidewell.planner.estimate.EstimateTuning.GUESSED_LOG_TAU;
+import static tidewell.planner.estimate.EstimateTuning.LEAST_EPISODE_SHARE;
+import static tidewell.planner.estimate.EstimateTuning.MOST_UNFITTED_NEWS;
+import static tidewell.planner.estimate.EstimateTuning.NEW_READINGS_SHARE;
+import static tidewell.planner.estimate.EstimateTuning.PROMPT_EPISODES;
+import static tidewell.planner.estimate.EstimateTuning.REST_PRICE;
+import static tidewell.planner.estimate.EstimateTuning.RINGING_PRICE;
+import static tidewell.planner.estimate.EstimateTuning.ROUNDS_PER_FIT;
+import static tidewell.planner.estimate.EstimateTuning.SEARCHED_GROWTH;
+import static tidewell.planner.estimate.EstimateTuning.SLOWER_PER_SECOND_LATER;
+import static tidewell.planner.estimate.EstimateTuning.TAUGHT_WEIGHT;
+import static tidewell.planner.estimate.EstimateTuning.TELLING_COST_SHARE;
+import static tidewell.planner.estimate.EstimateTuning.TELLING_FIT_GAIN;
+import static tidewell.planner.estimate.EstimateTuning.WIDER_WITH_TAU;
+import static tidewell.planner.estimate.EstimateTuning.WORTH_REPLACING;
+import static tidewell.planner.estimate.EstimateTuning.YOUNG_FIT_SECONDS;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -30,7 +30,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Finds the response that best explains a few dozen {@link Episode}s of a kind's units. Every guess is tried against the
+ * Finds the response that best explains a few dozen {@link StepEpisode}s of a kind's units. Every guess is tried against the
  * raw readings, so an early mistake leaves no trace, as it would in a filter. The search takes one round at a time, and
  * rests when it has converged and little is new. New readings that the fit explains badly get one round of short
  * strides, and a whole search if that finds something. See journal/decisions/one-row.md.
@@ -55,21 +55,23 @@ final class KindFit {
             this.mostStride = mostStride;
         }
 
-        Shape move(Shape from, double by) {
+        KindShape move(KindShape from, double by) {
             double tau = this == SETTLING
                     ? Math.clamp(
-                            from.tauSeconds() * Math.exp(by), Shape.SHORTEST_TAU_SECONDS, Shape.LONGEST_TAU_SECONDS)
+                            from.tauSeconds() * Math.exp(by),
+                            KindShape.SHORTEST_TAU_SECONDS,
+                            KindShape.LONGEST_TAU_SECONDS)
                     : from.tauSeconds();
             // With another settling time, the unit is still half way at about the same moment.
             double dead = from.deadSeconds() + along(DELAY, by) + 0.6 * (from.tauSeconds() - tau);
             double linearShare = from.linearShare() * Math.exp(along(RAMP, by));
-            return new Shape(
-                    Math.clamp(dead, 0, Shape.LONGEST_DEAD_SECONDS),
+            return new KindShape(
+                    Math.clamp(dead, 0, KindShape.LONGEST_DEAD_SECONDS),
                     tau,
-                    Math.clamp(linearShare, Shape.LEAST_LINEAR_SHARE, Shape.MOST_LINEAR_SHARE),
+                    Math.clamp(linearShare, KindShape.LEAST_LINEAR_SHARE, KindShape.MOST_LINEAR_SHARE),
                     from.gain() + along(GAIN, by),
                     Math.clamp(from.damping() + along(DAMPING, by), Damping.LEAST, Damping.NONE),
-                    Math.clamp(from.restSeconds() + along(REST, by), 0, Shape.LONGEST_DEAD_SECONDS));
+                    Math.clamp(from.restSeconds() + along(REST, by), 0, KindShape.LONGEST_DEAD_SECONDS));
         }
 
         private double along(Axis axis, double by) {
@@ -77,12 +79,12 @@ final class KindFit {
         }
     }
 
-    private final List<Episode> episodes = new ArrayList<>();
+    private final List<StepEpisode> episodes = new ArrayList<>();
     private final Map<Axis, Double> strides = new EnumMap<>(Axis.class);
-    private Shape shape;
+    private KindShape shape;
 
     // What is believed without the episodes, and how firmly.
-    private Shape guess;
+    private KindShape guess;
     private double guessWeight = 1;
     private double ringingPrice;
 
@@ -104,15 +106,15 @@ final class KindFit {
 
     private double lookSeconds;
 
-    KindFit(Shape guess) {
+    KindFit(KindShape guess) {
         this.guess = shape = guess;
     }
 
     /** Another replica has fitted this, from more readings. */
-    void taught(Shape taught) {
+    void taught(KindShape taught) {
         guess = shape = taught;
         guessWeight = TAUGHT_WEIGHT;
-        episodes.forEach(Episode::close);
+        episodes.forEach(StepEpisode::close);
         episodes.clear();
         readings = weighedReadings = fittedReadings = searchedReadings = roundsLeft = 0;
         leastSize = 0;
@@ -124,7 +126,7 @@ final class KindFit {
     }
 
     /** Says whether the episode gets a place. */
-    boolean admits(Episode next, boolean promptMeter) {
+    boolean admits(StepEpisode next, boolean promptMeter) {
         double nowSeconds = next.beganSeconds();
         ringingPrice = promptMeter ? RINGING_PRICE : 0;
         if (episodes.size() >= (promptMeter ? PROMPT_EPISODES : EPISODES)) {
@@ -157,7 +159,7 @@ final class KindFit {
     }
 
     /** Large moves tell most, and old ones give way so that a change of firmware is followed. */
-    private static double worth(Episode episode, double nowSeconds) {
+    private static double worth(StepEpisode episode, double nowSeconds) {
         return WORTH_REPLACING
                 * episode.size()
                 * Decay.after((nowSeconds - episode.beganSeconds()) / EPISODE_WORTH_SECONDS);
@@ -184,7 +186,7 @@ final class KindFit {
         }
         roundsLeft--;
         roundSeconds = nowSeconds;
-        Shape before = shape;
+        KindShape before = shape;
         double costBefore = cost(shape, Double.POSITIVE_INFINITY, scratch);
         double cost = costBefore;
         for (Axis axis : Axis.values()) {
@@ -224,7 +226,7 @@ final class KindFit {
     private double search(Axis axis, double cost, Trajectory scratch) {
         double stride = strides.getOrDefault(axis, 0.0);
         for (double by : new double[] {stride, -stride}) {
-            Shape trial = axis.move(shape, by);
+            KindShape trial = axis.move(shape, by);
             double trialCost = trial.equals(shape) ? cost : cost(trial, cost, scratch);
             if (trialCost < cost) {
                 shape = trial;
@@ -237,7 +239,7 @@ final class KindFit {
     }
 
     /** Twice the negative log of the posterior, or as much of it as reaches a bound. */
-    private double cost(Shape trial, double bound, Trajectory scratch) {
+    private double cost(KindShape trial, double bound, Trajectory scratch) {
         double laterSeconds = trial.deadSeconds() - guess.deadSeconds();
         double slower = Math.log(trial.tauSeconds() / guess.tauSeconds());
         double wider = Math.log(trial.linearShare() / guess.linearShare());
@@ -259,7 +261,7 @@ final class KindFit {
         return value * value;
     }
 
-    Shape shape() {
+    KindShape shape() {
         return shape;
     }
 }

@@ -44,7 +44,7 @@ public final class Lessons {
 
     public static ByteString of(List<TrackedUnit> units, KeptLoads kept, Consumer<Lesson> pool, double nowSeconds) {
         List<Integer> firstOfKinds = firstOfKinds(units);
-        int values = units.size() * Response.LESSON_VALUES + firstOfKinds.size() * Kind.LESSON_VALUES;
+        int values = units.size() * UnitResponse.LESSON_VALUES + firstOfKinds.size() * Kind.LESSON_VALUES;
         var bytes = ByteBuffer.allocate(
                 values * Float.BYTES + (1 + units.size() + firstOfKinds.size()) * MOST_LESSON_BYTES);
         bytes.putInt(VERSION).putFloat((float) Math.min(nowSeconds, GROWN_SECONDS));
@@ -104,7 +104,7 @@ public final class Lessons {
         }
 
         // Kinds come first, or the units would follow a change that their own lessons already hold.
-        int unitValues = unitCount * Response.LESSON_VALUES;
+        int unitValues = unitCount * UnitResponse.LESSON_VALUES;
         FloatBuffer responses =
                 takeValues(bytes, unitValues + kindCount * Kind.LESSON_VALUES).position(unitValues);
         for (Kind kind : kinds) {

@@ -1,13 +1,13 @@
 package tidewell.planner.estimate;
 
-import static tidewell.planner.estimate.Tuning.BREAKTHROUGH_SHARE;
-import static tidewell.planner.estimate.Tuning.FIRST_RETEST_SECONDS;
-import static tidewell.planner.estimate.Tuning.LONGEST_RETEST_SECONDS;
-import static tidewell.planner.estimate.Tuning.MOST_BREAKTHROUGH_FACTOR;
-import static tidewell.planner.estimate.Tuning.MOST_RETEST_SHARE;
-import static tidewell.planner.estimate.Tuning.RETEST_SHARE_PER_SECOND;
-import static tidewell.planner.estimate.Tuning.RETEST_SPREAD;
-import static tidewell.planner.estimate.Tuning.WILD_SHARE;
+import static tidewell.planner.estimate.EstimateTuning.BREAKTHROUGH_SHARE;
+import static tidewell.planner.estimate.EstimateTuning.FIRST_RETEST_SECONDS;
+import static tidewell.planner.estimate.EstimateTuning.LONGEST_RETEST_SECONDS;
+import static tidewell.planner.estimate.EstimateTuning.MOST_BREAKTHROUGH_FACTOR;
+import static tidewell.planner.estimate.EstimateTuning.MOST_RETEST_SHARE;
+import static tidewell.planner.estimate.EstimateTuning.RETEST_SHARE_PER_SECOND;
+import static tidewell.planner.estimate.EstimateTuning.RETEST_SPREAD;
+import static tidewell.planner.estimate.EstimateTuning.WILD_SHARE;
 
 /**
  * Judges one unit's meter readings against what its commands should have produced. A plausible reading is believed over
@@ -73,7 +73,8 @@ public final class Meter {
      */
     boolean isWild(double watts, double expectedWatts, double askedWatts) {
         boolean mirrored = Math.abs(watts + expectedWatts) < Math.abs(watts - expectedWatts) / 4;
-        return Math.abs(watts) - Response.MOST_GAIN * askedWatts > (mirrored ? 2 * SLACK : WILD_SHARE) * nameplateWatts;
+        return Math.abs(watts) - UnitResponse.MOST_GAIN * askedWatts
+                > (mirrored ? 2 * SLACK : WILD_SHARE) * nameplateWatts;
     }
 
     /** One wild or missing reading is a blip. A second in a row is the meter's fault. */

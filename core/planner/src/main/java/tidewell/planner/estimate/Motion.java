@@ -83,7 +83,7 @@ final class Motion {
         } else {
             double fromWatts = watts;
             topWattsPerSecond = Math.max(topWattsPerSecond, Math.abs(goalWatts - fromWatts) / tauSeconds);
-            watts = Response.approach(fromWatts, goalWatts, seconds, tauSeconds, rampWattsPerSecond);
+            watts = UnitResponse.approach(fromWatts, goalWatts, seconds, tauSeconds, rampWattsPerSecond);
             joules += metered ? settledJoules(fromWatts, goalWatts, seconds) : 0;
         }
     }
@@ -100,7 +100,7 @@ final class Motion {
         for (int i = first; i < first + count; i++) {
             gapWatts = Math.abs(gapWatts) <= linearWatts
                     ? gapWatts * leftShare
-                    : Response.approach(gapWatts, 0, seconds, tauSeconds, rampWattsPerSecond);
+                    : UnitResponse.approach(gapWatts, 0, seconds, tauSeconds, rampWattsPerSecond);
             samples[i] = goalWatts + gapWatts;
         }
         watts = goalWatts + gapWatts;
@@ -146,7 +146,7 @@ final class Motion {
         return half * sum;
     }
 
-    /** The energy under the {@link Response#approach} that has just been made. */
+    /** The energy under the {@link UnitResponse#approach} that has just been made. */
     private double settledJoules(double fromWatts, double goalWatts, double seconds) {
         double rampWatts = Math.abs(goalWatts - fromWatts) - rampWattsPerSecond * tauSeconds;
         if (rampWatts <= 0) {

@@ -1,10 +1,10 @@
 package tidewell.planner.estimate;
 
-import static tidewell.planner.estimate.Response.TERMS;
-import static tidewell.planner.estimate.Tuning.JITTER_LEARNING;
-import static tidewell.planner.estimate.Tuning.MISFIT_PER_JITTER_SECOND;
-import static tidewell.planner.estimate.Tuning.NEWS_DEVIATIONS;
-import static tidewell.planner.estimate.Tuning.VOIDING_DEVIATIONS;
+import static tidewell.planner.estimate.EstimateTuning.JITTER_LEARNING;
+import static tidewell.planner.estimate.EstimateTuning.MISFIT_PER_JITTER_SECOND;
+import static tidewell.planner.estimate.EstimateTuning.NEWS_DEVIATIONS;
+import static tidewell.planner.estimate.EstimateTuning.VOIDING_DEVIATIONS;
+import static tidewell.planner.estimate.UnitResponse.TERMS;
 
 /**
  * The mean response of a kind, from which each unit's own filter starts. A unit follows a new mean as far as its own readings
@@ -25,8 +25,8 @@ final class ResponsePrior {
     private static final double LEAST_JITTER_SECONDS = 0.01;
     private static final double MOST_JITTER_SECONDS = 1.5;
 
-    private Shape mean = Shape.QUICK;
-    private Shape judgedBy = mean;
+    private KindShape mean = KindShape.QUICK;
+    private KindShape judgedBy = mean;
     private int voidingVersion;
     private double overshootShare;
     private double jitterSeconds = 0.25;
@@ -57,7 +57,7 @@ final class ResponsePrior {
     }
 
     /** The kind's mean response has been fitted anew. Says whether it has moved far enough for its units to follow. */
-    boolean fitted(Shape fitted) {
+    boolean fitted(KindShape fitted) {
         if (distance(fitted, mean) <= NEWS_DEVIATIONS) {
             return false;
         }
@@ -69,21 +69,21 @@ final class ResponsePrior {
         return true;
     }
 
-    void taught(Shape taught, double taughtJitterSeconds) {
+    void taught(KindShape taught, double taughtJitterSeconds) {
         publish(taught);
         judgedBy = taught;
         jitterSeconds = taughtJitterSeconds;
     }
 
-    private void publish(Shape next) {
+    private void publish(KindShape next) {
         mean = next;
         overshootShare = Damping.overshootShare(mean.damping());
         shift = new double[TERMS];
-        divideBySpread(difference(mean, Shape.QUICK), shift);
+        divideBySpread(difference(mean, KindShape.QUICK), shift);
         version++;
     }
 
-    private static double[] difference(Shape to, Shape from) {
+    private static double[] difference(KindShape to, KindShape from) {
         return new double[] {
             to.deadSeconds() - from.deadSeconds(),
             Math.log(to.tauSeconds() / from.tauSeconds()),
@@ -93,7 +93,7 @@ final class ResponsePrior {
     }
 
     /** In deviations of the term that differs most. */
-    static double distance(Shape to, Shape from) {
+    static double distance(KindShape to, KindShape from) {
         double[] difference = difference(to, from);
         double deviations = Math.max(
                 Math.abs(to.damping() - from.damping()) / DAMPING_DEVIATION,
@@ -108,7 +108,7 @@ final class ResponsePrior {
         return overshootShare;
     }
 
-    Shape mean() {
+    KindShape mean() {
         return mean;
     }
 

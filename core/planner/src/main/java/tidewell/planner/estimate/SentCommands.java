@@ -179,7 +179,7 @@ public final class SentCommands {
     }
 
     /** Takes in what a report says of its last command, and tells the link how commands are getting through. */
-    void reported(ReportRow report, UnitLink link) {
+    void reported(ReportRow report, LinkEstimate link) {
         long stamp = Stamp.of(report.getEpoch(), report.getRevision());
         if (stamp > confirmedStamp) {
             confirm(stamp, report, link);
@@ -227,7 +227,7 @@ public final class SentCommands {
     }
 
     /** The unit says that it refuses changes up to a time, which may be later than was thought. */
-    private void refuseUntil(double seconds, UnitLink link) {
+    private void refuseUntil(double seconds, LinkEstimate link) {
         gapEndsSeconds = Math.max(gapEndsSeconds, seconds);
         for (int i = confirmed; i < count && get(i, SENT) + link.latencySeconds() < seconds; i++) {
             if (isChange(get(i, WATTS), lastAppliedBefore(get(i, START)), get(i, START))) {
@@ -236,7 +236,7 @@ public final class SentCommands {
         }
     }
 
-    private void confirm(long stamp, ReportRow report, UnitLink link) {
+    private void confirm(long stamp, ReportRow report, LinkEstimate link) {
         double startSeconds = link.appliedSeconds(report);
         int first = confirmed;
         while (confirmed < count && stamp(confirmed) < stamp) {
@@ -345,7 +345,7 @@ public final class SentCommands {
      *
      * @param renewedAfterSeconds a last hold that ends after this is taken to be renewed for ever
      */
-    public void writeFurthest(Schedule schedule, int sign, UnitLink link, double renewedAfterSeconds) {
+    public void writeFurthest(Schedule schedule, int sign, LinkEstimate link, double renewedAfterSeconds) {
         schedule.clear();
         double atSeconds = Double.NEGATIVE_INFINITY;
         while (atSeconds < Double.POSITIVE_INFINITY) {
@@ -375,7 +375,7 @@ public final class SentCommands {
         }
     }
 
-    private boolean mayStillApply(int order, UnitLink link) {
+    private boolean mayStillApply(int order, LinkEstimate link) {
         return !isTooSoon(order) && link.reportSeconds() <= get(order, SENT) + link.voidSeconds();
     }
 

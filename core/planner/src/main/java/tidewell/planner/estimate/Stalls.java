@@ -1,10 +1,10 @@
 package tidewell.planner.estimate;
 
-import static tidewell.planner.estimate.Tuning.LATEST_START_SECONDS;
-import static tidewell.planner.estimate.Tuning.LIKELY_MIN_WATTS;
-import static tidewell.planner.estimate.Tuning.SHORTEST_REST_SECONDS;
-import static tidewell.planner.estimate.Tuning.UNANSWERED_SECONDS;
-import static tidewell.planner.estimate.Tuning.UNSEEN_REST_SECONDS;
+import static tidewell.planner.estimate.EstimateTuning.LATEST_START_SECONDS;
+import static tidewell.planner.estimate.EstimateTuning.LIKELY_MIN_WATTS;
+import static tidewell.planner.estimate.EstimateTuning.SHORTEST_REST_SECONDS;
+import static tidewell.planner.estimate.EstimateTuning.UNANSWERED_SECONDS;
+import static tidewell.planner.estimate.EstimateTuning.UNSEEN_REST_SECONDS;
 
 /**
  * When one inverter's total power stays at zero although more is asked: while it wakes, while it rests before a change
@@ -111,13 +111,13 @@ final class Stalls {
         minWatts = (float) Math.min(minimum.value(), MOST_MIN_WATTS);
         // The fit times a short rest far better than votes can, and knows nothing of a long one.
         double fittedSeconds = kind.response.mean().restSeconds();
-        boolean isShort = fittedSeconds > SHORTEST_REST_SECONDS && rest.value() < 2 * Shape.LONGEST_DEAD_SECONDS;
+        boolean isShort = fittedSeconds > SHORTEST_REST_SECONDS && rest.value() < 2 * KindShape.LONGEST_DEAD_SECONDS;
         restSeconds = (float) (isShort ? fittedSeconds : rest.value());
         wakeSeconds = (float) wake.value();
     }
 
     /** From a time on the unit is asked for this total power, and it will then have about that. */
-    void asked(double toWatts, boolean steered, double fromWatts, double atSeconds, Response response) {
+    void asked(double toWatts, boolean steered, double fromWatts, double atSeconds, UnitResponse response) {
         int sign = sign(toWatts, steered);
         if (sign == heading) {
             return;
@@ -226,7 +226,7 @@ final class Stalls {
      * Learns from a reading for the end of the trajectory's span, and shapes the trajectory anew. Says whether the unit
      * has stalled, in which case the reading teaches nothing of its response.
      */
-    boolean read(Trajectory trajectory, Response response, double baselineWatts, double watts, double atSeconds) {
+    boolean read(Trajectory trajectory, UnitResponse response, double baselineWatts, double watts, double atSeconds) {
         double onScheduleSeconds = atSeconds - response.deadSeconds();
         int step = trajectory.schedule.stepAt(onScheduleSeconds);
         double setpointWatts = trajectory.schedule.watts(step);
@@ -264,7 +264,7 @@ final class Stalls {
     }
 
     private boolean readMinimum(
-            Trajectory trajectory, Response response, double baselineWatts, double watts, double askedWatts) {
+            Trajectory trajectory, UnitResponse response, double baselineWatts, double watts, double askedWatts) {
         double nearWatts = 3 * response.noiseWatts();
         double totalWatts = Math.abs(watts + baselineWatts);
         if (totalWatts > nearWatts) {
@@ -293,7 +293,7 @@ final class Stalls {
 
     private boolean readPause(
             Trajectory trajectory,
-            Response response,
+            UnitResponse response,
             double baselineWatts,
             double watts,
             double onScheduleSeconds,

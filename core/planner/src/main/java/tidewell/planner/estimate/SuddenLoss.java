@@ -5,7 +5,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notices that many units have lost power at one moment, from the first reports that show it. The {@link Incident} then
+ * Notices that many units have lost power at one moment, from the first reports that show it. The {@link LossIncident} then
  * tells which makers to give up.
  */
 public final class SuddenLoss {
@@ -36,7 +36,7 @@ public final class SuddenLoss {
     private final double[] lostWatts = new double[BINS];
     private long newestBin = Long.MIN_VALUE / 2;
     private double judgedSeconds = Double.NEGATIVE_INFINITY;
-    private @Nullable Incident incident;
+    private @Nullable LossIncident incident;
 
     /** A unit has reported, with or without a loss. */
     void reported(double reportSeconds) {
@@ -84,7 +84,7 @@ public final class SuddenLoss {
 
     /** It is the start of the span in which losses stand out most against the reports. */
     private void lookForOnset() {
-        Incident likeliest = null;
+        LossIncident likeliest = null;
         double best = 0;
         int lost = 0;
         int stated = 0;
@@ -101,7 +101,8 @@ public final class SuddenLoss {
             double standsOut = (double) lost * lost / Math.sqrt(reported);
             if (standsOut > best && lost >= Math.max(FEWEST_UNITS, LEAST_SHARE * reported)) {
                 best = standsOut;
-                likeliest = new Incident(bin * BIN_SECONDS, lost, watts > 0 ? 1 : -1, kept / lost, 2 * stated > lost);
+                likeliest =
+                        new LossIncident(bin * BIN_SECONDS, lost, watts > 0 ? 1 : -1, kept / lost, 2 * stated > lost);
             }
         }
         if (likeliest != null && (incident == null || likeliest.replaces(incident))) {

@@ -86,7 +86,7 @@ public final class Trajectory {
 
     /** Whether the span lies between two instant readings at the quickest pace. */
     boolean isInstant() {
-        return meanFromSeconds == toSeconds && toSeconds - fromSeconds < 1.6 * UnitLink.REPORT_PERIOD_SECONDS;
+        return meanFromSeconds == toSeconds && toSeconds - fromSeconds < 1.6 * LinkEstimate.REPORT_PERIOD_SECONDS;
     }
 
     double meanSeconds() {
@@ -135,7 +135,8 @@ public final class Trajectory {
     }
 
     /** Writes the power at so many evenly spaced times, whatever the span's end. Before its start, power stands still. */
-    void sample(Response response, double damping, double firstSeconds, double gapSeconds, double[] watts, int count) {
+    void sample(
+            UnitResponse response, double damping, double firstSeconds, double gapSeconds, double[] watts, int count) {
         motion.respond(
                 response.deadSeconds(), response.tauSeconds(), response.rampWattsPerSecond(), response.gain(), damping);
         followedWatts = Double.NaN;

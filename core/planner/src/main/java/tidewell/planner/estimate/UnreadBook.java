@@ -12,7 +12,7 @@ import tidewell.protocol.log.KeptSetpoint;
 import tidewell.protocol.log.UnreadChanges;
 import tidewell.protocol.log.UnreadUnit;
 
-/** Keeps each unit's {@link Unasked} power and {@link KeptLoad}, and the log's copy of them, in step. */
+/** Keeps each unit's {@link UnaskedPower} power and {@link KeptLoad}, and the log's copy of them, in step. */
 public final class UnreadBook {
     /** Keeps an entry small enough not to hold up a target. */
     private static final int MOST_CHANGES = 10_000;

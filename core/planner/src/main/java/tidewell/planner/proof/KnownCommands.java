@@ -4,9 +4,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
-import tidewell.planner.control.Holds;
 import tidewell.planner.estimate.SentCommands;
 import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.survey.Holds;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Setpoints;
 

@@ -2,10 +2,10 @@ package tidewell.planner.proof;
 
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
-import tidewell.planner.Proof;
-import tidewell.planner.control.UnitTable;
 import tidewell.planner.estimate.Evidence;
 import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.model.Proof;
+import tidewell.planner.survey.UnitTable;
 
 /** Gathers the evidence of a pool's reports, and makes a {@link Proof} of it when asked. */
 public final class Prover {
@@ -13,7 +13,7 @@ public final class Prover {
 
     private final UnitTable table;
     private final MeteredPower metered = new MeteredPower(commands);
-    private final Reckoning reckoning = new Reckoning(metered, commands);
+    private final ProofReckoning reckoning = new ProofReckoning(metered, commands);
 
     private final CountedPower counted = new CountedPower(metered.ticks);
 
@@ -55,7 +55,7 @@ public final class Prover {
         advanceTo(nowSeconds);
         table.tails.bringUpToDate();
         double[] watts = counted.take(table.tails, table.rows());
-        return Arrays.stream(watts, watts.length - (int) (seconds / Ticks.SECONDS), watts.length)
+        return Arrays.stream(watts, watts.length - (int) (seconds / ProofTicks.SECONDS), watts.length)
                 .summaryStatistics();
     }
 }

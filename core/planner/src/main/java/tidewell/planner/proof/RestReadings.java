@@ -1,10 +1,10 @@
 package tidewell.planner.proof;
 
-import static tidewell.planner.proof.Margins.LASTING_DRAW_DEVIATIONS;
-import static tidewell.planner.proof.Margins.SUDDEN_DRAW_DEVIATIONS;
-import static tidewell.planner.proof.Ticks.index;
+import static tidewell.planner.proof.ProofMargins.LASTING_DRAW_DEVIATIONS;
+import static tidewell.planner.proof.ProofMargins.SUDDEN_DRAW_DEVIATIONS;
+import static tidewell.planner.proof.ProofTicks.index;
 
-import tidewell.planner.estimate.Unasked;
+import tidewell.planner.estimate.UnaskedPower;
 
 /**
  * What the units at rest meter, summed for each kept tick. Each reading may be mere noise, and yet a draw that they share
@@ -15,13 +15,13 @@ final class RestReadings {
     private static final int NEAR_TICKS = 12;
     private static final int NEAR_READINGS = 6;
 
-    private final double[] watts = new double[Ticks.KEPT];
-    private final double[] noise = new double[Ticks.KEPT];
-    private final double[] variance = new double[Ticks.KEPT];
+    private final double[] watts = new double[ProofTicks.KEPT];
+    private final double[] noise = new double[ProofTicks.KEPT];
+    private final double[] variance = new double[ProofTicks.KEPT];
 
     // How many show just 0, and how many anything else.
-    private final int[] blank = new int[Ticks.KEPT];
-    private final int[] telling = new int[Ticks.KEPT];
+    private final int[] blank = new int[ProofTicks.KEPT];
+    private final int[] telling = new int[ProofTicks.KEPT];
 
     void clear(long tick) {
         blank[index(tick)] = telling[index(tick)] = 0;
@@ -29,7 +29,7 @@ final class RestReadings {
     }
 
     void clear() {
-        for (int at = 0; at < Ticks.KEPT; at++) {
+        for (int at = 0; at < ProofTicks.KEPT; at++) {
             clear(at);
         }
     }
@@ -50,17 +50,17 @@ final class RestReadings {
     }
 
     /** What was added here is made to stand for all later ticks too, and the other's is added for its own. */
-    void holdAndAdd(RestReadings other, Ticks ticks) {
+    void holdAndAdd(RestReadings other, ProofTicks ticks) {
         for (long tick = ticks.oldest(); tick < ticks.newest(); tick++) {
             add(index(tick + 1), this, index(tick));
         }
-        for (int at = 0; at < Ticks.KEPT; at++) {
+        for (int at = 0; at < ProofTicks.KEPT; at++) {
             add(at, other, at);
         }
     }
 
     /** A sum that shows a draw counts with its noise. Any other may be that noise, or true, and the bounds allow for both. */
-    void addTo(Sums sums, Ticks ticks) {
+    void addTo(ProofSums sums, ProofTicks ticks) {
         double meanWatts = meanWatts(ticks.oldest(), ticks.newest());
         for (long tick = ticks.oldest(); tick <= ticks.newest(); tick++) {
             int at = index(tick);
@@ -71,7 +71,7 @@ final class RestReadings {
                     || Math.abs(nearWatts)
                             > SUDDEN_DRAW_DEVIATIONS * Math.sqrt(noise[at] / NEAR_READINGS + variance[at])
                     || Math.abs(meanWatts) > LASTING_DRAW_DEVIATIONS * deviationWatts) {
-                double hiddenWatts = Unasked.hiddenWatts(watts[at], telling[at], blank[at]);
+                double hiddenWatts = UnaskedPower.hiddenWatts(watts[at], telling[at], blank[at]);
                 sums.bound(tick, watts[at] + Math.min(0, hiddenWatts), watts[at] + Math.max(0, hiddenWatts));
                 sums.blur(tick, noise[at], variance[at]);
             } else {

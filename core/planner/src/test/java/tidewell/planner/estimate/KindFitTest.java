@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class KindFitTest {
     private static final double NAMEPLATE_WATTS = 6_000;
-    private static final double NOISE_WATTS = Response.METER_NOISE * NAMEPLATE_WATTS;
+    private static final double NOISE_WATTS = UnitResponse.METER_NOISE * NAMEPLATE_WATTS;
     private static final double SPAN_SECONDS = 2;
 
     private final Kind kind = new Kind(0);
@@ -27,7 +27,7 @@ class KindFitTest {
     void aKindIsTimedThroughSlowMetersAndACycleFromAGuessThatIsFarOff(double deadSeconds, double tauSeconds) {
         watch(seconds -> -Math.expm1(-Math.max(0, seconds - deadSeconds) / tauSeconds), 0);
 
-        Shape shape = kind.response.mean();
+        KindShape shape = kind.response.mean();
         assertThat(shape.deadSeconds() + shape.tauSeconds())
                 .isCloseTo(deadSeconds + 0.5 + tauSeconds, within(0.1 + 0.05 * tauSeconds));
         assertThat(kind.overshootShare()).isZero();
@@ -52,7 +52,7 @@ class KindFitTest {
     void unitsThatSleepDoNotMakeTheirKindSeemSlow() {
         watch(seconds -> -Math.expm1(-Math.max(0, seconds - 1)), 0.4);
 
-        Shape shape = kind.response.mean();
+        KindShape shape = kind.response.mean();
         assertThat(shape.deadSeconds() + shape.tauSeconds()).isCloseTo(2.5, within(0.15));
     }
 
@@ -78,11 +78,11 @@ class KindFitTest {
     /** Each unit makes one step, at its own phase of a cycle of 1 s and of its meter. */
     private void watch(Inverter inverter, double asleepShare) {
         var scratch = new Trajectory();
-        for (int unit = 0; unit < Tuning.EPISODES; unit++) {
+        for (int unit = 0; unit < EstimateTuning.EPISODES; unit++) {
             double stepWatts = random.nextDouble(1_000, 2_000);
             double movingWatts = random.nextDouble() < asleepShare ? 0 : stepWatts;
             double cycleSeconds = random.nextDouble();
-            var episode = new Episode(new Episode.Start(NAMEPLATE_WATTS, NOISE_WATTS, 0, 0, 0), stepWatts, 0);
+            var episode = new StepEpisode(new StepEpisode.Start(NAMEPLATE_WATTS, NOISE_WATTS, 0, 0, 0), stepWatts, 0);
             assertThat(kind.fit.admits(episode, false)).isTrue();
             var schedule = new Schedule();
             schedule.clear();
@@ -95,8 +95,8 @@ class KindFitTest {
                 episode.read(schedule, watts, end, SPAN_SECONDS);
                 kind.fit.read();
             }
-            for (int round = 0; round < Tuning.ROUNDS_PER_FIT; round++) {
-                kind.improveFit(scratch, unit * Tuning.ROUNDS_PER_FIT + round);
+            for (int round = 0; round < EstimateTuning.ROUNDS_PER_FIT; round++) {
+                kind.improveFit(scratch, unit * EstimateTuning.ROUNDS_PER_FIT + round);
             }
         }
     }

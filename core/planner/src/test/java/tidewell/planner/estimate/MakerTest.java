@@ -17,12 +17,12 @@ class MakerTest {
     private final Maker maker = new Maker("m1", 0);
 
     private void reportSteadily(int units) {
-        UnitLink[] links = IntStream.range(0, units)
-                .mapToObj(_ -> new UnitLink(new CommandDelays()))
-                .toArray(UnitLink[]::new);
+        LinkEstimate[] links = IntStream.range(0, units)
+                .mapToObj(_ -> new LinkEstimate(new CommandDelays()))
+                .toArray(LinkEstimate[]::new);
         for (int i = 0; i <= LAST_REPORT_MILLIS / 500 * units; i++) {
-            double atSeconds = i * UnitLink.REPORT_PERIOD_SECONDS / units;
-            UnitLink link = links[i % units];
+            double atSeconds = i * LinkEstimate.REPORT_PERIOD_SECONDS / units;
+            LinkEstimate link = links[i % units];
             link.heard(
                     ReportRow.of(Report.newBuilder()
                             .setBootId(7)
@@ -70,12 +70,12 @@ class MakerTest {
 
     @Test
     void oneWhoseUnitsReportTogetherIsNotQuietAfterAnEarlyRound() {
-        var links = Stream.generate(() -> new UnitLink(new CommandDelays()))
+        var links = Stream.generate(() -> new LinkEstimate(new CommandDelays()))
                 .limit(40)
                 .toList();
         for (int round = 0; round < 20; round++) {
             long millis = round * 2_000L + round % 2 * 50L;
-            for (UnitLink link : links) {
+            for (LinkEstimate link : links) {
                 var report = Report.newBuilder().setBootId(7).setClockMs(millis).setPeriodMs(2_000);
                 link.heard(ReportRow.of(report.build()), millis / 1e3);
                 maker.unitHeard(link);

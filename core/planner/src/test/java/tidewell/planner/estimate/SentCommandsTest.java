@@ -24,7 +24,7 @@ class SentCommandsTest {
     @Test
     void aChangeWithinTheMakersGapIsRefusedAndNotLost() {
         var commands = new SentCommands(5_000, 5_000, 10);
-        var link = new UnitLink(new CommandDelays());
+        var link = new LinkEstimate(new CommandDelays());
         assertThat(commands.sent(Stamp.of(1, 0), 1_000, 9, 0, 0.1)).isTrue();
         assertThat(commands.sent(Stamp.of(1, 1), 2_000, 9, 1, 0.1)).isFalse();
         Report report = Report.newBuilder()

@@ -93,7 +93,7 @@ class SuddenLossTest {
             units.add(new TrackedUnit(unit, makers.enrolled("m" + slot % MAKERS), delays));
         }
         var estimator = new Estimator(Evidence.NONE, suddenLoss);
-        double gapSeconds = UnitLink.REPORT_PERIOD_SECONDS / UNITS;
+        double gapSeconds = LinkEstimate.REPORT_PERIOD_SECONDS / UNITS;
         for (int turn = 0; turn * gapSeconds < endSeconds; turn++) {
             int slot = turn % UNITS;
             double seconds = turn * gapSeconds;

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TrajectoryTest {
-    private final Response response = new Response(10_000, new Kind(0));
+    private final UnitResponse response = new UnitResponse(10_000, new Kind(0));
     private final Trajectory trajectory = new Trajectory();
 
     private void ask(int watts) {

@@ -5,9 +5,9 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import tidewell.input.RevertTimes;
-import tidewell.input.TableWriter;
-import tidewell.input.Words;
+import tidewell.common.RevertTimes;
+import tidewell.common.TableWriter;
+import tidewell.common.Words;
 import tidewell.protocol.Reverts;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
@@ -23,6 +23,7 @@ import tidewell.settlement.query.Times;
 import tidewell.settlement.query.Unmatched;
 import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.RecordLimits;
+import tidewell.settlement.statement.Edition;
 import tidewell.settlement.wire.Revision;
 
 /** The record's tables. */

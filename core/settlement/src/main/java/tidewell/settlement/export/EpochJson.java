@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import tidewell.input.Words;
+import tidewell.common.Words;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;

@@ -12,6 +12,7 @@ import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.StoredSegments;
 import tidewell.settlement.series.SeriesEvidence;
+import tidewell.settlement.statement.Edition;
 
 /** The segments of one log that an export's tables rest on. A node sends just these, and a check asks for them all. */
 public final class ExportEvidence {

@@ -19,6 +19,7 @@ import tidewell.settlement.query.Outcome;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Slice;
 import tidewell.settlement.segment.Block;
+import tidewell.settlement.statement.Edition;
 import tidewell.settlement.wire.Revision;
 
 /**

@@ -32,12 +32,12 @@ record Candidate(
         CONFIRMED
     }
 
-    static Candidate make(Tail.Built built) throws IOException {
+    static Candidate make(LedgerTail.Built built) throws IOException {
         ByteString file = UnsafeByteOperations.unsafeWrap(SegmentFile.encode(built.link(), built.draft()));
         return of(built.link(), file, sealStep(built), Trust.UNREAD);
     }
 
-    static Candidate makeAndReadBack(Tail.Built built) throws IOException {
+    static Candidate makeAndReadBack(LedgerTail.Built built) throws IOException {
         Candidate made = make(built);
         if (!holds(made.file, built)) {
             throw new DamageException(built.link().number(), "does not read back as what it was made from");
@@ -46,7 +46,7 @@ record Candidate(
     }
 
     /** Empty unless a peer's file says all that this replica's log does, and nothing else. */
-    static Optional<Candidate> confirm(ByteString file, Tail.Built built) throws IOException {
+    static Optional<Candidate> confirm(ByteString file, LedgerTail.Built built) throws IOException {
         return holds(file, built)
                 ? Optional.of(of(built.link(), file, sealStep(built), Trust.CONFIRMED))
                 : Optional.empty();
@@ -73,7 +73,7 @@ record Candidate(
         return new Candidate(link, file, hashOf(file), sealStep, trust, false);
     }
 
-    private static boolean holds(ByteString bytes, Tail.Built built) throws IOException {
+    private static boolean holds(ByteString bytes, LedgerTail.Built built) throws IOException {
         try {
             var file = new SegmentFile(bytes, built.link().number());
             return file.link().equals(built.link()) && built.draft().isAllOf(file);
@@ -82,7 +82,7 @@ record Candidate(
         }
     }
 
-    private static ByteString sealStep(Tail.Built built) {
+    private static ByteString sealStep(LedgerTail.Built built) {
         return Bookkeeping.newBuilder().setSeal(built.seal()).build().toByteString();
     }
 }

@@ -8,7 +8,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidewell.input.DraftFile;
+import tidewell.common.DraftFile;
 import tidewell.protocol.AnswerWait;
 import tidewell.protocol.Clock;
 import tidewell.settlement.segment.DamageException;

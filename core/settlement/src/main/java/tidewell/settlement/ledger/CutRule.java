@@ -29,7 +29,7 @@ public record CutRule(long lagMillis, long maxAgeMillis, long logBytes) {
     }
 
     /** The last stamp of the next segment, if one is due. {@code urgent} ends the waiting. */
-    OptionalLong throughStamp(Tail tail, long nowMillis, boolean urgent) {
+    OptionalLong throughStamp(LedgerTail tail, long nowMillis, boolean urgent) {
         long fullBytes = fullBytes(tail.roster.size());
         long ripeBytes = 0;
         long throughStamp = tail.head.throughStamp();
@@ -45,7 +45,7 @@ public record CutRule(long lagMillis, long maxAgeMillis, long logBytes) {
         }
         boolean due = ripeBytes > 0
                 && (urgent
-                        || ripeBytes + Margins.bytesThrough(tail.earlierTerms(), throughStamp) >= fullBytes
+                        || ripeBytes + LedgerMargins.bytesThrough(tail.earlierTerms(), throughStamp) >= fullBytes
                         || nowMillis - entries.getFirst().seenMillis() >= maxAgeMillis);
         return due ? OptionalLong.of(throughStamp) : OptionalLong.empty();
     }

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.protocol.Background;
-import tidewell.settlement.proof.Signatures;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFolder;
+import tidewell.settlement.segment.Signatures;
 import tidewell.settlement.wire.LedgerMessage;
 import tidewell.settlement.wire.SigningKey;
 
@@ -47,7 +47,7 @@ final class Keeper {
     private volatile long wholeThrough;
     private volatile long nextWorkMillis = Long.MIN_VALUE;
     private volatile boolean stopped;
-    private Roster prepared = Roster.EMPTY;
+    private LedgerRoster prepared = LedgerRoster.EMPTY;
     private @Nullable CompletableFuture<SigningKey> newKey;
 
     Keeper(PoolLedger.Surroundings around, BiConsumer<Integer, LedgerMessage> send) {
@@ -103,7 +103,7 @@ final class Keeper {
     }
 
     /** Encodes a roster's new pages ahead of the snapshot that would otherwise do it on the loop. */
-    void prepare(Roster roster) {
+    void prepare(LedgerRoster roster) {
         if (!roster.equals(prepared)) {
             prepared = roster;
             errand(roster::encoded);

@@ -34,13 +34,13 @@ final class LedgerBook {
     private static final int CHUNK_BYTES = 1 << 20;
 
     /** A cut that is not sealed yet, with the position and the roster that it found. */
-    record Pending(Cut cut, long position, Roster roster) {}
+    record Pending(Cut cut, long position, LedgerRoster roster) {}
 
     private final String pool;
     private final List<Unsealed> entries = new ArrayList<>();
-    private Margins margins = Margins.NONE;
+    private LedgerMargins margins = LedgerMargins.NONE;
     private int commonFormat;
-    private Roster roster = Roster.EMPTY;
+    private LedgerRoster roster = LedgerRoster.EMPTY;
     private @Nullable SigningKey key;
     private @Nullable Pending pending;
     private Link head;
@@ -187,7 +187,7 @@ final class LedgerBook {
         return head;
     }
 
-    Roster roster() {
+    LedgerRoster roster() {
         return roster;
     }
 
@@ -212,7 +212,7 @@ final class LedgerBook {
         return entries.isEmpty() ? 0 : nowMillis - entries.getFirst().seenMillis();
     }
 
-    Margins margins() {
+    LedgerMargins margins() {
         return margins;
     }
 
@@ -237,18 +237,18 @@ final class LedgerBook {
                 .orElse(position);
     }
 
-    Tail tail() {
+    LedgerTail tail() {
         var calls = new ArrayList<ByteString>();
         pending().ifPresent(cut -> calls.addAll(cut.cut().getRollCallsList()));
         calls.addAll(margins.rollCallsThrough(Long.MAX_VALUE));
-        var notes = new Tail.Notes(calls, margins.earlierTerms());
-        return new Tail(head, headSeal, headPosition, tokenBase(), roster, List.copyOf(entries), notes);
+        var notes = new LedgerTail.Notes(calls, margins.earlierTerms());
+        return new LedgerTail(head, headSeal, headPosition, tokenBase(), roster, List.copyOf(entries), notes);
     }
 
-    Tail tailAt(Pending cut) {
+    LedgerTail tailAt(Pending cut) {
         var before = entries.stream().takeWhile(entry -> entry.place().getPosition() < cut.position());
-        var notes = new Tail.Notes(cut.cut().getRollCallsList(), cut.cut().getTermsList());
-        return new Tail(head, headSeal, headPosition, tokenBase(), cut.roster(), before.toList(), notes);
+        var notes = new LedgerTail.Notes(cut.cut().getRollCallsList(), cut.cut().getTermsList());
+        return new LedgerTail(head, headSeal, headPosition, tokenBase(), cut.roster(), before.toList(), notes);
     }
 
     List<ByteString> snapshot() {
@@ -288,10 +288,10 @@ final class LedgerBook {
         headPosition = state.getHeadPosition();
         position = state.getPosition();
         lastStamp = state.getLastStamp();
-        margins = new Margins(state.getRollCallsList(), state.getEarlierTermsList());
+        margins = new LedgerMargins(state.getRollCallsList(), state.getEarlierTermsList());
         commonFormat = state.getCommonFormat();
-        roster = Roster.decode(chunks.get(1));
-        Roster atCut = chunks.get(2).equals(chunks.get(1)) ? roster : Roster.decode(chunks.get(2));
+        roster = LedgerRoster.decode(chunks.get(1));
+        LedgerRoster atCut = chunks.get(2).equals(chunks.get(1)) ? roster : LedgerRoster.decode(chunks.get(2));
         pending = state.hasCut() ? new Pending(state.getCut(), state.getCutPosition(), atCut) : null;
         entries.clear();
         ByteString all = ByteString.copyFrom(chunks.subList(HEADER_CHUNKS, chunks.size()));

@@ -20,7 +20,7 @@ public final class LedgerView implements Chain {
     private static final Duration HEAD_WAIT = Duration.ofSeconds(10);
     private static final Duration HEAD_POLL = Duration.ofMillis(10);
 
-    private final Tail tail;
+    private final LedgerTail tail;
     private final Optional<SigningKey> key;
     private final boolean blank;
     private final boolean lost;
@@ -46,7 +46,7 @@ public final class LedgerView implements Chain {
         this.inspect = inspect;
     }
 
-    public Tail tail() {
+    public LedgerTail tail() {
         return tail;
     }
 

@@ -21,11 +21,11 @@ import tidewell.settlement.wire.OpenLoad;
 /** The loads that a seal carries on to the next segment, so that no statement has to look further back than its period. */
 final class LoadsLeftOpen {
     private final Draft draft;
-    private final Roster roster;
+    private final LedgerRoster roster;
     private final Link link;
     private final Map<Integer, OpenLoad> carried;
 
-    private LoadsLeftOpen(Draft draft, Roster roster, Link link) {
+    private LoadsLeftOpen(Draft draft, LedgerRoster roster, Link link) {
         this.draft = draft;
         this.roster = roster;
         this.link = link;
@@ -34,7 +34,7 @@ final class LoadsLeftOpen {
     }
 
     /** A log hears no more of a retired slot's unit, and so could never end its load. */
-    static List<OpenLoad> after(Draft draft, Roster roster, Link link) {
+    static List<OpenLoad> after(Draft draft, LedgerRoster roster, Link link) {
         var left = new LoadsLeftOpen(draft, roster, link);
         var loads = new ArrayList<OpenLoad>();
         for (int slot = 0; slot < roster.size(); slot++) {

@@ -20,7 +20,7 @@ final class Offenders {
     private final SequencedMap<String, Long> refused = new LinkedHashMap<>();
 
     /** A record's own hold is not at hand here, so it is judged by the longest. */
-    void check(Deliveries records, Roster roster, long nowMillis) {
+    void check(Deliveries records, LedgerRoster roster, long nowMillis) {
         int units = roster.size();
         for (int i = 0; i < records.getSlotsCount(); i++) {
             int slot = records.getSlots(i);

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import tidewell.protocol.Clock;
+import tidewell.protocol.Prequalifications;
 import tidewell.protocol.ReportRow;
-import tidewell.protocol.Trials;
 import tidewell.protocol.log.Unit;
 import tidewell.settlement.segment.Revisions;
 import tidewell.settlement.wire.Cut;
@@ -75,7 +75,7 @@ final class RollCaller {
     }
 
     /** A replica that did not listen throughout would call units silent that were not. */
-    void tick(Clock clock, boolean leads, Roster roster) {
+    void tick(Clock clock, boolean leads, LedgerRoster roster) {
         long nowMicros = clock.wallMicros();
         boolean steady = leads && Math.abs(nowMicros - lastMicros) < Revisions.CLOCK_STEP_MICROS;
         long listenMicros = nowMicros - nowMicros % MINUTE_MICROS + MINUTE_MICROS - LISTEN_MICROS;
@@ -94,13 +94,13 @@ final class RollCaller {
                 served.set(slot, roster.unit(slot).getStanding() == Unit.Standing.ACTIVE);
             }
         }
-        waiting.removeIf(taken -> taken.getMinute() < nowMicros / MINUTE_MICROS - Margins.MAX_ROLL_CALLS_IN_A_CUT
+        waiting.removeIf(taken -> taken.getMinute() < nowMicros / MINUTE_MICROS - LedgerMargins.MAX_ROLL_CALLS_IN_A_CUT
                 || taken.getMinute() > nowMicros / MINUTE_MICROS);
         lastMicros = nowMicros;
     }
 
     /** All of a node's logs do this at once, and too seldom to be compiled. So it calls only code that is, and no builder. */
-    private ByteString encode(Roster roster, boolean timeInDoubt) {
+    private ByteString encode(LedgerRoster roster, boolean timeInDoubt) {
         int units = heard.length / COLUMNS;
         var call = new Columns(units);
         try {
@@ -135,13 +135,13 @@ final class RollCaller {
             handedStates = new PackedColumn(RollCall.HANDED_STATES_FIELD_NUMBER, units);
         }
 
-        void add(int slot, Roster roster) throws IOException {
+        void add(int slot, LedgerRoster roster) throws IOException {
             int at = slot * COLUMNS;
             Unit unit = roster.unit(slot);
             boolean isHeard = heard[at] != RollCall.State.SILENT_VALUE;
             boolean serves = unit.getStandingValue() == Unit.Standing.ACTIVE_VALUE
                     && (isHeard || served.get(slot))
-                    && !Trials.owns(roster.settings(), slot, lastMicros / 1_000_000);
+                    && !Prequalifications.owns(roster.settings(), slot, lastMicros / 1_000_000);
             boolean handed = unit.getHandedOver() && isHeard;
             handedMinute = handed ? minute : handedMinute;
             long beyondWatts = beyond(heard[at + 3], unit.getDischargeW()) + beyond(heard[at + 4], unit.getChargeW());

@@ -32,7 +32,7 @@ final class Sealer {
     private final PoolLedger.Surroundings around;
     private final ReplicatedLog log;
     private final Keeper keeper;
-    private final Tail tail;
+    private final LedgerTail tail;
     private final Cut cut;
     private final Holdings holdings;
     private final long patienceMillis;
@@ -45,7 +45,7 @@ final class Sealer {
     private boolean working;
     private boolean ended;
 
-    Sealer(PoolLedger.Surroundings around, ReplicatedLog log, Keeper keeper, Tail tail, Cut cut) {
+    Sealer(PoolLedger.Surroundings around, ReplicatedLog log, Keeper keeper, LedgerTail tail, Cut cut) {
         this.around = around;
         this.log = log;
         this.keeper = keeper;
@@ -155,7 +155,7 @@ final class Sealer {
 
     /** On the archive's thread. */
     private Candidate confirm(ByteString file) throws IOException {
-        Tail.Built built = tail.build(cut);
+        LedgerTail.Built built = tail.build(cut);
         Optional<Candidate> confirmed = Candidate.confirm(file, built);
         if (confirmed.isPresent()) {
             return confirmed.get();

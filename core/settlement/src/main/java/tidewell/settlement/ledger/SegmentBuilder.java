@@ -42,8 +42,8 @@ final class SegmentBuilder {
     private record Late(
             int slot, long stamp, int deliveredWatts, int inForceMillis, boolean firstSinceBoot, Counted counted) {}
 
-    private final Tail tail;
-    private final Tail.Range range;
+    private final LedgerTail tail;
+    private final LedgerTail.Range range;
     private final Purpose purpose;
     /** A cut has terms only if every replica can build the newest format. */
     private final boolean mayBeNewest;
@@ -65,7 +65,7 @@ final class SegmentBuilder {
     private boolean hasDoubtAlone;
     private boolean hasFlags;
 
-    SegmentBuilder(Tail tail, Tail.Range range, Purpose purpose) {
+    SegmentBuilder(LedgerTail tail, LedgerTail.Range range, Purpose purpose) {
         this.tail = tail;
         this.range = range;
         this.purpose = purpose;

@@ -4,7 +4,7 @@ import static tidewell.settlement.prequalify.Verdict.tenths;
 
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
-import tidewell.input.Markup;
+import tidewell.common.Markup;
 
 /** An SVG chart over a test's seconds, with zero in its middle. What lies beyond its range is drawn at the edge. */
 final class Plot {

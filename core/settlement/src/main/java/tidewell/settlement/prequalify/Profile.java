@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.InputException;
-import tidewell.input.Range;
-import tidewell.input.TextFiles;
-import tidewell.input.Yaml;
-import tidewell.protocol.Trials;
+import tidewell.common.InputException;
+import tidewell.common.Range;
+import tidewell.common.TextFiles;
+import tidewell.common.Yaml;
+import tidewell.protocol.Prequalifications;
 import tidewell.settlement.statement.PjmScore;
 
 /** A test as its file has it: what is asked in each phase, and the rules by which the answer is judged. */
@@ -31,8 +31,12 @@ public record Profile(
 
     /** For phases with one value. Band and limit lie around a phase's mean, and are shares of the qualified power. */
     record Tolerances(
-            @Range(min = 1, max = Trials.LONGEST_SECONDS) int reactSeconds,
-            @Range(min = 1, max = Trials.LONGEST_SECONDS) int arriveSeconds,
+            @Range(min = 1, max = Prequalifications.LONGEST_SECONDS)
+            int reactSeconds,
+
+            @Range(min = 1, max = Prequalifications.LONGEST_SECONDS)
+            int arriveSeconds,
+
             @Range(min = 0.5, max = 50) double bandPct,
             @Range(min = 50, max = 100) double inBandPct,
             @Range(min = 0.5, max = 100) double limitPct) {
@@ -51,7 +55,10 @@ public record Profile(
     /** @param pct of the test's power. Several lie evenly over the phase, from its start to its end */
     record Phase(
             String name,
-            @Range(min = 1, max = Trials.LONGEST_SECONDS) int seconds,
+
+            @Range(min = 1, max = Prequalifications.LONGEST_SECONDS)
+            int seconds,
+
             @Range(min = -100, max = 100) List<Double> pct) {
         Phase {
             if (pct.isEmpty() || name.isBlank()) {
@@ -82,8 +89,9 @@ public record Profile(
                     "no phase asks for over a hundredth of the power. Give pct in percent, from -100 to 100.");
         }
         long seconds = phases.stream().mapToLong(Phase::seconds).sum();
-        if (seconds > Trials.LONGEST_SECONDS) {
-            throw new InputException("the phases last over " + Trials.LONGEST_SECONDS + " seconds. Shorten them.");
+        if (seconds > Prequalifications.LONGEST_SECONDS) {
+            throw new InputException(
+                    "the phases last over " + Prequalifications.LONGEST_SECONDS + " seconds. Shorten them.");
         }
         if (leastScorePct != null && seconds % PjmScore.WINDOW_SECONDS != 0) {
             throw new InputException(
@@ -158,9 +166,9 @@ public record Profile(
             boolean goesOn = !steps.isEmpty() && steps.getLast().kw() == target;
             steps.add(new Step(goesOn ? steps.removeLast().seconds() + 1 : 1, target));
         }
-        if (steps.size() > Trials.MOST_STEPS) {
-            throw new InputException(
-                    "the profile's target changes over " + Trials.MOST_STEPS + " times. Shorten its signal.");
+        if (steps.size() > Prequalifications.MOST_STEPS) {
+            throw new InputException("the profile's target changes over " + Prequalifications.MOST_STEPS
+                    + " times. Shorten its signal.");
         }
         return steps;
     }

@@ -13,7 +13,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import tidewell.input.Markup;
+import tidewell.common.Markup;
 import tidewell.settlement.prequalify.Profile.Tolerances;
 import tidewell.settlement.prequalify.Verdict.Judged;
 

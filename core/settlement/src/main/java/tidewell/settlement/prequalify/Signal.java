@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import tidewell.input.InputException;
-import tidewell.input.Table;
+import tidewell.common.InputException;
+import tidewell.common.Table;
 
 /** A market's own test signal, from a table of {@code t_s} and {@code signal}. Each value holds until the next. */
 record Signal(NavigableMap<Double, Double> fromSecond) {

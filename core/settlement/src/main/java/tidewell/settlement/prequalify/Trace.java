@@ -3,7 +3,7 @@ package tidewell.settlement.prequalify;
 import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.List;
-import tidewell.input.Table;
+import tidewell.common.Table;
 
 /**
  * The power that is judged, by second, with NaN where nobody knows it. It is the live figure. The units' records stand in

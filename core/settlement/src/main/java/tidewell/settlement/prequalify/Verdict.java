@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
-import tidewell.input.Numbers;
+import tidewell.common.Numbers;
 import tidewell.settlement.prequalify.Profile.Tolerances;
 import tidewell.settlement.statement.PjmScore;
 

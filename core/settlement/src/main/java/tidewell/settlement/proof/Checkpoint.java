@@ -11,11 +11,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.Hash;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.MerkleTree;
+import tidewell.settlement.segment.Signatures;
 import tidewell.settlement.wire.ShardHead;
 import tidewell.settlement.wire.SigningKey;
 

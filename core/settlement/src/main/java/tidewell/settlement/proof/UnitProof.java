@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Deliveries;
 import tidewell.settlement.query.ChainScan;

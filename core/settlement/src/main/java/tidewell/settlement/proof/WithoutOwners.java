@@ -8,6 +8,7 @@ import java.util.Optional;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentHasher;
+import tidewell.settlement.segment.Signatures;
 import tidewell.settlement.wire.Names;
 import tidewell.settlement.wire.SigningKey;
 import tidewell.settlement.wire.Withholding;

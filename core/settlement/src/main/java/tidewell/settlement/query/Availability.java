@@ -12,7 +12,7 @@ import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidewell.protocol.Owners;
-import tidewell.settlement.ledger.Tail;
+import tidewell.settlement.ledger.LedgerTail;
 import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.Link;
@@ -129,7 +129,7 @@ public final class Availability {
             }
         }
         if (log.tail().isPresent()) {
-            Tail tail = log.tail().get();
+            LedgerTail tail = log.tail().get();
             read(new Source(tail.rollCalls(), tail::names, tail.spans(), true), selection, visitor);
         }
     }

@@ -17,12 +17,12 @@ import java.util.function.DoubleConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
-import tidewell.settlement.ledger.Tail;
+import tidewell.settlement.ledger.LedgerTail;
 import tidewell.settlement.query.Scan.PartReader;
 import tidewell.settlement.query.Scan.Visitor;
 import tidewell.settlement.segment.Block;
@@ -48,7 +48,7 @@ public final class ChainScan {
     private final Chain chain;
     private final Selection selection;
     private final List<Reach> reaches = new ArrayList<>();
-    private final Optional<Tail> tail;
+    private final Optional<LedgerTail> tail;
     /** The last stamp of the sealed segments that are selected. */
     private final long sealedStamp;
 
@@ -85,14 +85,15 @@ public final class ChainScan {
     }
 
     /** The stamps of which the tail may have something to say. */
-    private Tail.Range range(Tail entries) {
+    private LedgerTail.Range range(LedgerTail entries) {
         var stamps = entries.revisions().stream()
                 .filter(this::selects)
                 .mapToLong(revision -> Revisions.stamp(revision.getAllocation()))
                 .summaryStatistics();
         // Notices are filed under revision 0.
         long fromStamp = last > 0 ? selection.fromStamp() : Stamp.of(Stamp.epoch(stamps.getMin()), 0);
-        return new Tail.Range(fromStamp, Math.min(selection.throughStamp(), Math.max(sealedStamp, stamps.getMax())));
+        return new LedgerTail.Range(
+                fromStamp, Math.min(selection.throughStamp(), Math.max(sealedStamp, stamps.getMax())));
     }
 
     private boolean selects(Revision revision) {
@@ -266,7 +267,7 @@ public final class ChainScan {
             revisions(open(number).contents().getRevisionsList(), visitor);
             done(number);
         }
-        revisions(tail.map(Tail::revisions).orElse(List.of()), visitor);
+        revisions(tail.map(LedgerTail::revisions).orElse(List.of()), visitor);
     }
 
     /** The same, each with the settings that it was made under. */
@@ -358,8 +359,8 @@ public final class ChainScan {
                     : chain.link(number - 1).lastMicros();
             unmatched.searchIn(link.afterStamp(), afterMicros, link.throughStamp(), () -> open(number));
         }
-        Optional<Draft> unsealed =
-                tail.map(entries -> entries.draft(new Tail.Range(selection.fromStamp(), selection.throughStamp())));
+        Optional<Draft> unsealed = tail.map(
+                entries -> entries.draft(new LedgerTail.Range(selection.fromStamp(), selection.throughStamp())));
         unsealed.ifPresent(draft -> unmatched.searchIn(
                 tail.orElseThrow().head().throughStamp(),
                 tail.orElseThrow().head().lastMicros(),

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.protocol.log.Change;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.wire.Changes;

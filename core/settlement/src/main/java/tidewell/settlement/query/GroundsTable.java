@@ -5,7 +5,7 @@ import java.io.OutputStream;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
-import tidewell.input.TableWriter;
+import tidewell.common.TableWriter;
 import tidewell.protocol.Counted;
 import tidewell.protocol.log.Allocation;
 import tidewell.settlement.segment.Block;

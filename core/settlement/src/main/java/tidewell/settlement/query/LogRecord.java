@@ -3,12 +3,12 @@ package tidewell.settlement.query;
 import java.io.IOException;
 import java.util.Optional;
 import tidewell.protocol.Shards;
-import tidewell.settlement.ledger.Tail;
+import tidewell.settlement.ledger.LedgerTail;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFile;
 
 /** What one log has recorded: a pool's own, or a shard's. Without a tail, only what is sealed is read. */
-public record LogRecord(Chain chain, Optional<Tail> tail) {
+public record LogRecord(Chain chain, Optional<LedgerTail> tail) {
     public static LogRecord sealed(Chain chain) {
         return new LogRecord(chain, Optional.empty());
     }

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Notice;
-import tidewell.settlement.ledger.Tail;
+import tidewell.settlement.ledger.LedgerTail;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFile;
 
@@ -87,7 +87,7 @@ public final class NoticeScan {
             }
         }
         if (record.tail().isPresent()) {
-            visit(record.tail().get().notices(new Tail.Range(0, Long.MAX_VALUE)), Long.MAX_VALUE, visitor);
+            visit(record.tail().get().notices(new LedgerTail.Range(0, Long.MAX_VALUE)), Long.MAX_VALUE, visitor);
         }
     }
 

@@ -1,6 +1,6 @@
 package tidewell.settlement.query;
 
-import tidewell.input.Words;
+import tidewell.common.Words;
 
 /** What the record knows of a command's fate. */
 public enum Outcome {

@@ -6,7 +6,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Seconds;
 import tidewell.protocol.log.Allocation;
-import tidewell.settlement.ledger.Tail;
+import tidewell.settlement.ledger.LedgerTail;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFile;
@@ -23,7 +23,7 @@ public final class RevisionFinder {
 
     public RevisionFinder(LogRecord log) {
         chain = log.chain();
-        unsealed = log.tail().map(Tail::revisions).orElse(List.of());
+        unsealed = log.tail().map(LedgerTail::revisions).orElse(List.of());
     }
 
     /** The time of the first revision, if there is one. */

@@ -6,13 +6,13 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Change;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
-import tidewell.settlement.ledger.Tail;
+import tidewell.settlement.ledger.LedgerTail;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.wire.OpenLoad;
 import tidewell.settlement.wire.Revision;
@@ -54,7 +54,7 @@ public final class Scan {
     }
 
     /** Of a pool without shards. */
-    public Scan(Chain chain, Optional<Tail> tail, Selection selection) {
+    public Scan(Chain chain, Optional<LedgerTail> tail, Selection selection) {
         this(new PoolRecord(new LogRecord(chain, tail), List.of(), _ -> new LogRecord(chain, tail)), selection);
     }
 

@@ -4,7 +4,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 
 /** Microseconds of UTC, and their text. */
 public final class Times {

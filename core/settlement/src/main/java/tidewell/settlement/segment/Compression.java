@@ -4,8 +4,8 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.nio.file.Path;
-import tidewell.input.Durable;
-import tidewell.input.InputException;
+import tidewell.common.Durable;
+import tidewell.common.InputException;
 
 /** One zstd frame. */
 public final class Compression {

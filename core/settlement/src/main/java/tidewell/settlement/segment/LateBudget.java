@@ -1,6 +1,6 @@
 package tidewell.settlement.segment;
 
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 
 /** Bounds the late records that one query holds at once. Units decide how many there are, so the query fails and not its node. */
 public final class LateBudget {

@@ -1,7 +1,7 @@
 package tidewell.settlement.segment;
 
 import java.util.Optional;
-import tidewell.input.Words;
+import tidewell.common.Words;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.Counted;
 import tidewell.protocol.log.Unit;

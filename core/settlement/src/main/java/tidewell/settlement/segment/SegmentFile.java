@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.protocol.log.Deliveries;
 import tidewell.settlement.wire.Contents;
 import tidewell.settlement.wire.Evidence;

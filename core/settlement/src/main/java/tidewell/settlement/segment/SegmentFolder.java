@@ -10,8 +10,8 @@ import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.UUID;
 import java.util.regex.Pattern;
-import tidewell.input.DraftFile;
-import tidewell.input.Durable;
+import tidewell.common.DraftFile;
+import tidewell.common.Durable;
 import tidewell.protocol.Shards;
 
 /** One pool's segment files. A file appears whole and synced, or not at all. */

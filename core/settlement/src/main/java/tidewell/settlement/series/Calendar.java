@@ -50,7 +50,8 @@ final class Calendar {
 
     /** Where the pages of up to a day are, by their first second. It refuses if a segment that lacks its rows may have told. */
     Map<Long, PagePlace> places(long fromSecond, long toSecond) throws IOException {
-        Optional<SegmentFile> file = revisions.segmentAfter((toSecond + Settling.FILED_WITHIN_SECONDS) * SECOND_MICROS);
+        Optional<SegmentFile> file =
+                revisions.segmentAfter((toSecond + QuarterSettling.FILED_WITHIN_SECONDS) * SECOND_MICROS);
         if (file.isEmpty() || (file.get().isStub() && !mayTellOf(file.get().link(), fromSecond, toSecond))) {
             return Map.of();
         }

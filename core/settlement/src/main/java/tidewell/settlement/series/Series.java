@@ -6,11 +6,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Map;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.protocol.Seconds;
-import tidewell.settlement.export.Edition;
 import tidewell.settlement.query.Scanner;
 import tidewell.settlement.query.Selection;
+import tidewell.settlement.statement.Edition;
 import tidewell.settlement.statement.Quarters;
 import tidewell.settlement.wire.PagePlace;
 
@@ -113,7 +113,7 @@ public final class Series {
     private Stretch read(PagePlace place) throws IOException {
         Stretch page = Stretch.of(calendar.page(place));
         if (edition.includes(Edition.EIGHTH) && Double.isNaN(page.watts(Column.SCHEDULE)[page.seconds - 1])) {
-            Stretch asked = new Reckoning(scanner, page.fromSecond, 1).ofPool(false, edition);
+            Stretch asked = new SeriesReckoning(scanner, page.fromSecond, 1).ofPool(false, edition);
             page.fillGaps(Column.TARGET, asked);
             page.fillGaps(Column.SCHEDULE, asked);
         }
@@ -130,9 +130,9 @@ public final class Series {
         if (source == Source.NOTHING) {
             return new Stretch(fromSecond, seconds);
         }
-        var reckoning = new Reckoning(scanner, fromSecond, seconds / Quarters.SECONDS);
+        var reckoning = new SeriesReckoning(scanner, fromSecond, seconds / Quarters.SECONDS);
         return tested
-                ? reckoning.ofTrials(readsRows == ReadsRows.ALWAYS, edition)
+                ? reckoning.ofPrequalifications(readsRows == ReadsRows.ALWAYS, edition)
                 : reckoning.ofPool(source == Source.ROWS, edition);
     }
 

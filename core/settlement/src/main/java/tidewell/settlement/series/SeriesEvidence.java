@@ -7,13 +7,13 @@ import java.io.OutputStream;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
-import tidewell.input.InputException;
-import tidewell.settlement.export.Edition;
+import tidewell.common.InputException;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Selection;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFile;
+import tidewell.settlement.statement.Edition;
 
 /** What an export needs of a pool's chain for its series. It is found by reading that, and noting what was asked for. */
 public final class SeriesEvidence implements Chain {

@@ -4,8 +4,8 @@ import java.io.OutputStream;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
-import tidewell.input.TableWriter;
-import tidewell.input.Words;
+import tidewell.common.TableWriter;
+import tidewell.common.Words;
 import tidewell.settlement.wire.Page.Quality;
 
 /** The series as CSV. A step has the means of its seconds and their worst quality, and no figure that one of them lacks. */

@@ -3,7 +3,7 @@ package tidewell.settlement.statement;
 import java.util.Arrays;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.Collectors;
-import tidewell.input.TableWriter;
+import tidewell.common.TableWriter;
 
 /** The best figure, and the least and the most that the truth can be. All are NaN if there is no such figure. */
 record Bounds(double low, double best, double high) {

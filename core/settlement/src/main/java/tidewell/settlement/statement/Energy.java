@@ -1,6 +1,6 @@
 package tidewell.settlement.statement;
 
-import tidewell.input.TableWriter;
+import tidewell.common.TableWriter;
 
 /** Energy in each direction, summed exactly. Energy in either direction counts as positive. */
 final class Energy {

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
-import tidewell.input.TableWriter;
+import tidewell.common.TableWriter;
 import tidewell.settlement.query.Outcome;
 import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Scanner;

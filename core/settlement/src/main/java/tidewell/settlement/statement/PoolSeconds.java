@@ -3,7 +3,6 @@ package tidewell.settlement.statement;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import tidewell.settlement.export.Edition;
 import tidewell.settlement.query.Parallel;
 import tidewell.settlement.query.Scan;
 

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import tidewell.input.TableWriter;
+import tidewell.common.TableWriter;
 import tidewell.protocol.Award;
 import tidewell.protocol.log.Order;
 import tidewell.settlement.query.Scan;

@@ -80,7 +80,7 @@ final class Requests {
 
     /** A day can have thousands of settings, and their grid limits would fill the memory. */
     static PoolSettings toKeep(PoolSettings settings) {
-        return settings.toBuilder().clearLimits().clearTrial().build();
+        return settings.toBuilder().clearLimits().clearPrequalification().build();
     }
 
     /** After all revisions. A target that cannot be followed gets none, but later settings say when its keep changed. */

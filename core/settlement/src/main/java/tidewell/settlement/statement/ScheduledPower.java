@@ -12,7 +12,6 @@ import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Order;
 import tidewell.protocol.log.Phase;
 import tidewell.protocol.log.PoolSettings;
-import tidewell.settlement.export.Edition;
 import tidewell.settlement.segment.Revisions;
 
 /** The energy schedule as a pool's revisions show it to have been dispatched, and as it was traded where there are none. */

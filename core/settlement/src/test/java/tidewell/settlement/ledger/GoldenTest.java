@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.log.Entry;
 import tidewell.settlement.export.CsvExport;
-import tidewell.settlement.export.Edition;
 import tidewell.settlement.proof.ChainAudit;
 import tidewell.settlement.proof.PoolAudit;
 import tidewell.settlement.query.Scan;
@@ -25,6 +24,7 @@ import tidewell.settlement.query.Selection;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.Hash;
 import tidewell.settlement.segment.SegmentFolder;
+import tidewell.settlement.statement.Edition;
 import tidewell.settlement.wire.Bookkeeping;
 
 /**

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 
 /** Profiles, and what they make of power that is written by hand. Every test is at 1,000 kW. */
 class VerdictTest {

@@ -1,6 +1,6 @@
 package tidewell.desk.fleet;
 
-import static tidewell.input.Address.MAX_PORT;
+import static tidewell.common.Address.MAX_PORT;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,10 +21,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Catalog;
-import tidewell.catalog.Directory;
-import tidewell.catalog.Lineups;
-import tidewell.catalog.NodeAddress;
-import tidewell.catalog.PoolSetting;
+import tidewell.catalog.directory.Directory;
+import tidewell.catalog.directory.Lineups;
+import tidewell.catalog.directory.NodeAddress;
+import tidewell.catalog.directory.PoolSetting;
+import tidewell.catalog.edit.RequestHandler;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.LimitEdits;
 import tidewell.catalog.wire.NodeEdits;
@@ -35,11 +36,11 @@ import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.ScheduleEdit;
 import tidewell.catalog.wire.SettingChange;
 import tidewell.catalog.wire.UnitQuery;
-import tidewell.input.FleetRow;
-import tidewell.input.InputException;
-import tidewell.input.Labels;
-import tidewell.input.Moments;
-import tidewell.input.TextFiles;
+import tidewell.common.FleetRow;
+import tidewell.common.InputException;
+import tidewell.common.Labels;
+import tidewell.common.Moments;
+import tidewell.common.TextFiles;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Stamp;
 import tidewell.web.Access;
@@ -127,7 +128,7 @@ public final class CatalogApi {
                         DRY_RUN,
                         request -> api.editNodes(request, NodeEdits.newBuilder().setRebalance(true)));
         api.tickets.mount(router);
-        new TrialRoutes(catalog, time, api::ask, api::change, duties).mount(router);
+        new PrequalificationRoutes(catalog, time, api::ask, api::change, duties).mount(router);
         new FleetRoutes(catalog, time, api::ask).mount(router);
         new TreeMap<>(ACTIONS)
                 .forEach((action, state) -> router.action(
@@ -278,7 +279,7 @@ public final class CatalogApi {
 
     /** The heap that one query of so many units needs. */
     static long bytesOfPage(long units) {
-        return HEAP_BYTES_PER_LISTED_UNIT * Math.min(units, Catalog.MAX_UNITS_LISTED);
+        return HEAP_BYTES_PER_LISTED_UNIT * Math.min(units, RequestHandler.MAX_UNITS_LISTED);
     }
 
     private Response findUnit(Request request) throws InterruptedException {

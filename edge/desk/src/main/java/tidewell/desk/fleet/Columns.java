@@ -6,8 +6,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.Numbers;
-import tidewell.input.TableWriter;
+import tidewell.common.Numbers;
+import tidewell.common.TableWriter;
 
 /** Prints rows for a terminal, in aligned columns. */
 final class Columns {

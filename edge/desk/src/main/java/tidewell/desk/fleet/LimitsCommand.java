@@ -10,9 +10,9 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tidewell.input.Labels;
-import tidewell.input.Moments;
-import tidewell.input.Subcommand;
+import tidewell.common.Labels;
+import tidewell.common.Moments;
+import tidewell.common.Subcommand;
 import tidewell.web.NodeOptions;
 
 /** The desk's commands for what grid operators allow. */

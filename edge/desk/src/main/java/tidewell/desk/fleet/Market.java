@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidewell.catalog.wire.PoolEdit;
-import tidewell.input.Table;
-import tidewell.input.TextFiles;
-import tidewell.input.Words;
+import tidewell.common.Table;
+import tidewell.common.TextFiles;
+import tidewell.common.Words;
 import tidewell.protocol.log.PoolSettings;
 
 /** The settings that go with a market. docs/reference/pool-settings.md says which are its rules, and which our choice. */

@@ -8,17 +8,17 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tidewell.catalog.Directory;
-import tidewell.catalog.Lineups;
-import tidewell.catalog.Loads;
-import tidewell.catalog.NodeAddress;
-import tidewell.catalog.Sites;
+import tidewell.catalog.directory.Directory;
+import tidewell.catalog.directory.Lineups;
+import tidewell.catalog.directory.NodeAddress;
+import tidewell.catalog.placement.NodeLoads;
+import tidewell.catalog.placement.Sites;
 import tidewell.catalog.wire.Move;
 import tidewell.catalog.wire.NodeReport;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.PoolRow;
-import tidewell.input.InputException;
-import tidewell.input.Words;
+import tidewell.common.InputException;
+import tidewell.common.Words;
 
 /**
  * A node, over HTTP.
@@ -114,7 +114,7 @@ record NodeJson(
     }
 
     static Listing list(Directory directory, List<NodeReport> reports) {
-        var loads = new Loads(directory);
+        var loads = new NodeLoads(directory);
         var pools = new HashMap<Integer, List<PoolRow>>();
         var moves = new ArrayList<String>();
         Set<String> starting = reports.stream()
@@ -160,7 +160,8 @@ record NodeJson(
         };
     }
 
-    private static NodeJson of(NodeAddress address, NodeRow row, NodeReport report, List<PoolRow> pools, Loads loads) {
+    private static NodeJson of(
+            NodeAddress address, NodeRow row, NodeReport report, List<PoolRow> pools, NodeLoads loads) {
         return new NodeJson(
                 address.id(),
                 address.host(),

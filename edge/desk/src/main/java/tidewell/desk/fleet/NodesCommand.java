@@ -13,9 +13,9 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tidewell.common.InputException;
+import tidewell.common.Subcommand;
 import tidewell.desk.fleet.NodeJson.Listing;
-import tidewell.input.InputException;
-import tidewell.input.Subcommand;
 import tidewell.web.NodeOptions;
 
 /** Changes the cluster's membership under load. Each command states a wish, and then follows the cluster's progress. */

@@ -11,7 +11,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tidewell.input.Moments;
+import tidewell.common.Moments;
 import tidewell.web.NodeClient;
 import tidewell.web.NodeOptions;
 

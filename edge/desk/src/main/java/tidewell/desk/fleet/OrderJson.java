@@ -1,7 +1,7 @@
 package tidewell.desk.fleet;
 
 import org.jspecify.annotations.Nullable;
-import tidewell.input.Words;
+import tidewell.common.Words;
 import tidewell.protocol.Orders;
 import tidewell.protocol.log.Order;
 

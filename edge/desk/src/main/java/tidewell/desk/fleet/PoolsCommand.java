@@ -10,9 +10,9 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tidewell.input.InputException;
-import tidewell.input.Subcommand;
-import tidewell.input.TextFiles;
+import tidewell.common.InputException;
+import tidewell.common.Subcommand;
+import tidewell.common.TextFiles;
 import tidewell.web.NodeClient;
 import tidewell.web.NodeOptions;
 

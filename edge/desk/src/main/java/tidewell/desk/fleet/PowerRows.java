@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import tidewell.input.Moments;
-import tidewell.input.PoolRow;
-import tidewell.input.Table;
+import tidewell.common.Moments;
+import tidewell.common.PoolRow;
+import tidewell.common.Table;
 
 /** What the tables that give a power for a time have in common: schedules and grid limits. */
 final class PowerRows {

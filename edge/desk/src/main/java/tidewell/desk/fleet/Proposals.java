@@ -2,8 +2,8 @@ package tidewell.desk.fleet;
 
 import java.io.StringWriter;
 import java.util.List;
-import tidewell.input.Numbers;
-import tidewell.input.TableWriter;
+import tidewell.common.Numbers;
+import tidewell.common.TableWriter;
 
 /**
  * The trades that a cluster proposes, as rows of the schedule.

@@ -10,7 +10,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import tidewell.input.Subcommand;
+import tidewell.common.Subcommand;
 import tidewell.web.NodeOptions;
 import tidewell.web.Response;
 

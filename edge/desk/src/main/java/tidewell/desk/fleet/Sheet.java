@@ -4,8 +4,8 @@ import java.io.Reader;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
-import tidewell.input.Headings;
-import tidewell.input.Table;
+import tidewell.common.Headings;
+import tidewell.common.Table;
 
 /**
  * A table as it was sent, and what its sender said of it.

@@ -1,7 +1,7 @@
 package tidewell.desk.fleet;
 
-import static tidewell.input.FleetRow.millis;
-import static tidewell.input.FleetRow.thousandths;
+import static tidewell.common.FleetRow.millis;
+import static tidewell.common.FleetRow.thousandths;
 
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -13,19 +13,19 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
-import tidewell.catalog.PoolSetting;
+import tidewell.catalog.directory.PoolSetting;
 import tidewell.catalog.wire.PoolEdit;
 import tidewell.catalog.wire.PoolEdits;
 import tidewell.catalog.wire.UnitEdit;
 import tidewell.catalog.wire.UnitEdits;
-import tidewell.input.FleetRow;
-import tidewell.input.InputException;
-import tidewell.input.Labels;
-import tidewell.input.Moments;
-import tidewell.input.PoolRow;
-import tidewell.input.Replicas;
-import tidewell.input.RevertTimes;
-import tidewell.input.Table;
+import tidewell.common.FleetRow;
+import tidewell.common.InputException;
+import tidewell.common.Labels;
+import tidewell.common.Moments;
+import tidewell.common.PoolRow;
+import tidewell.common.Replicas;
+import tidewell.common.RevertTimes;
+import tidewell.common.Table;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Unit.Standing;
 

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongUnaryOperator;
 import java.util.regex.Pattern;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.protocol.Clock;
 import tidewell.web.Access;
 import tidewell.web.HttpException;

@@ -8,12 +8,12 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tidewell.catalog.UnitRows;
+import tidewell.catalog.directory.UnitRows;
 import tidewell.catalog.wire.FoundUnit;
-import tidewell.input.FleetRow;
-import tidewell.input.Labels;
-import tidewell.input.RevertTimes;
-import tidewell.input.Words;
+import tidewell.common.FleetRow;
+import tidewell.common.Labels;
+import tidewell.common.RevertTimes;
+import tidewell.common.Words;
 import tidewell.protocol.Owners;
 import tidewell.protocol.log.FormerOwner;
 

@@ -11,7 +11,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.web.NodeClient;
 import tidewell.web.NodeOptions;
 

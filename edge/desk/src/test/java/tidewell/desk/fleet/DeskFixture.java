@@ -20,7 +20,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import tidewell.catalog.Cluster;
 import tidewell.catalog.wire.Founding;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.protocol.Clock;
 import tidewell.web.Router;
 import tidewell.web.WebServer;

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.catalog.wire.ScheduleEdit;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 
 /** In these tables, {@code /} ends a line, {@code ~} is a tab, and {@code AT} is a time. */
 class ScheduleSheetTest {

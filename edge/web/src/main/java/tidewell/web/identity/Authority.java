@@ -13,10 +13,10 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import tidewell.input.Durable;
-import tidewell.input.FolderLock;
-import tidewell.input.InputException;
-import tidewell.input.TextFiles;
+import tidewell.common.Durable;
+import tidewell.common.FolderLock;
+import tidewell.common.InputException;
+import tidewell.common.TextFiles;
 
 /**
  * A cluster's certificate authority. Its folder holds {@code authority/}, which is secret, and beside it a folder for

@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.web.identity.Issuers.Issuer;
 
 /** One reading of an identity's folder. Each file counts by itself, so that a mistake in one holds up no other's guard. */

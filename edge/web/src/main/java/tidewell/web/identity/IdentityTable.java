@@ -15,10 +15,10 @@ import java.util.stream.Collectors;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.security.auth.x500.X500Principal;
-import tidewell.input.Headings;
-import tidewell.input.Names;
-import tidewell.input.Table;
-import tidewell.input.TextFiles;
+import tidewell.common.Headings;
+import tidewell.common.Names;
+import tidewell.common.Table;
+import tidewell.common.TextFiles;
 
 /** Gives roles to the certificates of other authorities. */
 record IdentityTable(Map<String, Map<String, Identity>> byIssuer) {

@@ -19,8 +19,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import tidewell.input.Durable;
-import tidewell.input.InputException;
+import tidewell.common.Durable;
+import tidewell.common.InputException;
 
 /** Reads and writes the PEM files of an identity. */
 final class Pem {

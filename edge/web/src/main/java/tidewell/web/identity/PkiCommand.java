@@ -15,12 +15,12 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tidewell.input.FleetRow;
-import tidewell.input.InputException;
-import tidewell.input.Names;
-import tidewell.input.PoolRow;
-import tidewell.input.Subcommand;
-import tidewell.input.Table;
+import tidewell.common.FleetRow;
+import tidewell.common.InputException;
+import tidewell.common.Names;
+import tidewell.common.PoolRow;
+import tidewell.common.Subcommand;
+import tidewell.common.Table;
 
 /** {@code tidewell pki}. All input is checked before anything is written. */
 @Command(name = "pki", description = "Makes, replaces and revokes the identities of a cluster with TLS.")

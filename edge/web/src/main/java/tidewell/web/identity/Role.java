@@ -1,6 +1,6 @@
 package tidewell.web.identity;
 
-import tidewell.input.Words;
+import tidewell.common.Words;
 
 /** The kinds of client. Each has rights of its own; see {@code Access}. */
 public enum Role {

@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 
 /**
  * Revocations as nodes and commands send them to each other.

@@ -14,9 +14,9 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import tidewell.checker.Result;
 import tidewell.checker.Rules;
+import tidewell.common.Folders;
+import tidewell.common.Table;
 import tidewell.drill.campaign.Recovery.Loss;
-import tidewell.input.Folders;
-import tidewell.input.Table;
 
 /** Reads from a run's history how each pool came through each incident. */
 final class Aftermath {

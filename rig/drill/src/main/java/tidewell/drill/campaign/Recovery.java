@@ -1,8 +1,8 @@
 package tidewell.drill.campaign;
 
 import java.util.List;
-import tidewell.input.TableWriter;
-import tidewell.input.Words;
+import tidewell.common.TableWriter;
+import tidewell.common.Words;
 
 /**
  * How one pool came through one incident.

@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import tidewell.input.TableWriter;
+import tidewell.common.TableWriter;
 
 /**
  * Another machine's clock against this one's. It was read between a question and its answer, so the quickest exchange

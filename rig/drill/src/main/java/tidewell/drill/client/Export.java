@@ -18,9 +18,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import tidewell.common.Folders;
 import tidewell.drill.support.Tasks;
 import tidewell.drill.support.WallClock;
-import tidewell.input.Folders;
 import tidewell.web.NodeClient;
 
 /** Fetches {@code epochs.csv} and {@code settlement/} from a cluster. */

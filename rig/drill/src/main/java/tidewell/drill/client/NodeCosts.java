@@ -7,10 +7,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tidewell.common.TableWriter;
 import tidewell.drill.support.Timetable;
 import tidewell.drill.support.Usage;
 import tidewell.drill.support.WallClock;
-import tidewell.input.TableWriter;
 
 /** What the nodes used: {@code nodes.csv}. CPU counts up to the last target, from the first and from the end of the cold start. */
 public final class NodeCosts {

@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import tidewell.common.Address;
 import tidewell.drill.support.Tasks;
 import tidewell.drill.support.WallClock;
-import tidewell.input.Address;
 import tidewell.scenario.ClockProbe;
 
 /** Reads the clocks of simulators on other machines, from now until it is closed. */

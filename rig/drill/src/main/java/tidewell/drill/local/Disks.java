@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
-import tidewell.input.Folders;
+import tidewell.common.Folders;
 
 /** Copies, fills and damages data folders, with no knowledge of their formats. */
 final class Disks {

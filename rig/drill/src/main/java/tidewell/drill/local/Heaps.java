@@ -1,6 +1,6 @@
 package tidewell.drill.local;
 
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 
 /**
  * The largest heap of each of a drill's processes, in MiB. A JVM takes what it is allowed rather than collect more often, and

@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import tidewell.common.Folders;
 import tidewell.drill.support.Usage;
-import tidewell.input.Folders;
 
 /**
  * One node through all its incarnations. Faults may overlap, so they are counted: the node runs again only when the

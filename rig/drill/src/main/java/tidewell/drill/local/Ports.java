@@ -7,8 +7,8 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
+import tidewell.common.InputException;
 import tidewell.drill.support.DrillFailure;
-import tidewell.input.InputException;
 
 /** The ports of one node on loopback, kept for it while it is down. */
 public final class Ports implements AutoCloseable {

@@ -3,7 +3,7 @@ package tidewell.drill.local;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.scenario.Scenario;
 
 /** How many simulators and threads a scenario gets on a machine. */

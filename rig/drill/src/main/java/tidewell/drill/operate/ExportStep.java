@@ -7,11 +7,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tidewell.common.InputException;
 import tidewell.drill.client.Export;
 import tidewell.drill.client.RemoteCluster;
 import tidewell.drill.support.Progress;
 import tidewell.drill.support.WallClock;
-import tidewell.input.InputException;
 import tidewell.scenario.Scenario;
 import tidewell.scenario.SimulatorRun;
 

@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.web.NodeClient;
 import tidewell.web.NodeOptions;
 

@@ -1,7 +1,7 @@
 package tidewell.drill.operate;
 
 import picocli.CommandLine.Command;
-import tidewell.input.Subcommand;
+import tidewell.common.Subcommand;
 
 @Command(
         name = "operate",

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import tidewell.common.InputException;
 import tidewell.drill.support.Timetable;
-import tidewell.input.InputException;
 
 /** Has async-profiler sample a drill's processes. Each writes in slices, so one that is killed loses only its last. */
 public final class Profiler {

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import tidewell.input.Table;
+import tidewell.common.Table;
 
 /** Samples by stage. A stack belongs to its innermost frame that a row of {@code stages.csv} names, by the first such row. */
 public final class Stages {

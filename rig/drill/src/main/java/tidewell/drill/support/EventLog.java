@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import tidewell.input.TableWriter;
+import tidewell.common.TableWriter;
 import tidewell.scenario.Event;
 
 /** The rows of {@code events.csv}, gathered from any thread. */

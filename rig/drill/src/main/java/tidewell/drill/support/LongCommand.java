@@ -5,7 +5,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
-import tidewell.input.Subcommand;
+import tidewell.common.Subcommand;
 
 /** A command that runs for a while, says how it is going, and exits with 1 if it fails or its check does. */
 public abstract class LongCommand implements Subcommand, Callable<Integer> {

@@ -10,8 +10,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import tidewell.common.Address;
 import tidewell.drill.support.WallClock;
-import tidewell.input.Address;
 import tidewell.scenario.ClockProbe;
 
 class SimulatorClocksTest {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 
 class HeapsTest {
     private static Sizing sixNodes(int units, int memoryGib) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 
 class SizingTest {
     private static final Sizing.Machine SMALL = new Sizing.Machine(2, 24 << 10, 20_000);

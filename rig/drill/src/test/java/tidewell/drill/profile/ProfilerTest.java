@@ -15,7 +15,7 @@ import tidewell.scenario.Recipe;
 
 class ProfilerTest {
     private static final String PROOF =
-            "tidewell/dispatch/Judge.tick;tidewell/planner/proof/Prover.prove;java/lang/Math.exp";
+            "tidewell/dispatch/verdict/PoolJudge.tick;tidewell/planner/proof/Prover.prove;java/lang/Math.exp";
 
     @TempDir
     private Path history;

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.mqtt.Allowance;
 import tidewell.mqtt.Host;
 import tidewell.mqtt.Inlet;

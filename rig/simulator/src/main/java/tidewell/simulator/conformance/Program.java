@@ -5,8 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.Folders;
-import tidewell.input.InputException;
+import tidewell.common.Folders;
+import tidewell.common.InputException;
 
 /** An agent that is a program on this machine. A power cut is a SIGKILL. */
 final class Program implements Subject, AutoCloseable {

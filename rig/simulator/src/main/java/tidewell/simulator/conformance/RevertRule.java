@@ -1,6 +1,6 @@
 package tidewell.simulator.conformance;
 
-import tidewell.input.RevertTimes;
+import tidewell.common.RevertTimes;
 import tidewell.protocol.Reverts;
 import tidewell.protocol.unit.Report;
 

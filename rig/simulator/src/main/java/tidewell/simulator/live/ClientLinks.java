@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import tidewell.agent.StandbyLinks;
-import tidewell.input.Address;
+import tidewell.common.Address;
 import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Reports;

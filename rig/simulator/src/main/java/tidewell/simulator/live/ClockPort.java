@@ -7,8 +7,8 @@ import java.net.InetSocketAddress;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.util.function.LongSupplier;
-import tidewell.input.Address;
-import tidewell.input.InputException;
+import tidewell.common.Address;
+import tidewell.common.InputException;
 import tidewell.scenario.ClockProbe;
 
 /** Tells an operator on another machine the clock that this simulator's history is written by. */

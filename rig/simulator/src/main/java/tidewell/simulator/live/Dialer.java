@@ -13,8 +13,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
-import tidewell.input.Address;
-import tidewell.input.InputException;
+import tidewell.common.Address;
+import tidewell.common.InputException;
 import tidewell.simulator.Client;
 
 /** Opens connections. Clouds have a thread of their own, so that thousands of dials delay no cloud's read. */

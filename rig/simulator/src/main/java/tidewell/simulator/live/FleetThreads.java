@@ -10,7 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.Address;
+import tidewell.common.Address;
 import tidewell.scenario.Scenario;
 import tidewell.scenario.Share;
 import tidewell.scenario.SimUnit;

@@ -10,7 +10,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.scenario.SimUnit;
 import tidewell.simulator.Client;
 import tidewell.web.identity.Authority;

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import tidewell.input.Address;
+import tidewell.common.Address;
 import tidewell.protocol.unit.Admission;
 import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Reports;

@@ -3,7 +3,7 @@ package tidewell.simulator.live;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.Address;
+import tidewell.common.Address;
 import tidewell.simulator.Client;
 
 /** Keeps one client connected to one node: it dials, notices a dead connection, and dials again. */

@@ -1,7 +1,7 @@
 package tidewell.simulator.live;
 
 import java.util.List;
-import tidewell.input.Address;
+import tidewell.common.Address;
 import tidewell.protocol.unit.Welcome;
 
 /** A pool's topics, and the holders of each of its buckets. There are no buckets until a node has named them. */

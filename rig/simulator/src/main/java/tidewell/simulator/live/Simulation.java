@@ -3,8 +3,8 @@ package tidewell.simulator.live;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
-import tidewell.input.Address;
-import tidewell.input.InputException;
+import tidewell.common.Address;
+import tidewell.common.InputException;
 import tidewell.scenario.Scenario;
 import tidewell.scenario.SimulatorRun;
 

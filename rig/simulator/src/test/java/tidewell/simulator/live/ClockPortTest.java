@@ -9,7 +9,7 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tidewell.input.Address;
+import tidewell.common.Address;
 import tidewell.scenario.ClockProbe;
 
 class ClockPortTest {

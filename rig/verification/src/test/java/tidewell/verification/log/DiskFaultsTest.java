@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.replication.Word;
+import tidewell.replication.VouchWord;
 import tidewell.verification.world.Cluster.Packet;
 
 class DiskFaultsTest {
@@ -122,7 +122,7 @@ class DiskFaultsTest {
         assertThat(stage.log(1).status().beyondRepair()).isTrue();
         assertThat(stage.log(1).vouch()).isFalse();
 
-        assertThat(stage.log(1).vouch(new Word(List.of(), true))).isTrue();
+        assertThat(stage.log(1).vouch(new VouchWord(List.of(), true))).isTrue();
         stage.assertWell();
     }
 

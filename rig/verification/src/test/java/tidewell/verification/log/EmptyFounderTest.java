@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tidewell.replication.Word;
+import tidewell.replication.VouchWord;
 
 /** Five entries are on nodes 0 and 1 alone. All lose power, node 1 comes back empty, and node 0 stays down. */
 class EmptyFounderTest {
@@ -34,7 +34,7 @@ class EmptyFounderTest {
 
     @Test
     void aWordThatAcceptsTheLossGoesOnAndKeepsTheLongerLogOut() {
-        assertThat(stage.log(1).vouch(new Word(List.of(), true))).isTrue();
+        assertThat(stage.log(1).vouch(new VouchWord(List.of(), true))).isTrue();
         assertThat(stage.log(2).vouch()).isTrue();
         stage.await(() -> stage.log(1).caughtUp(), 10_000);
 

@@ -7,8 +7,8 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.replication.Lineup;
 import tidewell.replication.format.Envelope;
+import tidewell.replication.model.Lineup;
 import tidewell.verification.world.Cluster.Packet;
 
 /** A node that has left a group deletes its log, and answers for it no more. */

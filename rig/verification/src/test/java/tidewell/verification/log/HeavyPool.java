@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import tidewell.replication.RaftLog;
+import tidewell.replication.model.LogLimits;
 import tidewell.verification.world.Cluster;
 import tidewell.verification.world.Cluster.Packet;
 import tidewell.verification.world.Timeline;
@@ -36,7 +37,7 @@ final class HeavyPool {
 
     HeavyPool(long seed, int megabytesPerSecond) {
         time = new Timeline(seed);
-        cluster = new Cluster<>(time, 3, RaftLog.Limits.USUAL, (_, _, _) -> new Ballast());
+        cluster = new Cluster<>(time, 3, LogLimits.USUAL, (_, _, _) -> new Ballast());
         cluster.filter(packet -> {
             if (!lost.test(packet)) {
                 carry(packet, megabytesPerSecond);

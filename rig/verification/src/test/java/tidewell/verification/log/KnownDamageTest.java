@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.replication.ReplicaStatus.Need;
-import tidewell.replication.Word;
+import tidewell.replication.VouchWord;
 
 /** All lose power, a byte flips in node 1's log, and node 0 stays down. */
 class KnownDamageTest {
@@ -62,7 +62,7 @@ class KnownDamageTest {
         damage(stage);
         stage.time.run(3_000);
 
-        assertThat(stage.log(1).vouch(new Word(List.of(), true))).isTrue();
+        assertThat(stage.log(1).vouch(new VouchWord(List.of(), true))).isTrue();
         assertThat(stage.log(2).vouch()).isTrue();
 
         stage.await(() -> stage.log(1).caughtUp(), 10_000);
@@ -79,7 +79,7 @@ class KnownDamageTest {
         damage(stage);
         stage.cluster.filter(_ -> true);
         stage.time.run(3_000);
-        assertThat(stage.log(1).vouch(new Word(List.of(), true))).isTrue();
+        assertThat(stage.log(1).vouch(new VouchWord(List.of(), true))).isTrue();
         assertThat(stage.log(2).vouch()).isTrue();
         stage.await(() -> stage.log(1).caughtUp(), 10_000);
 
@@ -104,7 +104,7 @@ class KnownDamageTest {
         stage.time.run(3_000);
 
         for (int node : List.of(1, 2)) {
-            assertThat(stage.log(node).vouch(new Word(List.of(), true))).isTrue();
+            assertThat(stage.log(node).vouch(new VouchWord(List.of(), true))).isTrue();
             stage.time.run(gapMillis);
         }
 
@@ -127,7 +127,7 @@ class KnownDamageTest {
         for (int node : List.of(0, 1)) {
             assertThat(stage.log(node).status().beyondRepair()).isTrue();
         }
-        assertThat(stage.log(1).vouch(new Word(List.of(), true))).isTrue();
+        assertThat(stage.log(1).vouch(new VouchWord(List.of(), true))).isTrue();
         stage.await(
                 () -> stage.cluster.wanted().stream()
                         .allMatch(node -> stage.log(node).caughtUp()),

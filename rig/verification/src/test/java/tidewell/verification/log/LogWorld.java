@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import tidewell.replication.RaftLog;
 import tidewell.replication.ReplicaStatus;
+import tidewell.replication.model.LogLimits;
 import tidewell.verification.world.Check;
 import tidewell.verification.world.Cluster;
 import tidewell.verification.world.Keeper;
@@ -27,12 +27,11 @@ public final class LogWorld {
 
     private LogWorld() {}
 
-    static Cluster<Scribe> cluster(Timeline timeline, int replicas, RaftLog.Limits limits) {
+    static Cluster<Scribe> cluster(Timeline timeline, int replicas, LogLimits limits) {
         return cluster(timeline, replicas, limits, _ -> {});
     }
 
-    static Cluster<Scribe> cluster(
-            Timeline timeline, int replicas, RaftLog.Limits limits, Consumer<Cluster<Scribe>> setUp) {
+    static Cluster<Scribe> cluster(Timeline timeline, int replicas, LogLimits limits, Consumer<Cluster<Scribe>> setUp) {
         var cluster = new Cluster<>(
                 timeline,
                 replicas,
@@ -45,7 +44,7 @@ public final class LogWorld {
 
     public static Run run(long seed) {
         var timeline = new Timeline(seed);
-        var limits = new RaftLog.Limits((int) timeline.spread(5, 400), timeline.spread(100, 50_000));
+        var limits = new LogLimits((int) timeline.spread(5, 400), timeline.spread(100, 50_000));
         var cluster = cluster(timeline, 3 + (int) (seed % 3), limits);
         var counts = new TreeMap<String, Long>();
         // Some groups are left to rest before the faults, and get their next entry in the midst of them.
@@ -105,7 +104,7 @@ public final class LogWorld {
     /** The same faults, while a person resizes the group and gives true words to the replicas that wait. */
     public static Run runWithAKeeper(long seed) {
         var timeline = new Timeline(seed);
-        var limits = new RaftLog.Limits((int) timeline.spread(5, 400), timeline.spread(100, 50_000));
+        var limits = new LogLimits((int) timeline.spread(5, 400), timeline.spread(100, 50_000));
         var cluster = cluster(timeline, 1 + 2 * (int) (seed % 3), limits);
         var counts = new TreeMap<String, Long>();
         timeline.runUntil(cluster::settled, RECOVERY_MILLIS);

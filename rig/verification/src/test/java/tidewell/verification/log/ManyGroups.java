@@ -11,9 +11,10 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tidewell.protocol.Loop;
-import tidewell.replication.Commons;
-import tidewell.replication.Pulse;
 import tidewell.replication.RaftLog;
+import tidewell.replication.SharedLogServices;
+import tidewell.replication.liveness.FailureDetector;
+import tidewell.replication.model.RaftGroup;
 import tidewell.verification.world.Life;
 import tidewell.verification.world.Timeline;
 import tidewell.verification.world.Volume;
@@ -81,17 +82,17 @@ final class ManyGroups {
         final Life life = new Life(time);
         final Map<Integer, Replica> replicas = new TreeMap<>();
         final int id;
-        private final Pulse pulse;
+        private final FailureDetector detector;
 
         /** How long each of its loops waits for a thread. */
         long queueMillis;
 
         private Node(int id) {
             this.id = id;
-            pulse = Pulse.start(life, life, (to, beat) -> {
+            detector = FailureDetector.start(life, life, (to, beat) -> {
                 beats++;
                 Node peer = nodes.get(to);
-                time.after(1, () -> peer.life.execute(() -> peer.pulse.receive(id, beat)));
+                time.after(1, () -> peer.life.execute(() -> peer.detector.receive(id, beat)));
             });
         }
     }
@@ -106,9 +107,9 @@ final class ManyGroups {
         private Replica(Node node, int group, List<Integer> members) {
             this.node = node;
             log = RaftLog.open(
-                    new RaftLog.Group("p" + group, node.id, members),
+                    new RaftGroup("p" + group, node.id, members),
                     new Volume(time, (_, _) -> {}).mount(node.life),
-                    new Commons(null, node.pulse),
+                    new SharedLogServices(null, node.detector),
                     node.life,
                     this,
                     (to, message) -> {

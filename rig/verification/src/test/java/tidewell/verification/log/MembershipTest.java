@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import tidewell.replication.Lineup;
+import tidewell.replication.model.Lineup;
 
 class MembershipTest {
     private final Stage stage = new Stage(3);

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tidewell.replication.RaftLog;
+import tidewell.replication.model.LogLimits;
 import tidewell.verification.world.Cluster;
 import tidewell.verification.world.Timeline;
 
@@ -18,7 +18,7 @@ class NarrowLinkTest {
     private static final int ENTRIES = 24;
 
     private final Timeline time = new Timeline(0);
-    private final Cluster<Scribe> cluster = LogWorld.cluster(time, 3, RaftLog.Limits.USUAL);
+    private final Cluster<Scribe> cluster = LogWorld.cluster(time, 3, LogLimits.USUAL);
     private long freeAtMillis;
     private long queuedBytes;
 

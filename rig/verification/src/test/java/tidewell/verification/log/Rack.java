@@ -9,11 +9,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import tidewell.protocol.StateMachine;
-import tidewell.replication.Commons;
-import tidewell.replication.Disk;
-import tidewell.replication.Pulse;
 import tidewell.replication.RaftLog;
-import tidewell.replication.SharedSyncs;
+import tidewell.replication.SharedLogServices;
+import tidewell.replication.liveness.FailureDetector;
+import tidewell.replication.model.LogLimits;
+import tidewell.replication.model.RaftGroup;
+import tidewell.replication.storage.Disk;
+import tidewell.replication.storage.SharedSyncs;
 import tidewell.verification.world.Life;
 import tidewell.verification.world.Timeline;
 import tidewell.verification.world.Volume;
@@ -27,16 +29,16 @@ final class Rack {
     final Set<String> readOnlyFolders = new HashSet<>();
     private final Timeline time;
     private final Volume volume;
-    private final Commons commons;
+    private final SharedLogServices logServices;
 
     Rack(Timeline time, Volume volume, int count) {
         this.time = time;
         this.volume = volume;
         life = new Life(time);
         List<String> names = IntStream.range(0, count).mapToObj(i -> "p" + i).toList();
-        commons = new Commons(
+        logServices = new SharedLogServices(
                 new SharedSyncs(new Folder("syncs"), Folder::new, names, life, life, SHARE_BYTES),
-                Pulse.start(life, life, (_, _) -> {}));
+                FailureDetector.start(life, life, (_, _) -> {}));
         names.forEach(name -> logs.add(new Log(name)));
     }
 
@@ -52,7 +54,7 @@ final class Rack {
 
     void stop() {
         logs.forEach(log -> log.raft.close());
-        Objects.requireNonNull(commons.syncs()).close();
+        Objects.requireNonNull(logServices.syncs()).close();
     }
 
     /** As after a failure of that replica alone. */
@@ -80,11 +82,11 @@ final class Rack {
         final List<ByteString> applied = new ArrayList<>();
 
         private Log(String name) {
-            var group = new RaftLog.Group(name, 0, List.of(0), false, new RaftLog.Limits(60, 1 << 20));
+            var group = new RaftGroup(name, 0, List.of(0), false, new LogLimits(60, 1 << 20));
             raft = RaftLog.open(
                     group,
                     new Folder(name),
-                    commons,
+                    logServices,
                     life,
                     life,
                     (_, _) -> {},

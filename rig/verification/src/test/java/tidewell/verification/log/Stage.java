@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import tidewell.replication.RaftLog;
 import tidewell.replication.format.Envelope;
+import tidewell.replication.model.LogLimits;
 import tidewell.verification.world.Cluster;
 import tidewell.verification.world.Run;
 import tidewell.verification.world.Timeline;
@@ -45,7 +46,7 @@ final class Stage {
     private Stage(int replicas, long seed, Consumer<Cluster<Scribe>> setUp) {
         this.seed = seed;
         time = new Timeline(seed);
-        cluster = LogWorld.cluster(time, replicas, new RaftLog.Limits(SNAPSHOT_ENTRIES, SNAPSHOT_BYTES), setUp);
+        cluster = LogWorld.cluster(time, replicas, new LogLimits(SNAPSHOT_ENTRIES, SNAPSHOT_BYTES), setUp);
         await(cluster::settled, SETTLING_MILLIS + (replicas == 1 ? LISTENING_MILLIS : 0));
         time.run(2_000);
     }

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import tidewell.input.Folders;
-import tidewell.replication.Disk;
+import tidewell.common.Folders;
+import tidewell.replication.storage.Disk;
 import tidewell.verification.world.Overwrite;
 import tidewell.verification.world.Timeline;
 

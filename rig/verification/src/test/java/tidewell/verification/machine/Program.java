@@ -10,12 +10,12 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import tidewell.dispatch.Metronome;
+import tidewell.dispatch.overload.TickLength;
 import tidewell.node.runtime.Machine;
 import tidewell.node.runtime.OwnedLoop;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Loop;
-import tidewell.replication.Disk;
+import tidewell.replication.storage.Disk;
 import tidewell.verification.world.Life;
 import tidewell.verification.world.Timeline;
 
@@ -34,7 +34,7 @@ public final class Program implements Machine, Clock, Loop {
     TaskQueue atWork;
 
     private final Timeline timeline;
-    private final Metronome metronome;
+    private final TickLength tickLength;
     private final List<TaskQueue> queues = new ArrayList<>();
     private final List<Runnable> atDeath = new ArrayList<>();
     private long troubledUntilMicros;
@@ -44,7 +44,7 @@ public final class Program implements Machine, Clock, Loop {
         timeline = world().timeline;
         life = new Life(timeline);
         // Every third has more room, so that the replicas of a pool differ.
-        metronome = timeline.crowded ? new Metronome(computer.id % 3 == 2 ? 15 : 1) : new Metronome();
+        tickLength = timeline.crowded ? new TickLength(computer.id % 3 == 2 ? 15 : 1) : new TickLength();
         troubledUntilMicros = timeline.nowMicros();
     }
 
@@ -166,8 +166,8 @@ public final class Program implements Machine, Clock, Loop {
     }
 
     @Override
-    public Metronome metronome() {
-        return metronome;
+    public TickLength tickLength() {
+        return tickLength;
     }
 
     @Override

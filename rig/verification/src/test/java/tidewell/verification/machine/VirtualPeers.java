@@ -6,14 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tidewell.catalog.Origin;
+import tidewell.catalog.directory.ClusterOrigin;
 import tidewell.node.peer.Lane;
 import tidewell.node.peer.Message;
-import tidewell.node.peer.Peers;
+import tidewell.node.peer.NodePeers;
 import tidewell.protocol.Clock;
 
 /** A node's connections to the others, which are dialled, refused and given up at the times of the real ones. */
-public final class VirtualPeers extends Peers {
+public final class VirtualPeers extends NodePeers {
     private static final long REDIAL_MILLIS = 100;
     private static final long TICK_MILLIS = 250;
     private static final int DEAD_AFTER_TICKS = 6;
@@ -101,7 +101,7 @@ public final class VirtualPeers extends Peers {
             private boolean closed;
 
             void write(Message message) {
-                Origin origin = origin();
+                ClusterOrigin origin = origin();
                 out.send(program.life.step(), () -> atOtherEnd(end -> end.arrived(node, origin, message)));
             }
 

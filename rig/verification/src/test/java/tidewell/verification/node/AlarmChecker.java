@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import tidewell.dispatch.notices.Episode;
+import tidewell.dispatch.notices.AlarmEpisode;
 import tidewell.verification.world.Check;
 import tools.jackson.databind.JsonNode;
 
@@ -74,7 +74,7 @@ final class AlarmChecker {
                 .filter(other -> town.nodes.ids().stream()
                         .allMatch(each -> ears.hasHeardSince(each, other.getValue().heardMicros)))
                 .filter(other -> Math.abs(other.getValue().startMillis - startMillis)
-                        < Episode.CALM_MILLIS - Books.CLOCKS_APART_MICROS / 1_000)
+                        < AlarmEpisode.CALM_MILLIS - Books.CLOCKS_APART_MICROS / 1_000)
                 .map(Map.Entry::getKey)
                 .filter(other -> other.pool.equals(id.pool) && !other.equals(id))
                 .toList();

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import tidewell.input.Folders;
+import tidewell.common.Folders;
 import tidewell.verification.machine.Network;
 import tidewell.verification.world.Check;
 import tidewell.verification.world.Run;

@@ -11,9 +11,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import tidewell.catalog.StoredNodes;
-import tidewell.input.Folders;
-import tidewell.input.InputException;
+import tidewell.catalog.directory.StoredNodes;
+import tidewell.common.Folders;
+import tidewell.common.InputException;
 import tidewell.node.NodeConfig;
 import tidewell.node.NodeCore;
 import tidewell.node.WithoutTls;
@@ -22,7 +22,7 @@ import tidewell.node.mqtt.ClientLink;
 import tidewell.node.mqtt.FairShare;
 import tidewell.node.mqtt.Uplink;
 import tidewell.node.oncall.SelfCheck;
-import tidewell.node.runtime.Tally;
+import tidewell.node.runtime.NodeCounters;
 import tidewell.node.runtime.TaskFailures;
 import tidewell.replication.ReplicaStatus;
 import tidewell.verification.machine.Computer;
@@ -120,10 +120,10 @@ final class Nodes {
         program.call(() -> {
             var clock = new AgreedClock(program);
             var peers = new VirtualPeers(program, clock);
-            var tally = new Tally();
+            var counters = new NodeCounters();
             var core = new NodeCore(
                     config,
-                    new NodeCore.Shell(program, clock, peers, tally, new TaskFailures(), Optional.empty(), () -> 0));
+                    new NodeCore.Shell(program, clock, peers, counters, new TaskFailures(), Optional.empty(), () -> 0));
             Uplink units = core.serveUnits();
             var router = new Router();
             core.serveOperators(router, () -> true);
@@ -135,7 +135,7 @@ final class Nodes {
                             program,
                             peers,
                             new VirtualServer(router),
-                            outlet -> new ClientLink(outlet, units, tally, inboxes)));
+                            outlet -> new ClientLink(outlet, units, counters, inboxes)));
             running.put(node, new Running(program, core));
         });
     }
@@ -186,7 +186,7 @@ final class Nodes {
     boolean anyKnowsOfAStoppedTest(String pool) {
         return running.values().stream()
                 .flatMap(node -> node.core().catalog().directory().poolRow(pool).stream())
-                .anyMatch(row -> row.getSettings().getTrial().getStopped());
+                .anyMatch(row -> row.getSettings().getPrequalification().getStopped());
     }
 
     /** Stops every node, and takes away what it has of the logs whose names match. */

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import tidewell.dispatch.PoolStatus;
-import tidewell.dispatch.Strain;
+import tidewell.dispatch.overload.CpuStrain;
+import tidewell.dispatch.status.PoolStatus;
 import tidewell.protocol.Shards;
 import tidewell.verification.world.Check;
 
@@ -60,10 +60,10 @@ record SheddingChecker(Town town) {
                 continue;
             }
             town.count("looks at a starved node");
-            List<Strain.Work> shed =
-                    node.program().metronome().strain().shed(node.program().nowMillis());
+            List<CpuStrain.Work> shed =
+                    node.program().tickLength().strain().shed(node.program().nowMillis());
             town.timeline.require(
-                    shed.equals(List.of(Strain.Work.values())),
+                    shed.equals(List.of(CpuStrain.Work.values())),
                     Check.SHEDS,
                     "%s is starved, and sheds only %s",
                     node.program().computer.name,
@@ -83,7 +83,7 @@ record SheddingChecker(Town town) {
     }
 
     private static boolean hasReplicas(Nodes.Running node) {
-        return node.program().metronome().replicas() > 0;
+        return node.program().tickLength().replicas() > 0;
     }
 
     /** A node that was added since has no backlog, and so a fresh picture. */

@@ -6,7 +6,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import tidewell.protocol.Trials;
+import tidewell.protocol.Prequalifications;
 import tidewell.verification.machine.Network;
 import tidewell.verification.world.Check;
 import tools.jackson.databind.JsonNode;
@@ -79,8 +79,8 @@ final class Tester {
 
     /** Whose a command is that this slot applies now. */
     Books steering(int slot) {
-        long sinceMicros = town.timeline.nowMicros() - fromMicros + Trials.AT_ZERO_SECONDS * SECOND;
-        long lengthMicros = (2L * PHASE_SECONDS + 3 * Trials.AT_ZERO_SECONDS) * SECOND;
+        long sinceMicros = town.timeline.nowMicros() - fromMicros + Prequalifications.AT_ZERO_SECONDS * SECOND;
+        long lengthMicros = (2L * PHASE_SECONDS + 3 * Prequalifications.AT_ZERO_SECONDS) * SECOND;
         return slots.contains(slot) && sinceMicros >= 0 && sinceMicros < lengthMicros && !mayBeEndedByARestore()
                 ? group
                 : pool;

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import tidewell.input.Folders;
+import tidewell.common.Folders;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.Wire;

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import tidewell.agent.Outcome;
-import tidewell.dispatch.Answer;
+import tidewell.dispatch.host.Answer;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;

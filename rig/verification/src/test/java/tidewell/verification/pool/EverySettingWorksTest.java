@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import tidewell.catalog.PoolSetting;
+import tidewell.catalog.directory.PoolSetting;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.verification.world.Run;

@@ -4,10 +4,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import tidewell.catalog.Handover;
-import tidewell.catalog.ShardTree;
+import tidewell.catalog.directory.ShardTree;
+import tidewell.catalog.placement.ShardHandover;
 import tidewell.catalog.wire.PoolRow;
-import tidewell.dispatch.PoolStatus;
+import tidewell.dispatch.status.PoolStatus;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
@@ -25,7 +25,7 @@ final class Handovers {
     }
 
     private final Timeline timeline;
-    private final Handover handover = new Handover();
+    private final ShardHandover handover = new ShardHandover();
     private ShardTree tree;
     private long version = 1;
 
@@ -71,7 +71,7 @@ final class Handovers {
     }
 
     boolean finished() {
-        return !Handover.isUnderWay(tree);
+        return !ShardHandover.isUnderWay(tree);
     }
 
     int ownerOf(int slot) {

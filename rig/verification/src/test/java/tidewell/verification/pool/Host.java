@@ -6,13 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import tidewell.dispatch.Answer;
-import tidewell.dispatch.GroupWire;
-import tidewell.dispatch.Offer;
 import tidewell.dispatch.PoolReplica;
-import tidewell.dispatch.StallWatch;
-import tidewell.dispatch.Surroundings;
-import tidewell.dispatch.UnitLink;
+import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.host.GroupWire;
+import tidewell.dispatch.host.Offer;
+import tidewell.dispatch.host.ReplicaEnvironment;
+import tidewell.dispatch.host.UnitLink;
+import tidewell.dispatch.overload.StallWatch;
 import tidewell.planner.Planner;
 import tidewell.protocol.Ledger;
 import tidewell.protocol.Shards;
@@ -58,10 +58,10 @@ final class Host implements Tenant {
         stalls = new StallWatch(life);
         ledger = archives.map(
                 all -> all.ledger(shard, node, life, (to, message) -> wire.send(to, FOR_LEDGER.concat(message))));
-        var world = new Surroundings(
+        var environment = new ReplicaEnvironment(
                 node, processId, life, life, wire, notice -> audit.truth.told(notice, life.trueMicros()));
         replica = new PoolReplica(
-                world, Planner::create, ledger.<Ledger>map(real -> real).orElseGet(NoLedger::new), shard, groups);
+                environment, Planner::create, ledger.<Ledger>map(real -> real).orElseGet(NoLedger::new), shard, groups);
     }
 
     /** As a node's operator interfaces do. */

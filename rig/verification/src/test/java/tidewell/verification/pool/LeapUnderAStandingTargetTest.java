@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import tidewell.catalog.ShardTree;
+import tidewell.catalog.directory.ShardTree;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Entry;

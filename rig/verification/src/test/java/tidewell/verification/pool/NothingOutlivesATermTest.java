@@ -7,7 +7,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidewell.dispatch.Answer;
+import tidewell.dispatch.host.Answer;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.testkit.ManySeeds;

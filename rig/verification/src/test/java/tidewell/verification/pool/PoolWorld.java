@@ -12,7 +12,7 @@ import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
-import tidewell.replication.RaftLog;
+import tidewell.replication.model.LogLimits;
 import tidewell.verification.world.Check;
 import tidewell.verification.world.Cluster;
 import tidewell.verification.world.Life;
@@ -59,7 +59,7 @@ public final class PoolWorld {
         cluster = new Cluster<>(
                 timeline,
                 seed % 2 == 0 ? 3 : 5,
-                new RaftLog.Limits((int) timeline.spread(10, 400), RaftLog.Limits.USUAL.bytes()),
+                new LogLimits((int) timeline.spread(10, 400), LogLimits.USUAL.bytes()),
                 this::host);
         audit = new Audit(cluster, pool);
         operator = new Operator(cluster, audit, pool);

@@ -22,12 +22,12 @@ import tidewell.agent.Agent;
 import tidewell.agent.Inverter;
 import tidewell.agent.MemoryJournal;
 import tidewell.agent.Outcome;
-import tidewell.catalog.ShardTree;
+import tidewell.catalog.directory.ShardTree;
 import tidewell.catalog.wire.PoolRow;
-import tidewell.dispatch.Offer;
 import tidewell.dispatch.PoolReplica;
-import tidewell.dispatch.Surroundings;
-import tidewell.dispatch.UnitLink;
+import tidewell.dispatch.host.Offer;
+import tidewell.dispatch.host.ReplicaEnvironment;
+import tidewell.dispatch.host.UnitLink;
 import tidewell.dispatch.wire.GroupMessage;
 import tidewell.planner.Planner;
 import tidewell.protocol.Commanding;
@@ -117,7 +117,7 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
     void aDeposedLeaderPassesNoRecordBack() {
         enrolAgain(1, false);
         var leader = new PoolReplica(
-                new Surroundings(0, 9, time, time, (_, _) -> {}, _ -> {}),
+                new ReplicaEnvironment(0, 9, time, time, (_, _) -> {}, _ -> {}),
                 Planner::create,
                 new NoLedger(),
                 1,
@@ -393,7 +393,7 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
 
     private void start(int shard) {
         var replica = new PoolReplica(
-                new Surroundings(0, shard + 2, time, time, (_, _) -> {}, _ -> {}),
+                new ReplicaEnvironment(0, shard + 2, time, time, (_, _) -> {}, _ -> {}),
                 Planner::create,
                 new NoLedger(),
                 shard,

@@ -16,7 +16,7 @@ import tidewell.protocol.Wire;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
-import tidewell.replication.RaftLog;
+import tidewell.replication.model.LogLimits;
 import tidewell.verification.world.Check;
 import tidewell.verification.world.Cluster;
 import tidewell.verification.world.Life;
@@ -148,7 +148,7 @@ public final class ShardWorld {
     }
 
     private Cluster<Host> newLog(int shard) {
-        var limits = new RaftLog.Limits((int) timeline.spread(10, 400), RaftLog.Limits.USUAL.bytes());
+        var limits = new LogLimits((int) timeline.spread(10, 400), LogLimits.USUAL.bytes());
         return new Cluster<>(timeline, REPLICAS, limits, (node, life, wire) -> host(new End(shard, node), life, wire));
     }
 

@@ -8,11 +8,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import tidewell.catalog.ShardTree;
+import tidewell.catalog.directory.ShardTree;
 import tidewell.catalog.wire.PoolRow;
-import tidewell.dispatch.Offer;
 import tidewell.dispatch.PoolReplica;
-import tidewell.dispatch.Surroundings;
+import tidewell.dispatch.host.Offer;
+import tidewell.dispatch.host.ReplicaEnvironment;
 import tidewell.planner.Planner;
 import tidewell.protocol.Layout;
 import tidewell.protocol.Pools;
@@ -70,7 +70,7 @@ abstract class ShardsOnOneNode {
 
     void start(int log) {
         var replica = new PoolReplica(
-                new Surroundings(0, ++version, time, time, (_, _) -> {}, _ -> {}),
+                new ReplicaEnvironment(0, ++version, time, time, (_, _) -> {}, _ -> {}),
                 Planner::create,
                 new NoLedger(() -> leap),
                 log,

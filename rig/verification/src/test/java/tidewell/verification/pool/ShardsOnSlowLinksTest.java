@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tidewell.dispatch.Answer;
+import tidewell.dispatch.host.Answer;
 import tidewell.verification.world.Weather;
 
 /** The round trip between nodes may be up to 1 s. */

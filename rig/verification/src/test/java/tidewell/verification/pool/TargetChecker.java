@@ -2,7 +2,7 @@ package tidewell.verification.pool;
 
 import java.util.HashMap;
 import java.util.Map;
-import tidewell.dispatch.Answer;
+import tidewell.dispatch.host.Answer;
 import tidewell.protocol.log.Allocation;
 import tidewell.verification.world.Check;
 import tidewell.verification.world.Timeline;

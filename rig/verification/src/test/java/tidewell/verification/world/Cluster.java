@@ -12,10 +12,12 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tidewell.protocol.Wire;
-import tidewell.replication.Commons;
-import tidewell.replication.Pulse;
 import tidewell.replication.RaftLog;
-import tidewell.replication.SharedSyncs;
+import tidewell.replication.SharedLogServices;
+import tidewell.replication.liveness.FailureDetector;
+import tidewell.replication.model.LogLimits;
+import tidewell.replication.model.RaftGroup;
+import tidewell.replication.storage.SharedSyncs;
 
 /** Nodes that run the production log over virtual disks and a virtual network. */
 public final class Cluster<T extends Tenant> {
@@ -59,7 +61,7 @@ public final class Cluster<T extends Tenant> {
     public final Chronicle chronicle;
 
     private final List<Integer> founders;
-    private final RaftLog.Limits limits;
+    private final LogLimits limits;
     private final Tenant.Factory<T> tenants;
     private final Map<Integer, Volume> volumes = new TreeMap<>();
     private final Map<Integer, Replica<T>> running = new TreeMap<>();
@@ -73,10 +75,10 @@ public final class Cluster<T extends Tenant> {
     private Weather weather = Weather.LAN;
     private Predicate<Packet> passes = _ -> true;
 
-    /** What replicas are told as they start: see {@link RaftLog.Group#era}. */
+    /** What replicas are told as they start: see {@link RaftGroup#era}. */
     public long era;
 
-    public Cluster(Timeline timeline, int replicas, RaftLog.Limits limits, Tenant.Factory<T> tenants) {
+    public Cluster(Timeline timeline, int replicas, LogLimits limits, Tenant.Factory<T> tenants) {
         this.timeline = timeline;
         this.limits = limits;
         this.tenants = tenants;
@@ -114,9 +116,10 @@ public final class Cluster<T extends Tenant> {
         var syncs = new SharedSyncs(
                 volume(node).mount(life), _ -> volume(node).mount(life), List.of("pool"), life, life, shareBytes);
         var log = RaftLog.open(
-                new RaftLog.Group("pool", node, founders, joined.contains(node), limits).inEra(era),
+                new RaftGroup("pool", node, founders, joined.contains(node), limits).inEra(era),
                 volume(node).mount(life),
-                new Commons(shareBytes == 0 ? null : syncs, Pulse.start(life, life, wire(node, life))),
+                new SharedLogServices(
+                        shareBytes == 0 ? null : syncs, FailureDetector.start(life, life, wire(node, life))),
                 life,
                 life,
                 wire(node, life),

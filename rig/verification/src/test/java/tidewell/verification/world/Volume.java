@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import tidewell.replication.Disk;
+import tidewell.replication.storage.Disk;
 
 /** A node's disk. It outlives the node's processes, but what was not synced does not outlive the power. */
 public final class Volume {

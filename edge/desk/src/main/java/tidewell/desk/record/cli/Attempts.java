@@ -5,7 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.settlement.proof.AuditFailure;
 import tidewell.settlement.segment.DamageException;
 

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import tidewell.input.TextFiles;
+import tidewell.common.TextFiles;
 import tidewell.protocol.Reverts;
 import tidewell.protocol.Shards;
 import tidewell.protocol.saved.BackupMark;

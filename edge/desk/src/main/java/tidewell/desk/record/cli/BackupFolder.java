@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.Durable;
+import tidewell.common.Durable;
 import tidewell.protocol.BackupMarks;
 import tidewell.protocol.LogIds;
 import tidewell.protocol.Shards;

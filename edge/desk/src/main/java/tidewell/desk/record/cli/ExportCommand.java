@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
 import tidewell.settlement.proof.Checkpoint;

@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.function.Predicate;
 import java.util.zip.GZIPOutputStream;
-import tidewell.input.InputException;
-import tidewell.input.TextFiles;
+import tidewell.common.InputException;
+import tidewell.common.TextFiles;
 import tidewell.settlement.Document;
 
 /** The commands and records that an issue rests on, as its folder keeps them. See {@code GroundsTable}. */

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 
 /** A row of a day's table, as it was issued. Only an owner's cell can hold a comma, so figures are found from the end. */
 record IssuedRow(List<String> header, List<String> cells) {

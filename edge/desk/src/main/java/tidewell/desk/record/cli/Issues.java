@@ -11,7 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.settlement.Document;
 
 /** One period's statement and its numbered corrections, each in a folder. What has been issued is never rewritten. */

@@ -12,7 +12,6 @@ import java.util.function.DoubleConsumer;
 import java.util.stream.Stream;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
-import tidewell.settlement.export.Edition;
 import tidewell.settlement.export.ExportEvidence;
 import tidewell.settlement.proof.AuditFailure;
 import tidewell.settlement.query.PoolRecord;
@@ -21,6 +20,7 @@ import tidewell.settlement.query.Times;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.settlement.segment.StoredSegments;
+import tidewell.settlement.statement.Edition;
 import tidewell.web.Json;
 import tools.jackson.core.JacksonException;
 

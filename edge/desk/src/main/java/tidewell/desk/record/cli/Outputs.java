@@ -13,11 +13,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
-import tidewell.input.DraftFile;
-import tidewell.input.Durable;
-import tidewell.input.Folders;
-import tidewell.input.InputException;
-import tidewell.input.StandardOutput;
+import tidewell.common.DraftFile;
+import tidewell.common.Durable;
+import tidewell.common.Folders;
+import tidewell.common.InputException;
+import tidewell.common.StandardOutput;
 import tidewell.settlement.proof.FileAudit.Source;
 
 /** Files and folders that appear whole or not at all, so that half an answer is never taken for the answer. */

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.settlement.Question;
 import tidewell.settlement.proof.Checkpoint;
 import tidewell.web.NodeClient;

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
 import tidewell.settlement.query.Times;

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Gatherers;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.web.NodeClient;
 import tidewell.web.identity.Revocation;
 import tidewell.web.identity.Serials;

@@ -3,7 +3,7 @@ package tidewell.desk.record.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.settlement.Question;
 import tidewell.settlement.proof.Checkpoint;
 import tidewell.settlement.query.PoolRecord;

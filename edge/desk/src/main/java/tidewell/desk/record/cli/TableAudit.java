@@ -8,16 +8,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
-import tidewell.settlement.export.Edition;
 import tidewell.settlement.proof.Checkpoint;
 import tidewell.settlement.proof.FileAudit;
 import tidewell.settlement.query.PoolRecord;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.settlement.series.Series;
+import tidewell.settlement.statement.Edition;
 
 /** Makes an export's tables again from its evidence, whose chains have been checked, and says what ties each down. */
 final class TableAudit {

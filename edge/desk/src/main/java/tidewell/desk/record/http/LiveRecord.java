@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 import tidewell.settlement.Question;
+import tidewell.settlement.ledger.LedgerTail;
 import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.ledger.PoolLedger;
 import tidewell.settlement.ledger.ShardNotes;
-import tidewell.settlement.ledger.Tail;
 import tidewell.settlement.proof.Checkpoint;
 import tidewell.settlement.query.LogRecord;
 import tidewell.settlement.query.Parallel;
@@ -175,7 +175,7 @@ final class LiveRecord {
         // Those that were split last have all the slots.
         for (Shard shard : shards) {
             if (shard.getModulus() == shards.getLast().getModulus()) {
-                Tail tail = record.log(Shards.group(view.head().pool(), shard.getNumber()))
+                LedgerTail tail = record.log(Shards.group(view.head().pool(), shard.getNumber()))
                         .tail()
                         .orElseThrow();
                 if (!tail.settings().hasShard() || tail.settings().getShard().getStage() != Shard.Stage.OWNING) {

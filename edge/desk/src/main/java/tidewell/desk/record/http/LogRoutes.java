@@ -3,8 +3,8 @@ package tidewell.desk.record.http;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import tidewell.settlement.ledger.LedgerTail;
 import tidewell.settlement.ledger.PoolLedger;
-import tidewell.settlement.ledger.Tail;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
 import tidewell.web.Request;
@@ -39,7 +39,7 @@ final class LogRoutes {
                 (ledger, request, out) ->
                         LedgerCalls.head(ledger, request.flag("seal")).writeTo(out));
         get("tail", List.of("epoch"), (ledger, request, out) -> {
-            Tail tail = LedgerCalls.view(ledger).tail();
+            LedgerTail tail = LedgerCalls.view(ledger).tail();
             // A slow reader keeps a tail alive after it is sealed. Nodes, which look local without TLS, never wait.
             Role role = request.identity().role();
             request.reserveForAnswer(role == Role.NODE || role == Role.LOCAL ? 0 : tail.bytes());

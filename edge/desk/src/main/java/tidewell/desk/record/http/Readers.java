@@ -10,8 +10,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import tidewell.settlement.Document;
+import tidewell.settlement.ledger.LedgerTail;
 import tidewell.settlement.ledger.LedgerView;
-import tidewell.settlement.ledger.Tail;
 import tidewell.settlement.query.ReadAhead;
 import tidewell.settlement.segment.DamageException;
 import tidewell.web.HttpException;
@@ -62,7 +62,7 @@ final class Readers {
     }
 
     /** About the most that a query of this log holds at once. The tail is parsed, and then sorted into blocks. */
-    static long bytesToRead(Tail tail, String path) {
+    static long bytesToRead(LedgerTail tail, String path) {
         return SCAN_BYTES
                 + 2 * tail.bytes()
                 + BYTES_PER_UNIT * tail.units().size()

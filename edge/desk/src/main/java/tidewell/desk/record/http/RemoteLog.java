@@ -15,7 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import tidewell.protocol.Shards;
-import tidewell.settlement.ledger.Tail;
+import tidewell.settlement.ledger.LedgerTail;
 import tidewell.settlement.query.LogRecord;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.Link;
@@ -49,7 +49,7 @@ final class RemoteLog {
 
     /** As it stands now. With an epoch, its tail has only what concerns that. */
     LogRecord current(OptionalLong epoch) throws IOException {
-        Tail tail = Tail.of(name, TailCopy.parseFrom(fetch("tail?epoch=" + epoch.orElse(-1), PATIENCE)));
+        LedgerTail tail = LedgerTail.of(name, TailCopy.parseFrom(fetch("tail?epoch=" + epoch.orElse(-1), PATIENCE)));
         return new LogRecord(chainTo(tail.head()), Optional.of(tail));
     }
 

@@ -7,13 +7,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidewell.input.InputException;
+import tidewell.common.InputException;
 import tidewell.protocol.Background;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Loop;
 import tidewell.settlement.Archive;
 import tidewell.settlement.ledger.PoolLedger;
-import tidewell.settlement.series.Settling;
+import tidewell.settlement.series.QuarterSettling;
 import tidewell.web.HttpException;
 
 /** Once a quarter-hour, works out the pages of the series for the pools that this node coordinates. Nothing waits for it. */
@@ -38,20 +38,20 @@ public final class Settler implements AutoCloseable {
         this.logs = logs;
         this.clock = clock;
         // A node that has just started has more urgent work.
-        ripeUntil = Settling.ripeUntil(clock.wallSeconds());
+        ripeUntil = QuarterSettling.ripeUntil(clock.wallSeconds());
     }
 
     public void keepSettling(Loop loop) {
         loop.schedule(() -> keepSettling(loop), LOOK_MILLIS);
         long nowSecond = clock.wallSeconds();
         boolean waits =
-                archive.givesWay() && Math.abs(Settling.ripeUntil(nowSecond) - ripeUntil) < LONGEST_WAIT_SECONDS;
-        if (turn.isDone() && !waits && Settling.ripeUntil(nowSecond) != ripeUntil) {
-            ripeUntil = Settling.ripeUntil(nowSecond);
+                archive.givesWay() && Math.abs(QuarterSettling.ripeUntil(nowSecond) - ripeUntil) < LONGEST_WAIT_SECONDS;
+        if (turn.isDone() && !waits && QuarterSettling.ripeUntil(nowSecond) != ripeUntil) {
+            ripeUntil = QuarterSettling.ripeUntil(nowSecond);
             turn = CompletableFuture.runAsync(
                     () -> Background.forEach(
                             TASK,
-                            archive.ledSince(nowSecond - Settling.OLDEST_SECONDS)
+                            archive.ledSince(nowSecond - QuarterSettling.OLDEST_SECONDS)
                                     .entrySet(),
                             pool -> settle(pool.getKey(), pool.getValue())),
                     thread);
@@ -68,7 +68,7 @@ public final class Settler implements AutoCloseable {
         try {
             Readers.read(
                     LedgerCalls.view(ledger),
-                    view -> ledger.file(Settling.pagesDue(
+                    view -> ledger.file(QuarterSettling.pagesDue(
                             new LiveRecord(logs, view).current(OptionalLong.empty()), clock.wallSeconds())));
         } catch (IOException | HttpException | InputException notNow) {
             LOG.info("pool {}: its series will be settled later: {}", pool, notNow.getMessage());

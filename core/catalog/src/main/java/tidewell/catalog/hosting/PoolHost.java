@@ -1,0 +1,63 @@
+package tidewell.catalog.hosting;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongUnaryOperator;
+import tidewell.catalog.directory.NodeAddress;
+import tidewell.catalog.directory.Placement;
+import tidewell.protocol.Findings;
+import tidewell.protocol.kinds.KindFinding;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Unit;
+
+/** The node, as the catalog steers it. Calls come in order on the catalog's loop, and must not wait for long. */
+public interface PoolHost {
+    /** A log was once dropped from this node. */
+    sealed interface Departure {
+        /** No copy of the catalog below this version may start it again. */
+        record Noted(long clusterId, long version) implements Departure {}
+
+        /** It may have been by any version. */
+        record Unreadable() implements Departure {}
+    }
+
+    /** Where these nodes are. It comes before any placement that names a new one. */
+    void nodes(List<NodeAddress> nodes);
+
+    /** Starts this node's replica of the pool, or updates the one that runs. See {@link Placement#continues}. */
+    void host(Placement placement);
+
+    /**
+     * What a hosted pool should hold. It may come long after {@link #host}: until then the pool runs on what its own
+     * log says.
+     *
+     * @param authors see {@code VersionAuthors.of}
+     */
+    void define(long version, PoolSettings settings, List<Unit> unitsBySlot, LongUnaryOperator authors);
+
+    /** The pool's Raft group has let this replica go, and its successor is whole. Its data may be deleted. */
+    void drop(String pool);
+
+    /** Keeps this with the pools' data, before their log is dropped. */
+    void noteDeparture(String pool, Departure.Noted departure);
+
+    Optional<Departure> departure(String pool);
+
+    /** Asks this node, if it coordinates the pool, to hand that over. */
+    void handOver(String pool, int node);
+
+    /** The pools and shards whose logs were on the disk at the start, and have been neither hosted nor dropped since. */
+    Collection<String> idleLogs();
+
+    /** What all pools have measured of each kind of hardware. It comes before any placement, and with each change. */
+    default void kindsStored(Findings findings) {}
+
+    /** What the pools that are coordinated here have said that they measure, since the last call. */
+    default List<KindFinding> takeKindsFound() {
+        return List.of();
+    }
+
+    /** The latest that is known of each running replica, without waiting for any. */
+    List<ReplicaView> replicas();
+}

@@ -1,0 +1,135 @@
+package tidewell.dispatch.overload;
+
+import java.util.function.LongConsumer;
+import tidewell.dispatch.host.ReplicaEnvironment;
+import tidewell.dispatch.state.PoolState;
+
+/**
+ * A replica's timer. A pool with no target and no unit that reports has nothing to plan, relay or judge, so it only
+ * ticks often enough to stay in reach of its other replicas. Whatever happens next ends that at once.
+ */
+public final class ReplicaTicks {
+    /** Longer than any hold, and than the deadline of the last target. */
+    private static final long REST_AFTER_MILLIS = 15_000;
+
+    /** Half of the silence after which a replica is out of reach. */
+    private static final long RESTING_TICK_MILLIS = TickLength.LONGEST_MILLIS;
+    /** A little later, the other replicas would take on its work, and so fill their machines too. */
+    private static final long LATE_MILLIS = 50;
+
+    private static final int SPARSE_TICKS_PER_DEADLINE = 4;
+
+    private final ReplicaEnvironment environment;
+    private final LongConsumer tick;
+    private final Runnable signOfLife;
+    private TickLength tickLength = new TickLength();
+    private long activeMillis;
+    private boolean resting;
+    private boolean sparse;
+    private boolean setAside;
+    /** Such a tick is prompt on a full machine too, so it says nothing of the strain. */
+    private boolean goesFirst;
+
+    private long timersSet;
+
+    /**
+     * @param tick is given the time for which it was planned, and sets the next. It gives way to other work.
+     * @param signOfLife gives way to none, and stands in for a tick that is late on a full machine
+     */
+    public ReplicaTicks(ReplicaEnvironment environment, LongConsumer tick, Runnable signOfLife) {
+        this.signOfLife = signOfLife;
+        this.environment = environment;
+        this.tick = tick;
+        activeMillis = environment.nowMillis();
+        tickLength.join();
+    }
+
+    public void follow(TickLength shared) {
+        tickLength = shared;
+        tickLength.join();
+    }
+
+    public PoolTriage triage() {
+        return tickLength.triage();
+    }
+
+    public StandbyPolicy standbys() {
+        return tickLength.standbys();
+    }
+
+    public CpuStrain strain() {
+        return tickLength.strain();
+    }
+
+    public void stop() {
+        timersSet++;
+        tickLength.leave();
+    }
+
+    /** Takes note of a tick, and says how much longer than usual the next is. */
+    public int stretchMillis(long plannedMillis, PoolState pool, boolean leaderHoldsAll) {
+        boolean split = pool.settings().hasShard() || pool.settings().getShardsCount() > 0;
+        int units = split ? Integer.MAX_VALUE : pool.roster().size();
+        int millis = goesFirst
+                ? TickLength.LONGEST_MILLIS
+                : tickLength.ticked(plannedMillis, environment.nowMillis(), units);
+        sparse = leaderHoldsAll
+                && pool.settings().getDeadlineMs() >= SPARSE_TICKS_PER_DEADLINE * TickLength.STARVED_MILLIS
+                && tickLength.starves(units, environment.nowMillis());
+        return (sparse ? TickLength.STARVED_MILLIS : millis) - TickLength.USUAL_MILLIS;
+    }
+
+    /** All the work of a pool that is set aside waits for that of the others, and even for their ticks. */
+    public void setAside(boolean isSetAside) {
+        setAside = isSetAside;
+        environment.loop().giveWay(isSetAside);
+    }
+
+    public void active() {
+        activeAt(environment.nowMillis());
+    }
+
+    public void activeAt(long nowMillis) {
+        activeMillis = nowMillis;
+        if (resting) {
+            next(0);
+        }
+    }
+
+    /** In place of any that was set before. */
+    public void next(long activeGapMillis) {
+        long nowMillis = environment.nowMillis();
+        resting = nowMillis - activeMillis >= REST_AFTER_MILLIS;
+        long gapMillis =
+                resting ? RESTING_TICK_MILLIS - Math.floorMod(nowMillis, RESTING_TICK_MILLIS) : activeGapMillis;
+        long timer = ++timersSet;
+        Runnable ring = () -> {
+            if (timer == timersSet) {
+                timersSet++;
+                tick.accept(nowMillis + gapMillis);
+            }
+        };
+        goesFirst = !setAside && !triage().servesAll() && triage().hasSetAnyAside();
+        if (goesFirst) {
+            environment.loop().schedule(ring, gapMillis);
+            return;
+        }
+        environment.loop().scheduleRoutine(ring, gapMillis);
+        if (!sparse && strain().sheds(CpuStrain.Work.REPORTS, nowMillis)) {
+            standIn(timer, gapMillis + LATE_MILLIS);
+        }
+    }
+
+    private void standIn(long timer, long delayMillis) {
+        environment
+                .loop()
+                .schedule(
+                        () -> {
+                            if (timer == timersSet) {
+                                signOfLife.run();
+                                standIn(timer, TickLength.LONGEST_MILLIS);
+                            }
+                        },
+                        delayMillis);
+    }
+}

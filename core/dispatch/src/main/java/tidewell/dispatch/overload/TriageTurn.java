@@ -1,0 +1,85 @@
+package tidewell.dispatch.overload;
+
+import java.util.function.Supplier;
+
+/** One replica's part in its node's {@link PoolTriage}: what became of its targets, and whether its pool is set aside. */
+public final class TriageTurn {
+    /** Three of a starved coordinator's summaries. */
+    private static final int WORD_HOLDS_MILLIS = 3_500;
+    /** If this node has no room for the pool either, the next word is more likely late than never coming. */
+    private static final int SHARED_WORD_HOLDS_MILLIS = 15_000;
+    /** Units have reported by then, so that there is something to plan on. */
+    private static final int LISTENING_MILLIS = 2_500;
+
+    private static final long NEVER = Long.MIN_VALUE / 2;
+    private static final long NO_SEQ = -1;
+
+    private final Supplier<PoolTriage> triage;
+    private String pool = "";
+    private long wordMillis = NEVER;
+    private long setAsideMillis = NEVER;
+    private boolean setAside;
+    private long takenSeq = NO_SEQ;
+    private long awaitedSeq = NO_SEQ;
+    private long awaitedMillis;
+
+    public TriageTurn(Supplier<PoolTriage> triage) {
+        this.triage = triage;
+    }
+
+    /** @param dispensable the pool follows nothing but its operator */
+    public void tick(String name, boolean leads, boolean dispensable, long plannedMillis, long nowMillis) {
+        pool = name;
+        triage.get().mayBeSetAside(pool, dispensable);
+        boolean noRoom = dispensable && !triage.get().hasRoomFor(pool);
+        setAside = leads ? noRoom : nowMillis < wordMillis + (noRoom ? SHARED_WORD_HOLDS_MILLIS : WORD_HOLDS_MILLIS);
+        setAsideMillis = setAside ? nowMillis : setAsideMillis;
+        triage.get().ticked(pool, takesNoTarget(nowMillis), nowMillis - plannedMillis, nowMillis);
+    }
+
+    public void stop() {
+        triage.get().left(pool);
+    }
+
+    public void coordinatorSays(boolean isSetAside, long nowMillis) {
+        wordMillis = isSetAside ? nowMillis : NEVER;
+    }
+
+    /** Its reports are not read. Units repeat their records until those are stored. */
+    public boolean isSetAside() {
+        return setAside;
+    }
+
+    boolean wasSetAsideWithin(int millis, long nowMillis) {
+        return setAside || nowMillis < setAsideMillis + millis;
+    }
+
+    public boolean takesNoTarget(long nowMillis) {
+        return wasSetAsideWithin(LISTENING_MILLIS, nowMillis);
+    }
+
+    boolean othersAreSetAside() {
+        return !triage.get().servesAll();
+    }
+
+    void offered(long seq, long nowMillis) {
+        if (takesNoTarget(nowMillis)) {
+            awaitedSeq = NO_SEQ;
+        } else if (seq > Math.max(takenSeq, awaitedSeq)) {
+            if (awaitedSeq > takenSeq) {
+                triage.get().lost(awaitedMillis);
+            }
+            awaitedSeq = seq;
+            awaitedMillis = nowMillis;
+        }
+    }
+
+    public void taken(long seq, long ageMillis, long nowMillis) {
+        if (seq > takenSeq && seq >= awaitedSeq) {
+            triage.get().taken(ageMillis, nowMillis);
+        } else if (seq > takenSeq) {
+            triage.get().took(ageMillis, nowMillis);
+        }
+        takenSeq = seq;
+    }
+}

@@ -1,0 +1,49 @@
+package tidewell.dispatch.verdict;
+
+import java.util.function.LongPredicate;
+import tidewell.dispatch.notices.NoticeWatchdog;
+import tidewell.planner.model.Outlook;
+
+/** When a replica last may have missed its units' reports: it started, stood still, was cut off or was behind. */
+public final class ReportBreaks {
+    /** A replica that stands still for this long has missed a report of each unit. Twice the gap of a resting one's ticks. */
+    private static final int STANDSTILL_MILLIS = 800;
+
+    private final LongPredicate hadEpochBy;
+    private long wokeMillis;
+    private long tickedMillis;
+    private long lastMillis;
+
+    /** @param hadEpochBy whether the pool may have had an epoch by a time */
+    public ReportBreaks(long startedMillis, LongPredicate hadEpochBy) {
+        this.hadEpochBy = hadEpochBy;
+        wokeMillis = tickedMillis = lastMillis = startedMillis;
+    }
+
+    /** @param inTouch it hears a majority, and is not behind */
+    public void tick(long nowMillis, boolean inTouch) {
+        lastMillis = inTouch ? lastMillis(nowMillis) : nowMillis;
+        wokeMillis = wokeMillis(nowMillis);
+        tickedMillis = nowMillis;
+    }
+
+    /** Some units were unheard until this time, for another reason. */
+    public void missed(long untilMillis) {
+        lastMillis = Math.max(lastMillis, untilMillis);
+    }
+
+    /** When it started, or last woke from a pause. */
+    private long wokeMillis(long nowMillis) {
+        return nowMillis - tickedMillis >= NoticeWatchdog.PAUSE_MILLIS ? nowMillis : wokeMillis;
+    }
+
+    /** It has too few readings of its own since then to know the power of a pool that was in service. */
+    public boolean hasJustWoken(long nowMillis) {
+        return nowMillis < wokeMillis(nowMillis) + Outlook.FIRST_READINGS_MILLIS
+                && hadEpochBy.test(wokeMillis(nowMillis));
+    }
+
+    public long lastMillis(long nowMillis) {
+        return nowMillis - tickedMillis >= STANDSTILL_MILLIS ? nowMillis : lastMillis;
+    }
+}

@@ -1,0 +1,212 @@
+package tidewell.planner.split;
+
+import static tidewell.planner.survey.SteeringTuning.STEERED_BAND_SHARE;
+
+import java.util.BitSet;
+import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.estimate.UnitResponse;
+import tidewell.planner.survey.Commands;
+import tidewell.planner.survey.Holds;
+import tidewell.planner.survey.RecentTargets;
+import tidewell.planner.survey.SetpointLeeway;
+import tidewell.planner.survey.Survey;
+import tidewell.planner.survey.Tier;
+import tidewell.planner.survey.UnitTable;
+
+/**
+ * Makes a revision harmless as the last. Steering usually asks for more than the target, or sets quick units against slow
+ * ones, and takes that back with the next revision. While that one may never reach a unit, the loads that may be in force
+ * must sum to between zero and the target, whichever of them ends first. See journal/decisions/harmless-as-the-last.md.
+ */
+public final class LastRevisionRestraint {
+    /** Under the least time between the revisions of a starved pool, and over what a unit's budget needs for a command. */
+    private static final double REPEAT_SECONDS = 0.8;
+    /** The dead time and lag of a quick inverter. */
+    private static final double QUICKEST_SECONDS = 0.4;
+
+    private final Survey survey;
+    private final UnitTable table;
+    private final SetpointLeeway leeway;
+    private final Commands commands;
+    private final Holds holds;
+    private final BitSet steered = new BitSet();
+    private double changeWatts;
+
+    public LastRevisionRestraint(Survey survey, Commands commands, Holds holds) {
+        this.survey = survey;
+        table = survey.table;
+        leeway = new SetpointLeeway(table);
+        this.commands = commands;
+        this.holds = holds;
+    }
+
+    /** The furthest that steering should move the tiers in the direction of the sign, so that little is left to {@link #bound}. */
+    public double furthestBands(RecentTargets.Target target, int sign) {
+        findSteered();
+        double roomWatts = sign * target.watts;
+        for (int slot = steered.nextClearBit(0); slot < table.rows(); slot = steered.nextClearBit(slot + 1)) {
+            roomWatts -= formerLoadWatts(slot, sign);
+        }
+        double levelWatts = Tier.sum(survey.usedTiers(), tier -> tier.levelWatts);
+        return (sign * Math.max(0, roomWatts) - levelWatts) / target.bandWatts + sign * STEERED_BAND_SHARE;
+    }
+
+    /** Cuts a revision's commands, whatever made them. Returns the change in the sum of the steered units' setpoints. */
+    public double bound(RecentTargets.Target target) {
+        findSteered();
+        changeWatts = 0;
+        // Such commands may carry the rises that made up for a cut which was lost.
+        boolean trustsNoCut = isStarved() && commands.next(0) >= 0;
+        for (int sign = -1; sign <= 1; sign += 2) {
+            repeatUnconfirmedCuts(sign, trustsNoCut ? 0 : REPEAT_SECONDS);
+            double mostWatts = Math.max(0, sign * target.watts) + STEERED_BAND_SHARE * target.bandWatts;
+            holdBackRises(sign, mostWatts);
+            double excessWatts = -mostWatts;
+            for (int slot = 0; slot < table.rows(); slot++) {
+                excessWatts += trustsNoCut ? mostLoadWatts(slot, sign) : loadWatts(slot, sign);
+            }
+            stop(sign, lower(sign, withdrawUnforeseen(sign, excessWatts)), target.bandWatts);
+        }
+        return changeWatts;
+    }
+
+    private boolean isStarved() {
+        return survey.commitTime.leastGapSeconds > 0;
+    }
+
+    private void findSteered() {
+        steered.clear();
+        survey.usedTiers().forEach(tier -> steered.or(tier.slots));
+    }
+
+    /** A command that lowered a load may never have left its holder. No plan counts on it, unless it is sent again. */
+    private void repeatUnconfirmedCuts(int sign, double afterSeconds) {
+        for (int slot = steered.nextSetBit(0); slot >= 0; slot = steered.nextSetBit(slot + 1)) {
+            if (!commands.has(slot)
+                    && mayCommand(slot)
+                    && survey.nowSeconds() >= table.unit(slot).link.sentSeconds() + afterSeconds
+                    && formerLoadWatts(slot, sign) > loadOf(slot, sign, setpointWatts(slot)) + 1) {
+                command(slot, (int) setpointWatts(slot));
+            }
+        }
+    }
+
+    /** No unit is given a load that another may still have. */
+    private void holdBackRises(int sign, double mostWatts) {
+        double excessWatts = -mostWatts;
+        double risesWatts = 0;
+        for (int slot = 0; slot < table.rows(); slot++) {
+            excessWatts += mostLoadWatts(slot, sign) + (isStarved() ? fallingWatts(slot, sign) : 0);
+            risesWatts += commands.has(slot) ? Math.max(0, loadWatts(slot, sign) - formerLoadWatts(slot, sign)) : 0;
+        }
+        for (int slot = commands.next(0); slot >= 0 && excessWatts > 0; slot = commands.next(slot + 1)) {
+            double riseWatts = loadWatts(slot, sign) - formerLoadWatts(slot, sign);
+            if (riseWatts > 0) {
+                double keptWatts =
+                        loadWatts(slot, sign) - riseWatts * Math.min(1, excessWatts / Math.max(1, risesWatts));
+                excessWatts -= cut(slot, sign, sign * leeway.nearestWatts(slot, sign * keptWatts, true));
+                risesWatts -= riseWatts;
+            }
+        }
+    }
+
+    /** Loads that are in no forecast go first, since no power is lost with them. Returns the excess that is left. */
+    private double withdrawUnforeseen(int sign, double excessWatts) {
+        double leftWatts = excessWatts;
+        for (int slot = 0; slot < table.rows() && leftWatts > 0; slot++) {
+            if (!steered.get(slot)) {
+                leftWatts -= commands.has(slot) ? cut(slot, sign, formerLoadWatts(slot, sign)) : 0;
+            } else if (mayCommand(slot) && leeway.isWaiting(slot)) {
+                leftWatts -= cut(slot, sign, 0);
+            }
+        }
+        return leftWatts;
+    }
+
+    /** Takes the same share off each load that may be changed. What one cannot give is asked of the next. */
+    private double lower(int sign, double excessWatts) {
+        if (excessWatts <= 0) {
+            return 0;
+        }
+        int[] slots = steered.stream()
+                .filter(slot -> mayCommand(slot) && !table.is(slot, UnitTable.LOCKED) && loadWatts(slot, sign) > 0)
+                .toArray();
+        double loadsWatts = 0;
+        for (int slot : slots) {
+            loadsWatts += loadWatts(slot, sign);
+        }
+        double leftWatts = excessWatts;
+        for (int i = 0; i < slots.length && leftWatts > 0; i++) {
+            double loadWatts = loadWatts(slots[i], sign);
+            double keptWatts = loadWatts * Math.max(0, 1 - leftWatts / Math.max(1, loadsWatts));
+            leftWatts -= cut(slots[i], sign, sign * leeway.nearestWatts(slots[i], sign * keptWatts, true));
+            loadsWatts -= loadWatts;
+        }
+        return leftWatts;
+    }
+
+    /** Any hardware allows a stop. No whole load goes for an excess that is within the band. */
+    private void stop(int sign, double excessWatts, double bandWatts) {
+        double leftWatts = excessWatts - (1 - STEERED_BAND_SHARE) * bandWatts;
+        for (int slot = steered.nextSetBit(0); slot >= 0 && leftWatts > 0; slot = steered.nextSetBit(slot + 1)) {
+            leftWatts -= mayCommand(slot) ? cut(slot, sign, 0) : 0;
+        }
+    }
+
+    /** Returns how much that takes off the unit's load. */
+    private double cut(int slot, int sign, double keptWatts) {
+        double loadWatts = loadWatts(slot, sign);
+        if (keptWatts >= loadWatts) {
+            return 0;
+        }
+        command(slot, (int) (sign * keptWatts / table.value(slot, UnitTable.GAIN)));
+        return loadWatts - loadWatts(slot, sign);
+    }
+
+    private void command(int slot, int watts) {
+        changeWatts += steered.get(slot) ? watts - setpointWatts(slot) : 0;
+        commands.add(
+                slot,
+                watts,
+                commands.has(slot) ? commands.holdSeconds(slot) : holds.seconds(slot, survey.nowSeconds()));
+    }
+
+    private boolean mayCommand(int slot) {
+        return commands.has(slot) || table.is(slot, UnitTable.IN_BUDGET);
+    }
+
+    private double setpointWatts(int slot) {
+        return commands.wattsOr(slot, table.value(slot, UnitTable.SETPOINT_WATTS));
+    }
+
+    /** The most that a unit may give in the direction of the sign, if this revision is the last. */
+    private double loadWatts(int slot, int sign) {
+        return steered.get(slot)
+                ? loadOf(slot, sign, setpointWatts(slot))
+                : Math.max(loadOf(slot, sign, commands.wattsOr(slot, 0)), formerLoadWatts(slot, sign));
+    }
+
+    /** What a unit that this revision lowers still gives of its former load, once the quickest have risen. */
+    private double fallingWatts(int slot, int sign) {
+        UnitResponse response = table.unit(slot).response;
+        double share = Math.max(0, 1 - QUICKEST_SECONDS / (response.deadSeconds() + response.tauSeconds()));
+        return commands.has(slot) ? share * Math.max(0, formerLoadWatts(slot, sign) - loadWatts(slot, sign)) : 0;
+    }
+
+    /** The most that a unit may give, if earlier commands were lost too. */
+    private double mostLoadWatts(int slot, int sign) {
+        return Math.max(loadWatts(slot, sign), commands.has(slot) ? 0 : formerLoadWatts(slot, sign));
+    }
+
+    /** The same without this revision. A command has replaced another only if a report says so. */
+    private double formerLoadWatts(int slot, int sign) {
+        TrackedUnit unit = table.unit(slot);
+        return Math.max(
+                loadOf(slot, sign, sign * unit.commands.furthestWatts(sign, survey.nowSeconds())),
+                loadOf(slot, sign, survey.unseen.watts(unit, survey.nowSeconds())));
+    }
+
+    private double loadOf(int slot, int sign, double setpointWatts) {
+        return Math.max(0, sign * setpointWatts * table.value(slot, UnitTable.GAIN));
+    }
+}

@@ -1,0 +1,2 @@
+/** Turns each tier's move into setpoints for its units. */
+package tidewell.planner.split;

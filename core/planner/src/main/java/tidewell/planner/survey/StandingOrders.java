@@ -1,0 +1,127 @@
+package tidewell.planner.survey;
+
+import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.estimate.Trajectory;
+
+/**
+ * The power beyond the forecast that orders which still stand may bring. A unit that has fallen short may have followed
+ * again since its last reading, and a command that is taken for lost may land. Such power is given to others only as
+ * those orders are withdrawn.
+ */
+final class StandingOrders {
+
+    /** A silent unit's stop can come so many steps of the forecast later than its substitutes' start. */
+    private static final int LATE_STEPS = 4;
+
+    /** The same for a unit that is told to stop, whose time is known but for its inverter's cycle. */
+    private static final int TOLD_LATE_STEPS = 1;
+
+    /** Many such units stop at once, so this share of a large load counts. */
+    private static final double DISMISSED_SHARE = 0.3;
+
+    private final Forecast beyond = new Forecast();
+
+    /** The power of silent units with a large load. Errors in timing small ones cancel. */
+    private final Forecast large = new Forecast();
+
+    /** The same of retired and suspended units. */
+    private final Forecast dismissed = new Forecast();
+
+    private final Trajectory trajectory = new Trajectory();
+    private double nowSeconds;
+    private int sign;
+
+    /** Only power in the direction of the sign can overshoot. */
+    void clear(double nowSeconds, int sign) {
+        this.sign = sign;
+        this.nowSeconds = nowSeconds;
+        beyond.clear(nowSeconds);
+        large.clear(nowSeconds);
+        dismissed.clear(nowSeconds);
+    }
+
+    /** The next revision takes back what it is asked beyond its usable power, and renews the rest. */
+    void addSteered(TrackedUnit unit) {
+        double leavesSeconds = nowSeconds + CommitTime.USUAL_SECONDS;
+        double arrivesSeconds = leavesSeconds + unit.link.latencySeconds();
+        unit.commands.write(trajectory.schedule, Double.POSITIVE_INFINITY, arrivesSeconds);
+        takeBack(unit, arrivesSeconds);
+        addBelieved(unit);
+        unit.commands.writeFurthest(trajectory.schedule, sign, unit.link, arrivesSeconds);
+        takeBack(unit, leavesSeconds + unit.link.slowestSeconds());
+        addFollowed(unit);
+    }
+
+    void addDeaf(TrackedUnit unit) {
+        unit.commands.write(trajectory.schedule, unit.cutSeconds, Double.POSITIVE_INFINITY);
+        addBelieved(unit);
+        unit.commands.writeFurthest(trajectory.schedule, sign, unit.link, Double.POSITIVE_INFINITY);
+        addFollowed(unit);
+    }
+
+    /** A move that left as the silence began may have got through, and then most likely to all who fell silent together. */
+    void addSilent(TrackedUnit unit, double largeWatts) {
+        double latestSeconds = Math.max(unit.cutSeconds, unit.link.latestCutSeconds());
+        double believedWatts = sign * unit.commands.watts(unit.commands.lastAppliedBefore(unit.cutSeconds));
+        double latestWatts = sign * unit.commands.watts(unit.commands.lastAppliedBefore(latestSeconds));
+        if (latestWatts > believedWatts + SteeringTuning.STRIDE * unit.nameplateWatts) {
+            unit.commands.write(trajectory.schedule, unit.cutSeconds, Double.POSITIVE_INFINITY);
+            addBelieved(unit);
+            unit.commands.write(trajectory.schedule, latestSeconds, Double.POSITIVE_INFINITY);
+            addFollowed(unit);
+        } else if (believedWatts > largeWatts) {
+            unit.commands.write(trajectory.schedule, unit.cutSeconds, Double.POSITIVE_INFINITY);
+            unit.limit(trajectory);
+            large.add(unit.response, trajectory, unit.watts(), unit.link.reportSeconds());
+        }
+    }
+
+    void addSetAside(TrackedUnit unit, double largeWatts) {
+        if (!unit.isActive() && sign * unit.watts() > DISMISSED_SHARE * largeWatts) {
+            unit.commands.write(trajectory.schedule, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
+            unit.limit(trajectory);
+            dismissed.add(unit.response, trajectory, unit.watts(), unit.link.reportSeconds());
+        }
+    }
+
+    private void takeBack(TrackedUnit unit, double atSeconds) {
+        double gain = unit.response.gain();
+        trajectory.schedule.step(
+                atSeconds,
+                Math.clamp(trajectory.schedule.lastWatts(), -unit.usableWatts(-1) / gain, unit.usableWatts(1) / gain));
+    }
+
+    private void addBelieved(TrackedUnit unit) {
+        unit.limit(trajectory);
+        beyond.subtract(unit.response, trajectory, unit.watts(), unit.link.reportSeconds());
+    }
+
+    private void addFollowed(TrackedUnit unit) {
+        if (unit.hasFallenShort()) {
+            unit.limitToNameplate(trajectory);
+            // A mean tells of the middle of its span.
+            double readSeconds = unit.delivery.seconds() - unit.meterSpanSeconds() / 2;
+            beyond.add(unit.response, trajectory, unit.delivery.watts(), readSeconds);
+        } else {
+            unit.limit(trajectory);
+            beyond.add(unit.response, trajectory, unit.watts(), unit.link.reportSeconds());
+        }
+    }
+
+    /** At each step of the forecast. */
+    double[] watts() {
+        double[] watts = beyond.watts();
+        double[] largeWatts = large.watts();
+        double[] dismissedWatts = dismissed.watts();
+        for (int step = 0; step < watts.length; step++) {
+            double lateWatts =
+                    lateWatts(largeWatts, step, LATE_STEPS) + lateWatts(dismissedWatts, step, TOLD_LATE_STEPS);
+            watts[step] = sign * (Math.max(0, sign * watts[step]) + Math.max(0, sign * lateWatts));
+        }
+        return watts;
+    }
+
+    private static double lateWatts(double[] watts, int step, int lateSteps) {
+        return watts[Math.max(0, step - lateSteps)] - watts[step];
+    }
+}

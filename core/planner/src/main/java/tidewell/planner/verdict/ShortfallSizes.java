@@ -1,0 +1,101 @@
+package tidewell.planner.verdict;
+
+import tidewell.planner.model.Aggregate;
+import tidewell.planner.model.Proof;
+import tidewell.planner.model.ShortfallSize;
+
+/** Puts an estimate of what is missing between what the readings, and else the units' ratings, leave possible. */
+final class ShortfallSizes {
+    /** A mean hides when in its span power moved, and so its peaks: by up to this share of its movement. */
+    static final double SHAPE_ERROR = 0.1;
+    /** Bounds that end longer ago than this say nothing of the present. */
+    private static final int STALE_MILLIS = 2_000;
+
+    /** Bounds of this long before a target have all that the units were told, and so hold for its first instant too. */
+    private static final int BEFORE_DUE_MILLIS = 1_000;
+
+    private ShortfallSizes() {}
+
+    /** Of what the target lacks at the newest instant that has bounds. */
+    static ShortfallSize now(double estimateWatts, long nowMillis, Proof proof, TargetSupply supply) {
+        long asOfMillis = proof.ticks() > 0 && proof.endMillis() > nowMillis - STALE_MILLIS
+                ? Math.min(nowMillis, proof.endMillis())
+                : nowMillis;
+        Proof.Extremes possible = proof.possible(asOfMillis - Proof.TICK_MILLIS, asOfMillis);
+        double targetWatts = supply.target().watts;
+        return between(
+                estimateWatts,
+                targetWatts - rated(possible.highWatts(), supply),
+                targetWatts - rated(possible.lowWatts(), supply),
+                asOfMillis);
+    }
+
+    /**
+     * Of how far power stays from the target, at its nearest by the deadline.
+     *
+     * @param limitsLast whether the limits that the units state can be taken to hold until then
+     */
+    static ShortfallSize byDeadline(
+            double estimateWatts,
+            long nowMillis,
+            TargetApproach approach,
+            Proof proof,
+            TargetSupply supply,
+            boolean limitsLast) {
+        long readMillis = Math.min(approach.deadlineMillis, proof.endMillis());
+        Proof.Extremes proved = proof.extremes(approach.dueMillis, readMillis);
+        // Power may be lost between the last tick and the due time, so the next tick counts too, once there is one.
+        long startMillis =
+                Math.min(approach.dueMillis, Math.max(proof.endMillis(), approach.dueMillis - BEFORE_DUE_MILLIS));
+        Proof.Extremes start = proof.possible(
+                startMillis - Proof.TICK_MILLIS,
+                Math.clamp(proof.endMillis(), startMillis, startMillis + Proof.TICK_MILLIS));
+        // It may likewise come between the last tick and the deadline.
+        long endMillis = Math.min(approach.deadlineMillis + Proof.TICK_MILLIS - 1, proof.endMillis());
+        Proof.Extremes possible = proof.possible(approach.dueMillis - Proof.TICK_MILLIS, endMillis);
+        double hiddenWatts = SHAPE_ERROR * Math.max(0, proved.highWatts() - proved.lowWatts());
+        double highWatts = possible.highWatts() + hiddenWatts;
+        double lowWatts = possible.lowWatts() - hiddenWatts;
+        if (readMillis < approach.deadlineMillis) {
+            Aggregate sums = supply.sums();
+            highWatts = limitsLast ? Math.max(highWatts, sums.up().statedWatts()) : Double.POSITIVE_INFINITY;
+            lowWatts = limitsLast ? Math.min(lowWatts, -sums.down().statedWatts()) : Double.NEGATIVE_INFINITY;
+        }
+        double targetWatts = approach.target.watts;
+        if (approach.wasFleeting()) {
+            highWatts = Math.max(highWatts, targetWatts);
+            lowWatts = Math.min(lowWatts, targetWatts);
+        }
+        return between(
+                estimateWatts,
+                gapWatts(
+                        targetWatts,
+                        rated(Math.min(proved.lowWatts(), start.highWatts()), supply),
+                        rated(highWatts, supply)),
+                gapWatts(
+                        targetWatts,
+                        rated(lowWatts, supply),
+                        rated(Math.max(proved.highWatts(), start.lowWatts()), supply)),
+                nowMillis);
+    }
+
+    /** From a target to power whose lowest and highest were these. */
+    private static double gapWatts(double targetWatts, double lowWatts, double highWatts) {
+        return Math.max(0, targetWatts - highWatts) - Math.max(0, lowWatts - targetWatts);
+    }
+
+    private static double rated(double watts, TargetSupply supply) {
+        return Math.clamp(watts, (double) -supply.sums().down().ratedWatts(), (double)
+                supply.sums().up().ratedWatts());
+    }
+
+    private static ShortfallSize between(double watts, double oneWatts, double otherWatts, long asOfMillis) {
+        long leastWatts = Math.round(Math.min(oneWatts, otherWatts));
+        long mostWatts = Math.round(Math.max(oneWatts, otherWatts));
+        if (mostWatts - leastWatts > Aggregate.Side.UNKNOWN_RATED_WATTS / 2) {
+            return ShortfallSize.unbounded(Math.round(watts));
+        }
+        return new ShortfallSize(
+                Math.clamp(Math.round(watts), leastWatts, mostWatts), leastWatts, mostWatts, asOfMillis);
+    }
+}

@@ -1,0 +1,2 @@
+/** Judges targets and the corridor by the proof and the estimate. */
+package tidewell.planner.verdict;

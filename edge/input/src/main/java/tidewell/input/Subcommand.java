@@ -1,4 +1,0 @@
-package tidewell.input;
-
-/** A picocli command of {@code tidewell}. Each module lists its own as services, beside the code that they run. */
-public interface Subcommand {}

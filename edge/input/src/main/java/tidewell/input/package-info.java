@@ -1,2 +1,0 @@
-/** Reads the tables, YAML files and command lines that people write, and keeps files safe on disk. */
-package tidewell.input;
