@@ -8,6 +8,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,6 +18,7 @@ import tidewell.web.Json;
 import tools.jackson.databind.JsonNode;
 
 /** The whole product, as real processes. It asserts no speed, since the promises must hold on a busy machine too. */
+@Tag("slow")
 class DrillTest {
     private static final String RECIPE = """
             name: small

@@ -15,6 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.protocol.unit.Hello;
@@ -28,6 +29,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Each role goes to its limits at once, on a node with a small heap and with the JDK's TLS, which takes the most of that. */
 @Timeout(600)
+@Tag("slow")
 class EveryLimitTest extends RealAgents {
     private static final int HEAP_MB = 80;
     private static final int LINKS = HEAP_MB * 1_024 / 18;

@@ -12,12 +12,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import tidewell.simulator.conformance.ConformanceCommand;
 import tidewell.testkit.TestPorts;
 
+@Tag("slow")
 class ExampleAgentTest {
     private static final String PYTHON = "/usr/bin/python3";
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.agent.PoolJournals;
@@ -32,6 +33,7 @@ import tidewell.protocol.unit.Welcome;
 
 /** Each agent is started for pool south, with a journal of pool north that holds records up to epoch 4. */
 @Timeout(120)
+@Tag("slow")
 class HandingInTest extends RealAgents implements Uplink {
     private record Heard(ClientLink link, Report report) {}
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The launcher of an unpacked archive, with a stand-in for the JDK that prints its arguments. */
 @Timeout(180)
+@Tag("slow")
 class LauncherTest {
     private static final String CACHE_OPTION = "-XX:AOTCache=";
     private static final String JAVA = """

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +24,7 @@ import tidewell.web.Json;
 import tools.jackson.databind.JsonNode;
 
 /** The steps of a drill on many machines, with a thread and a folder standing in for each machine. */
+@Tag("slow")
 class ManyMachinesTest {
     private static final Duration TIME_TO_LINK = Duration.ofSeconds(6);
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import javax.net.ssl.SSLServerSocket;
 import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ import tidewell.web.identity.Role;
 
 /** A node hangs up on each connection, as it does once a certificate is revoked. */
 @Timeout(120)
+@Tag("slow")
 class RenewedCertificateTest extends RealAgents {
     private static final Identity UNIT = new Identity(Role.UNIT, "garage", Set.of());
     private static final int DIALS = 8;

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.drill.client.ClusterWatch;
@@ -19,6 +20,7 @@ import tidewell.drill.support.DrillFailure;
 import tidewell.node.NodeConfig;
 import tidewell.web.NodeClient;
 
+@Tag("slow")
 class StageTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class UnmeteredSiteTest extends RealAgents {
     @Test
     void sunSpecStartsOnlyOnceItsInstallerHasChosen() throws Exception {

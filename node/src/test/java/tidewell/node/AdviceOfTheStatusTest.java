@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.common.Folders;
 import tidewell.node.oncall.VouchCommand;
 
 @Timeout(300)
+@Tag("slow")
 class AdviceOfTheStatusTest extends BackupFixture {
     private static final String POOL = "pool,sold_kw\na,100\n";
 

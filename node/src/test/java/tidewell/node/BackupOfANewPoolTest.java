@@ -2,12 +2,14 @@ package tidewell.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.desk.record.cli.BackupCommand;
 import tidewell.desk.record.cli.VerifyCommand;
 
 @Timeout(180)
+@Tag("slow")
 class BackupOfANewPoolTest extends BackupFixture {
     @Override
     int[] nodes() {

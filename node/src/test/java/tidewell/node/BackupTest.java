@@ -11,6 +11,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.catalog.wire.UnitRow;
@@ -27,6 +28,7 @@ import tidewell.settlement.proof.Checkpoint;
 
 /** A backup brings back everything, and neither it nor a restore harms what is there. */
 @Timeout(120)
+@Tag("slow")
 class BackupTest extends BackupFixture {
     @BeforeEach
     void enrol() throws Exception {

@@ -11,6 +11,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.desk.record.cli.BackupCommand;
@@ -27,6 +28,7 @@ import tidewell.settlement.wire.SigningKey;
 
 /** The record says who changed what and when. */
 @Timeout(120)
+@Tag("slow")
 class ChangesTest extends BackupFixture {
     @BeforeEach
     void enrol() {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import javax.net.SocketFactory;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +26,7 @@ import tidewell.web.identity.Role;
 
 /** With TLS, no identity and no stranger keeps another off a port. */
 @Timeout(120)
+@Tag("slow")
 class CrowdedPortsTest {
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
     private static final int MAX_LINKS = 40;

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +21,7 @@ import tidewell.node.oncall.VouchCommand;
 
 /** The runbook's two remedies for a flipped byte in a pool's only log. It has sealed a segment since its backup. */
 @Timeout(120)
+@Tag("slow")
 class DamagedOnlyReplicaTest extends BackupFixture {
     private final List<byte[]> sealed = new ArrayList<>();
     private long lastEpoch;

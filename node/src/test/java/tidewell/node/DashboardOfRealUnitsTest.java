@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.desk.fleet.PoolsCommand;
@@ -13,6 +14,7 @@ import tidewell.testkit.Browser;
 
 /** A real node and real agents, as a control room sees them in a browser. */
 @Timeout(180)
+@Tag("slow")
 class DashboardOfRealUnitsTest extends BackupFixture {
     private static final int COUNT = 12;
 

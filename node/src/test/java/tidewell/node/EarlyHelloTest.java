@@ -1,5 +1,6 @@
 package tidewell.node;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.protocol.unit.Downlink;
@@ -7,6 +8,7 @@ import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Reports;
 
 @Timeout(120)
+@Tag("slow")
 class EarlyHelloTest extends BackupFixture {
     /** As after a restore. It would go on reporting by the buckets that it remembers. */
     @Test

@@ -10,6 +10,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.common.CheckedLines;
@@ -19,6 +20,7 @@ import tidewell.desk.record.cli.VerifyCommand;
 
 /** A byte flips in every file of one node of three. {@link RevokedSerialsTest} has the one file that needs TLS. */
 @Timeout(300)
+@Tag("slow")
 class EveryKindOfFileTest extends BackupFixture {
     @Override
     int[] nodes() {

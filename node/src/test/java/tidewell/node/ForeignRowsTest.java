@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +21,7 @@ import tidewell.web.identity.Role;
 import tools.jackson.databind.JsonNode;
 
 @Timeout(90)
+@Tag("slow")
 class ForeignRowsTest {
     @Test
     void theStatusNamesAMistypedPoolAndAUnitThatWillSoonBeLockedOut(@TempDir Path folder) throws Exception {

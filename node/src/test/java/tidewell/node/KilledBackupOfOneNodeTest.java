@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.desk.record.cli.BackupCommand;
@@ -21,6 +22,7 @@ import tidewell.protocol.log.Unit;
 
 /** More kills than {@link KilledBackupTest} has the time for, early in each backup, with whole tables and listings. */
 @Timeout(300) // Each round starts a real node and a real process.
+@Tag("slow")
 class KilledBackupOfOneNodeTest extends BackupFixture {
     private static final int ROUNDS = 3;
     private static final int CHANGES_A_ROUND = 6;

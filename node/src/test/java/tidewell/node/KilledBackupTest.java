@@ -27,6 +27,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.desk.record.cli.BackupCommand;
@@ -46,6 +47,7 @@ import tidewell.web.Json;
  * gives all as it was at the last backup that ended. {@code -Dseed} and {@code -Drounds} run others.
  */
 @Timeout(900) // Each round starts real nodes and a real process.
+@Tag("slow")
 class KilledBackupTest extends BackupFixture {
     private static final int ROUNDS = Integer.getInteger("rounds", 3);
     private static final int CHANGES = 6;

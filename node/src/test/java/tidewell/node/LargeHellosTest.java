@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.node.mqtt.ClientLink;
@@ -19,6 +20,7 @@ import tidewell.web.identity.Role;
 
 /** In a pool with shards they wait for a thread of their own. */
 @Timeout(120)
+@Tag("slow")
 class LargeHellosTest extends SwitchboardFixture {
     private static final ByteString HELLO = Hello.newBuilder()
             .addAllUnits(Collections.nCopies(4_096, "unknown"))

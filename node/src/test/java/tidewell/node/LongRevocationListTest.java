@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,6 +16,7 @@ import tidewell.web.identity.Distrust;
 import tidewell.web.identity.Identity;
 
 @Timeout(120)
+@Tag("slow")
 class LongRevocationListTest {
     private static final String ISSUER = "ab".repeat(32);
 

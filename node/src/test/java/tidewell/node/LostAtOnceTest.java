@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.desk.record.cli.RestoreCommand;
 
 @Timeout(120)
+@Tag("slow")
 class LostAtOnceTest extends BackupFixture {
     @Test
     void aPoolThatLosesItsLogJustAfterItsFirstTargetIsLostAndGivesNoEpochAgain() throws Exception {

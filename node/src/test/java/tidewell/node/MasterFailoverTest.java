@@ -23,6 +23,7 @@ import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,7 @@ import tidewell.web.identity.Role;
 
 /** OpenMUC's j60870 against four real nodes with TLS. The pool lives on nodes 0 to 2. */
 @Timeout(120)
+@Tag("slow")
 class MasterFailoverTest {
     private static final int NODES = 4;
 

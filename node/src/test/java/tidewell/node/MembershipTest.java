@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +24,7 @@ import tidewell.web.NodeClient;
 
 /** The membership commands against three real nodes. */
 @Timeout(180)
+@Tag("slow")
 class MembershipTest {
     private final TestCluster cluster;
     private final StringWriter printed = new StringWriter();

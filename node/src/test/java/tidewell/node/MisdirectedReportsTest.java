@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.node.mqtt.ClientLink;
@@ -14,6 +15,7 @@ import tidewell.web.identity.Role;
 
 /** A broker's bridge sends every report to every node, and copies every answer to every device. */
 @Timeout(120)
+@Tag("slow")
 class MisdirectedReportsTest extends SwitchboardFixture {
     @Test
     void eachLinkIsDirectedAtOnceAndThenOnceASecond() throws Exception {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.protocol.unit.Admission;
@@ -12,6 +13,7 @@ import tidewell.protocol.unit.Reports;
 
 /** What a pool still says of the units that have left it. */
 @Timeout(120)
+@Tag("slow")
 class MovedUnitsTest extends BackupFixture {
     private long clockMillis;
 

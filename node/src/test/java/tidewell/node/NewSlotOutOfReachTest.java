@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.protocol.unit.Admission;
@@ -15,6 +16,7 @@ import tidewell.protocol.unit.Welcome;
 
 /** Each of three shards is on a node of its own. The unit p-0 leaves the slot 0, and returns in the slot 4 of shard 1. */
 @Timeout(120)
+@Tag("slow")
 class NewSlotOutOfReachTest extends BackupFixture {
     /** Tells the bug from a wait that ran out. */
     private static final class ToldItsRetiredSlot extends RuntimeException {

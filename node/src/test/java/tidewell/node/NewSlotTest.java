@@ -3,6 +3,7 @@ package tidewell.node;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.protocol.unit.Admission;
@@ -12,6 +13,7 @@ import tidewell.protocol.unit.Reports;
 
 /** A unit says Hello only while it has no slot, and on a new connection. */
 @Timeout(120)
+@Tag("slow")
 class NewSlotTest extends BackupFixture {
     private static final List<String> POOLS = List.of("plain", "split");
 

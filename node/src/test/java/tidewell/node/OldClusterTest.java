@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tidewell.node.TestCluster.json;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.common.Folders;
 
 @Timeout(120)
+@Tag("slow")
 class OldClusterTest {
     private static final int OLD_NODE = 3;
 

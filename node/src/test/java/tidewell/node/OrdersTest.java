@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.desk.fleet.PoolsCommand;
@@ -14,6 +15,7 @@ import tidewell.desk.record.cli.RestoreCommand;
 
 /** The control room's commands, against a real node. */
 @Timeout(120)
+@Tag("slow")
 class OrdersTest extends BackupFixture {
     @BeforeEach
     void enrol() throws Exception {

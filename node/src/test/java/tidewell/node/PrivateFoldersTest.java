@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +16,7 @@ import tidewell.desk.record.cli.ExportCommand;
 
 /** A data folder, a backup and an export have owners' names, and the first also the pools' signing keys. */
 @Timeout(120)
+@Tag("slow")
 class PrivateFoldersTest extends BackupFixture {
     private static final String PRIVATE = "rwx------";
 

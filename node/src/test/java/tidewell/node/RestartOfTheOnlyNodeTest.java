@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import picocli.CommandLine;
 import tidewell.desk.fleet.NodesCommand;
 
 @Timeout(180)
+@Tag("slow")
 class RestartOfTheOnlyNodeTest extends BackupFixture {
     @Test
     void theCommandWaitsWhileNobodyAnswersAndEndsTheRest() throws Exception {

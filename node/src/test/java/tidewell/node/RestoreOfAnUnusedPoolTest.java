@@ -2,11 +2,13 @@ package tidewell.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.desk.record.cli.RestoreCommand;
 
 @Timeout(120)
+@Tag("slow")
 class RestoreOfAnUnusedPoolTest extends BackupFixture {
     /** A restore that failed for another pool has to be. */
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.common.Folders;
@@ -15,6 +16,7 @@ import tidewell.web.Json;
 
 /** A restore of an older backup ends before the pool's own log has its record. The newer one is then restored. */
 @Timeout(180)
+@Tag("slow")
 class RestoreOfTheWrongBackupTest extends BackupFixture {
     private static final String[] LOGS = {"a", "a~0", "a~1"};
 

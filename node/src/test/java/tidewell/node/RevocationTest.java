@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +28,7 @@ import tidewell.web.identity.Serials;
 import tools.jackson.databind.JsonNode;
 
 @Timeout(60)
+@Tag("slow")
 class RevocationTest {
     @Test
     void aRestartRevivesNobodyWhetherTheListIsGoneOrOld(@TempDir Path folder) throws IOException {

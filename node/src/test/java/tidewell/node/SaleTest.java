@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -12,6 +13,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The catalog's listing and a pool's record name the same time for a sale. */
 @Timeout(120)
+@Tag("slow")
 class SaleTest {
     @Test
     void theListingHasThePoolsTime(@TempDir Path folder) throws Exception {

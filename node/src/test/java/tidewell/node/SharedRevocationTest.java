@@ -18,6 +18,7 @@ import java.util.Set;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +34,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A viewer is revoked over HTTP, so no {@code crl.pem} names it. Then node 2 loses its disk. */
 @Timeout(90)
+@Tag("slow")
 class SharedRevocationTest {
     private TestCluster cluster;
     private Credentials viewer;

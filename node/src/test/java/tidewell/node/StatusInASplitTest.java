@@ -3,12 +3,14 @@ package tidewell.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.web.Json;
 import tools.jackson.databind.JsonNode;
 
 @Timeout(120)
+@Tag("slow")
 class StatusInASplitTest extends BackupFixture {
     /** Half of the units belong to no log for the 16 s of their handover. */
     @Test

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.desk.record.cli.BackupCommand;
@@ -19,6 +20,7 @@ import tidewell.protocol.saved.SavedSlot;
 
 /** A cluster is lost, and the desk has tables that are newer than its backup. */
 @Timeout(240)
+@Tag("slow")
 class TodaysTablesTest extends BackupFixture {
     private final Instant tomorrow = Instant.now().truncatedTo(ChronoUnit.HOURS).plus(1, ChronoUnit.DAYS);
 

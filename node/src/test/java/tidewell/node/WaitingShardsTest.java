@@ -1,11 +1,13 @@
 package tidewell.node;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
+@Tag("slow")
 class WaitingShardsTest {
     @Test
     void shardsThatLackAFounderKeepNoRecordFromBeingReadAndNoNodeFromBeingReady(@TempDir Path folder) throws Exception {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -24,6 +25,7 @@ import tidewell.catalog.directory.StoredNodes;
 import tidewell.catalog.wire.NodeRow;
 
 @Isolated
+@Tag("slow")
 class WarmUpTest {
     private static final String ON = "warm_up: true";
     private static final Rehearsal INSTANT = (_, _, _) -> {};

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +15,7 @@ import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
 
 /** How much of a pool's availability earns no share, in a quarter-hour of 60 real units. */
+@Tag("slow")
 class CapacityShareTest {
     @TempDir
     Path archive;

@@ -16,6 +16,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,7 @@ import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
 
 /** With counters, each direction of a pool is paid within 0.5% of its meters, and each owner within 1%. The bounds hold both. */
+@Tag("slow")
 class CountedEnergyTest {
     private static final String LINKS_DOWN_HALF_THE_TIME =
             "events: [{at_s: 10, do: flap, units: {share: 1}, every_s: 14}]";

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.common.PoolRow;
@@ -30,6 +31,7 @@ import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
 
 /** The shipped profiles on simulated batteries, with the real dispatcher and record. The group is the first 16 units. */
+@Tag("slow")
 class PrequalificationTest {
     private static final int GROUP = 16;
     private static final long FROM_SECOND = VirtualPool.START_MICROS / 1_000_000 + 30;

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -17,6 +18,7 @@ import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
 
 @EnabledOnOs(OS.LINUX)
+@Tag("slow")
 class QueryOutputTest {
     @TempDir
     static Path archive;

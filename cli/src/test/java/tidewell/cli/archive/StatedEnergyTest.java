@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +18,7 @@ import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
 
 /** For agents without counters. {@link CountedEnergyTest} has the others. */
+@Tag("slow")
 class StatedEnergyTest {
     private static final String LATE_AND_ABRUPT =
             "duration_s: 200, shape: sharp, columns: {sim_dead_ms: 900, sim_tau_ms: 50, sim_ramp_pct_s: 1000}";

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.DoubleStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.common.PoolRow;
@@ -22,6 +23,7 @@ import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
 
 /** A statement's time in band and shortfall, against what true power did. */
+@Tag("slow")
 class StatedTimeInBandTest {
     /** Of the requested time, in a pool of only 30 units. */
     private static final double WIDEST_SHARE = 0.5;

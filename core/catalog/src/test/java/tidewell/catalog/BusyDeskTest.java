@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.directory.Directory;
@@ -19,6 +20,7 @@ import tidewell.catalog.wire.UnitEdit;
 import tidewell.protocol.log.Unit;
 
 /** Clients change p0's units without a pause, each with one request at a time. Node 3 is no member of the catalog. */
+@Tag("slow")
 class BusyDeskTest {
     private Cluster cluster;
     private int requests;

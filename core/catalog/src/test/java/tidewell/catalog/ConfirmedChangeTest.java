@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,7 @@ import tidewell.protocol.log.Taking;
 import tidewell.protocol.log.Unit;
 
 /** A change is confirmed only once those who act on it have it. Node 3 is no member of the catalog. */
+@Tag("slow")
 class ConfirmedChangeTest {
     private Cluster cluster;
 

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.wire.NodeRow;
 
 /** Nothing has reached node 2 for 40 s, though all that it sends arrives. */
+@Tag("slow")
 class DeafNodeTest {
     private Cluster cluster;
 

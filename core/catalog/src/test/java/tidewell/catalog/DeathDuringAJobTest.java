@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +21,7 @@ import tidewell.catalog.wire.PoolRow;
 import tidewell.replication.VouchWord;
 
 /** Nodes die for good at chosen moments. Every pool is a real log. */
+@Tag("slow")
 class DeathDuringAJobTest {
     private static final long MENDED_MILLIS = 300_000;
 

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -24,6 +25,7 @@ import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.log.Shard;
 
 /** A job is asked for, and any one node dies for good at a drawn step of it. {@code -Djobs.seeds} runs more seeds. */
+@Tag("slow")
 public class EveryJobEndsTest {
     private static final int FOUNDERS = 6;
     private static final int NEWCOMER = FOUNDERS;

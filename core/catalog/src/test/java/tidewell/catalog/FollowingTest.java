@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,7 @@ import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.Unit;
 
+@Tag("slow")
 class FollowingTest {
     @TempDir
     Path root;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -18,6 +19,7 @@ import tidewell.catalog.wire.Outcome.Status;
  * A cluster grows from one node, or from two as earlier releases allowed. As soon as its pool has two voters, or later, node 0 starts on an empty disk or on
  * one from any moment before. {@code -Dgrowth.seeds} runs more seeds.
  */
+@Tag("slow")
 class GrowthSeedsTest {
     /** In the first three, the catalog lists the second voter as a learner. In 86 its only member dies just after a change. */
     static IntStream seeds() {

@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -30,6 +31,7 @@ import tidewell.replication.VouchWord;
  * The real catalog over real logs that keep taking entries. Jobs of every kind meet deaths, cuts, lost sites, blackouts, empty or old
  * disks and true words for a disk. {@code -Djobs.seeds} runs more seeds, from {@code -Djobs.seed}.
  */
+@Tag("slow")
 class JobsUnderFaultsTest {
     private static final int NODES = 7;
     private static final int ROUNDS = 40;

@@ -6,11 +6,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.hosting.KindKeeper;
 import tidewell.protocol.kinds.KindFinding;
 
+@Tag("slow")
 class KindsTest {
     private static final long STORED_WITHIN_MILLIS = KindKeeper.GAP_MILLIS + 15_000;
 

@@ -6,12 +6,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.directory.Directory;
 import tidewell.catalog.wire.Outcome.Status;
 
 /** A node's replica is replaced while it is dead. It still has the log, but no copy of the directory that says so. */
+@Tag("slow")
 class LeftoverLogTest {
     private static final List<Integer> ALL = List.of(0, 1, 2, 3);
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -12,6 +13,7 @@ import tidewell.catalog.wire.NodeRow.State;
 import tidewell.catalog.wire.PoolRow;
 
 /** A pool whose replicas have moved, and have then all lost their disks, is founded again, so that it can be restored. */
+@Tag("slow")
 class LostAfterAMoveTest {
     @TempDir
     Path root;

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.directory.NodeCensus;
@@ -19,6 +20,7 @@ import tidewell.catalog.wire.NodeRow.State;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.log.Unit;
 
+@Tag("slow")
 class MembershipTest {
     @TempDir
     Path root;

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +18,7 @@ import tidewell.catalog.wire.NodeRow.State;
 import tidewell.catalog.wire.Outcome.Status;
 
 /** A node that has had peers answers nothing by itself on an old or empty disk. */
+@Tag("slow")
 class OldDiskAloneTest {
     private static final CatalogRequest.Builder ENLIST =
             CatalogRequest.newBuilder().setEnlist(true);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.catalog.wire.NodeRow.State;
 
 /** The founder of a cluster of one has been drained, so no group calls it. Its whole machine goes back to that time, the witness too. */
+@Tag("slow")
 class OldSoleFounderTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 250, 500, 750})

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.directory.Directory;
@@ -14,6 +15,7 @@ import tidewell.catalog.hosting.WaitForPerson;
 import tidewell.catalog.wire.NodeRow.State;
 
 /** Node 0 of three has a pool's only replica, as 0.5.0 allowed. All three have stopped. */
+@Tag("slow")
 class OnlyReplicaAloneTest {
     private static final List<Integer> ALL = List.of(0, 1, 2);
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.directory.CatalogCodec;
@@ -17,6 +18,7 @@ import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.RequestPart;
 
 /** A change that was held up never undoes one that was asked for later. */
+@Tag("slow")
 class OvertakenChangeTest {
     private static final int ASKED = 3;
 

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -22,6 +23,7 @@ import tidewell.protocol.log.Unit;
  * The members go back to disks of any age, or to none, and are asked for changes before they hear node 3, which holds the pool too.
  * {@code -Drollback.seeds} runs more seeds.
  */
+@Tag("slow")
 class RollbackSeedsTest {
     private static final List<Integer> MEMBERS = List.of(0, 1, 2);
 

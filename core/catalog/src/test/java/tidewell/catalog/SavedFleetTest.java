@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,7 @@ import tidewell.protocol.saved.SavedPool;
 import tidewell.protocol.saved.SavedSlot;
 
 /** The whole fleet out of one catalog and into another. */
+@Tag("slow")
 class SavedFleetTest {
     private static final int UNITS = 25_000;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +19,7 @@ import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.PoolRow;
 
 /** What the catalog mends with no command: dead replicas, and groups that have too much in one site. */
+@Tag("slow")
 class SelfRepairTest {
     private static final List<String> THREE_SITES = List.of("a", "a", "a", "a", "b", "b", "c", "c");
 

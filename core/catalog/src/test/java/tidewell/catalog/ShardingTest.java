@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.directory.Placement;
@@ -24,6 +25,7 @@ import tidewell.protocol.Shards;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 
+@Tag("slow")
 class ShardingTest {
     @TempDir
     Path root;

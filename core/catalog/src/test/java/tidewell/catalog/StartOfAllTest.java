@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ import tidewell.catalog.wire.UnitQuery;
 import tidewell.replication.VouchWord;
 
 /** The catalog's members restart while node 3, which is none, is silent. */
+@Tag("slow")
 class StartOfAllTest {
     private static final List<Integer> MEMBERS = List.of(0, 1, 2);
 

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.wire.Outcome;
 
 /** The most nodes that a cluster may have, in virtual time. */
+@Tag("slow")
 class ThousandNodesTest {
     private static final int NODES = 1_000;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.host.Answer;
 import tidewell.dispatch.notices.NoticeOutlet;
@@ -16,6 +17,7 @@ import tidewell.protocol.log.Order;
 import tidewell.testkit.VirtualTime;
 
 /** The warnings that a node kept while it was cut off, on their way into the log. */
+@Tag("slow")
 class LateWarningsTest {
     private static Notice.Builder warning(long epoch, int repeat) {
         return Notice.newBuilder()

@@ -9,12 +9,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.replication.storage.Disk;
 import tidewell.replication.storage.FileDisk;
 
 /** Linux reports a failed write-back once, and forgets the pages. Here they are lost at once, so that it shows. */
+@Tag("slow")
 class FailedSyncTest {
     @TempDir
     Path folder;

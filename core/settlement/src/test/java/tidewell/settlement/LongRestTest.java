@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ import tidewell.settlement.query.Selection;
 import tidewell.settlement.statement.Edition;
 
 /** What stood while a pool made no revision. Hours count from 08:00 on the statement's day. */
+@Tag("slow")
 class LongRestTest {
     private static final long HOUR = 3_600_000;
 

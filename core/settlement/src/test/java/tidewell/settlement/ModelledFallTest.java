@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.protocol.Counted;
 
 /** A unit's last lease runs out, and no record follows whose counters would have the fall. */
+@Tag("slow")
 class ModelledFallTest {
     /** Setpoint, mean and milliseconds of a unit that follows within 0.3 s. The first eight alone fit a lag of 7 s. */
     private static final int[][] RECORDS = {

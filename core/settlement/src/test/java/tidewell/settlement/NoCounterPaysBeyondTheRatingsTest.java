@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.protocol.Counted;
 
 /** A unit of 500 W each way gets a command each second, for ten minutes. */
+@Tag("slow")
 class NoCounterPaysBeyondTheRatingsTest {
     private static final int SECONDS = 600;
     private static final int DIGIT_JOULES = 3_600;

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ import tidewell.settlement.ledger.Trouble;
 import tidewell.settlement.query.Selection;
 import tidewell.settlement.segment.DamageException;
 
+@Tag("slow")
 class NothingIsLostTest {
     static final CutRule SHORT = new CutRule(4_000, 20_000, 1 << 20);
 

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.protocol.log.Order;
 
 /** Seconds count from 08:00. */
+@Tag("slow")
 class OrdersInAStatementTest {
     private static final int DAY = 86_400;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,6 +13,7 @@ import tidewell.protocol.Shards;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Shard;
 
+@Tag("slow")
 class OwnersAndPoolAddUpTest {
     private static final int EPOCHS = 90;
     private static final double HOURS = EPOCHS * 2 / 3_600.0;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,6 +13,7 @@ import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
 
 /** What was traded is stated, and what the pool lacked of it, even for a time in which no node ran. No unit delivers here. */
+@Tag("slow")
 class ScheduleThroughAnOutageTest {
     private static final long HOUR_MILLIS = 3_600_000;
 

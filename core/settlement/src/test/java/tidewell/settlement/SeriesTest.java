@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.common.InputException;
@@ -38,6 +39,7 @@ import tidewell.settlement.wire.Names;
 import tidewell.settlement.wire.Page;
 
 /** The record of every second. Seconds count from 08:00. */
+@Tag("slow")
 class SeriesTest {
     private final Path root;
     private Books books;

@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tidewell.protocol.Counted;
 
 /** A slow battery is given 9 kW every 2 s, and then left to itself. All that it gives lies within its bounds. */
+@Tag("slow")
 class SlowFallsTest {
     private static final int WATTS = 9_000;
     private static final int PERIOD_MILLIS = 2_000;

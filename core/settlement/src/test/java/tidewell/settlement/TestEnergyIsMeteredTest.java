@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.protocol.Stamp;
@@ -13,6 +14,7 @@ import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Prequalification;
 import tidewell.protocol.log.Setpoints;
 
+@Tag("slow")
 class TestEnergyIsMeteredTest {
     @Test
     void inBothDirectionsOfOneEpochAndIsNoDelivery(@TempDir Path root) {

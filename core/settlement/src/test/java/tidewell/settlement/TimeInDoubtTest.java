@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +17,7 @@ import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Setpoints;
 
+@Tag("slow")
 class TimeInDoubtTest {
     /** A load of 2 s begins every 20 s. The second is dated 900 ms late, and the unit's clock ties all three together. */
     @Test

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,7 @@ import tidewell.protocol.log.UnreadUnit;
 import tidewell.protocol.unit.Counters.Flag;
 
 /** Energy that no counter dates is in the bounds of each period that it may touch, and of no other. Ash is told to give 8 kW. */
+@Tag("slow")
 class UncountedEnergyTest {
     private static final int COUNTED = 1;
     private static final int CUT_SHORT = 5;

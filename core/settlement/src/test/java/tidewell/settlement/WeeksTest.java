@@ -15,12 +15,14 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tidewell.common.InputException;
 
 /** Each table of each day agrees with what happened, and so with the others, in any zone and however much later it is read. */
+@Tag("slow")
 class WeeksTest {
     private static final LocalDate FIRST_DAY = LocalDate.of(2027, 1, 15);
     private static final int FIRST_DAY_BEGINS = -8 * 3_600;

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.dispatch.status.LackOfCover;
@@ -32,6 +33,7 @@ import tidewell.web.Router;
 import tidewell.web.WebServer;
 
 /** Loads the page in Chromium, where one is on the PATH, and reads what it shows. */
+@Tag("slow")
 class PageTest {
     private static final Clock CLOCK = new Clock() {
         @Override

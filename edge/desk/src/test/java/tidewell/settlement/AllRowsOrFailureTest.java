@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,7 @@ import tidewell.settlement.segment.Link;
 import tidewell.settlement.wire.Restoration;
 
 /** A query gives all its rows, or fails. */
+@Tag("slow")
 class AllRowsOrFailureTest {
     @TempDir
     Path root;

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.common.FolderLock;
@@ -25,6 +26,7 @@ import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.settlement.segment.SegmentHasher;
 
+@Tag("slow")
 class AuditTest {
     @TempDir
     Path root;

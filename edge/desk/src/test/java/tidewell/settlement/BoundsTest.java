@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,7 @@ import tidewell.protocol.Counted;
 import tidewell.protocol.log.Prequalification;
 
 /** What each kind of doubt adds to a statement's bounds. One unit gives 9 kW, in records of 2 s. */
+@Tag("slow")
 class BoundsTest {
     private static final int COUNTED = 1;
     private static final int BRIDGED = 3;

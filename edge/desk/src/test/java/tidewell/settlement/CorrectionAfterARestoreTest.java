@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +18,7 @@ import tidewell.protocol.log.Order;
 import tidewell.protocol.unit.Report;
 
 /** A restore or a vouch has put another chain in the place of the one that a statement was issued from. */
+@Tag("slow")
 class CorrectionAfterARestoreTest {
     private static final long HOUR = 3_600_000;
 

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,7 @@ import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.wire.Withholding;
 
 /** What becomes of a record's counters: in the statements, in segments and in proofs. */
+@Tag("slow")
 class CountersTest {
     private static final int COUNTED = 1;
     private static final int CUT_SHORT = 5;

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,7 @@ import tidewell.settlement.series.SeriesEvidence;
 import tidewell.settlement.statement.Edition;
 
 /** A pool works for some seconds of each hour from 08:00 on, and each page is sealed an hour after its rows. */
+@Tag("slow")
 class ExportedSeriesTest {
     private static final int HOURS = 9;
 

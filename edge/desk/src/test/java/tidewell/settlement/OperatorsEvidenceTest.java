@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,7 @@ import tidewell.web.identity.Identity;
 import tidewell.web.identity.Role;
 
 /** A grid operator checks every row, and reads no owner. The pool's first segments are those of 0.3.0. */
+@Tag("slow")
 class OperatorsEvidenceTest {
     @TempDir
     Path root;

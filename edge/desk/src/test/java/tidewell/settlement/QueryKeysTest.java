@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -12,6 +13,7 @@ import tidewell.settlement.ledger.CutRule;
 import tidewell.web.NodeClient;
 
 /** What would narrow a query, and does not, is refused. Its answer would show what the asker did not mean to show. */
+@Tag("slow")
 class QueryKeysTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

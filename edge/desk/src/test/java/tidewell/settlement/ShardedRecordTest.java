@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.protocol.Pools;
@@ -26,6 +27,7 @@ import tidewell.settlement.segment.SegmentFolder;
 import tidewell.web.Json;
 
 /** A pool with two shards. The node that is asked has one of them. */
+@Tag("slow")
 class ShardedRecordTest {
     @TempDir
     Path root;

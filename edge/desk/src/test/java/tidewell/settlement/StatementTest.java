@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,7 @@ import tidewell.protocol.unit.Report;
 import tidewell.settlement.ledger.CutRule;
 import tidewell.settlement.query.Times;
 
+@Tag("slow")
 class StatementTest {
     private static final long HOUR_MICROS = 3_600_000_000L;
 

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,7 @@ import tidewell.web.Json;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A backup that was restorable stays so, and {@code verify} passes only what is whole. */
+@Tag("slow")
 class WholeBackupTest {
     @TempDir
     Path root;

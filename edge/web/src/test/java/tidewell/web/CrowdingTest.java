@@ -18,12 +18,14 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.web.identity.Role;
 
 /** What slow and greedy clients can take from the others. */
 @Timeout(60)
+@Tag("slow")
 class CrowdingTest {
     private static final String TARGET = "POST /pools/p HTTP/1.1\r\nHost: localhost\r\n\r\n";
 

@@ -38,6 +38,7 @@ import java.util.stream.IntStream;
 import javax.net.ssl.SSLHandshakeException;
 import org.bouncycastle.asn1.x509.Extension;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -56,6 +57,7 @@ import tidewell.web.identity.PkiCommand;
 import tidewell.web.identity.Role;
 
 @Timeout(60)
+@Tag("slow")
 class IdentitiesTest {
     private static final Identity VIEWER = new Identity(Role.VIEWER, "ann", Set.of());
     private static final List<String> LOOPBACK = List.of("127.0.0.1");

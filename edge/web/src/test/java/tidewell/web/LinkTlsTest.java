@@ -32,6 +32,7 @@ import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -41,6 +42,7 @@ import tidewell.web.identity.Credentials;
 import tidewell.web.identity.Identity;
 import tidewell.web.identity.Role;
 
+@Tag("slow")
 class LinkTlsTest {
     private static final Identity UNIT = new Identity(Role.UNIT, "u1", Set.of());
 

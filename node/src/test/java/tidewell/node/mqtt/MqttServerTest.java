@@ -28,6 +28,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.node.Eventually;
@@ -43,6 +44,7 @@ import tidewell.protocol.unit.Reports;
 import tidewell.protocol.unit.Welcome;
 
 @Timeout(90)
+@Tag("slow")
 class MqttServerTest implements Uplink {
     private static final int MAX_LINKS = 20;
     private static final String HELLO = "tidewell/v1/p1/hello";

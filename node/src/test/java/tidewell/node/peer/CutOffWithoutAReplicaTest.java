@@ -13,6 +13,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +38,7 @@ import tidewell.testkit.VirtualTime;
 
 /** Node 1 has no replica. All that it sends is lost, but for what a test gives it an address for. */
 @Timeout(90)
+@Tag("slow")
 class CutOffWithoutAReplicaTest {
     private static final List<Integer> REPLICAS = List.of(3, 0, 2);
 

@@ -25,6 +25,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,7 @@ import tidewell.web.identity.Identity;
 import tidewell.web.identity.Role;
 
 @Timeout(90)
+@Tag("slow")
 class NodePeersTest {
     private static final Machine MACHINE = new RealMachine(new ProcessClock());
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();

@@ -18,6 +18,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +44,7 @@ import tidewell.replication.storage.Disk;
 import tidewell.settlement.Archive;
 
 @Timeout(90)
+@Tag("slow")
 class HostedPoolsTest {
     private final ProcessClock clock = new ProcessClock();
     private final NodeCounters counters = new NodeCounters();

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,7 @@ import tidewell.scenario.Share;
 import tidewell.scenario.SimulatorRun;
 
 /** Damages a flawless history in one way at a time. Each verdict must be the same whole and in parts. */
+@Tag("slow")
 class CheckerTest {
     @TempDir
     Path folder;

@@ -9,6 +9,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +19,7 @@ import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Setpoints;
 
 /** A revision's allocated power, with the orders of silent units, is what units were told, within the band. */
+@Tag("slow")
 class AllocatedPowerTest {
     private static final long LONGEST_FENCE_MICROS = 3_000_000;
 

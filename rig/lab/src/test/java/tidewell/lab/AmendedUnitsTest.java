@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -15,6 +16,7 @@ import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Unit;
 
 /** The fleet desk corrects what is enrolled of units while they are under load. */
+@Tag("slow")
 class AmendedUnitsTest {
     private static final long AMENDED_MILLIS = 21_170;
 

@@ -2,11 +2,13 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Planner;
 import tidewell.protocol.log.Notice;
 
+@Tag("slow")
 class ChangeOfBandTest {
     /** The target stands, and power lacks about a fifth of it. The band is tightened at 25 s, and widened again at 40 s. */
     @ParameterizedTest

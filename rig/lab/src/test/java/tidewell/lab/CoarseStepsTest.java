@@ -2,10 +2,12 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.scenario.Recipe;
 
+@Tag("slow")
 class CoarseStepsTest {
     @ParameterizedTest
     @ValueSource(ints = {200, 300, 400})

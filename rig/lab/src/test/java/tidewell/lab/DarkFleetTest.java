@@ -3,11 +3,13 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.dispatch.wire.Alarm;
 
 /** Every unit trips at once. Some report only every five seconds. */
+@Tag("slow")
 class DarkFleetTest {
     @ParameterizedTest
     @CsvSource({"40, 1", "800, 1", "800, 3"})

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +15,7 @@ import tidewell.protocol.log.Steps;
 import tidewell.scenario.Recipe;
 import tidewell.testkit.ManySeeds;
 
+@Tag("slow")
 class EnergyScheduleTest {
     private static final long START_SECOND = 1_800_000_000L;
     private static final String TWO_KILLS =

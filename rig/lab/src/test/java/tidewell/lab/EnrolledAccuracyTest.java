@@ -2,11 +2,13 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.log.Notice;
 
 /** A weak battery sends what a meter that reads low does, unless that meter is known to be good. */
+@Tag("slow")
 class EnrolledAccuracyTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})

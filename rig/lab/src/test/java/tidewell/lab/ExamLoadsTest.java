@@ -2,6 +2,7 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -10,6 +11,7 @@ import tidewell.protocol.log.Notice;
 import tidewell.testkit.ManySeeds;
 
 /** Units that a pool's work has not tried get loads from about 120 s on. The operator should not notice. */
+@Tag("slow")
 class ExamLoadsTest {
     private static long warnings(long fromMillis, long toMillis, Hearing run) {
         return run.told.stream()

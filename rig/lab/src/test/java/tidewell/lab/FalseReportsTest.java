@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -24,6 +25,7 @@ import tidewell.protocol.unit.Report;
  * Whatever one unit reports costs that unit alone. A doubt that it states cannot be told from a true one, so it also
  * takes up to twice its nameplate of the band that a proof needs.
  */
+@Tag("slow")
 class FalseReportsTest {
     private static final long[] EDGES = {
         0,

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.planner.Planner;
 
 /** After a high target has fallen, quick units cancel slow ones for a while, and no longer than they must. */
+@Tag("slow")
 class FightingTest {
     private static final int FALL_SECONDS = 50;
     private static final int SMALL_LOG_UNITS = 200;

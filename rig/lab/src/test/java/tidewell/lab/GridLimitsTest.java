@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,6 +21,7 @@ import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
 
 /** No area's true power passes its limit by over 3% for longer than a deadline. */
+@Tag("slow")
 class GridLimitsTest {
     private static final int DEADLINE_MILLIS = 4_000;
     private static final Limits A_FIFTH = Limits.lasting(10, 2, 0.15);

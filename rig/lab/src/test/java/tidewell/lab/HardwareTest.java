@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,6 +13,7 @@ import tidewell.protocol.log.Setpoints;
 import tidewell.scenario.Recipe;
 
 /** Each unit gets only the work that its hardware allows. */
+@Tag("slow")
 class HardwareTest {
     private static Run run(String keys) {
         return Run.of(Recipe.parse("{units: 1000, pools: 1, duration_s: 60, " + keys + "}"), Contender.TIDEWELL);

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collection;
 import java.util.DoubleSummaryStatistics;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.overload.TickLength;
 import tidewell.protocol.Shards;
 import tidewell.testkit.ManySeeds;
 
 /** While the next revision is in doubt, none asks for power that only a later one would take back. */
+@Tag("slow")
 class HarmlessAsTheLastTest {
     private static final double LIMIT_SHARE = 0.03;
     private static final int STARVED_MILLIS = 6_000;

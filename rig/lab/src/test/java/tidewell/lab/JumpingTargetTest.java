@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.checker.PoolScore;
 import tidewell.scenario.Recipe;
 import tidewell.scenario.Target;
 
+@Tag("slow")
 class JumpingTargetTest {
     @Test
     void aPoolKeepsUpWithATargetThatJumpsAtRandomEveryPeriod() {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +19,7 @@ import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Steps;
 
 /** Some agents die at 30 s, and their inverters keep the last setpoints. */
+@Tag("slow")
 class KeptSetpointsTest {
     private static final String MINUTE = "sim_revert_ms: 60000";
     private static final String NEVER = "sim_revert_ms: never";

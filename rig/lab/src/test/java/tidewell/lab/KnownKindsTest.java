@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.KindExchange;
 import tidewell.planner.Planner;
 import tidewell.protocol.Findings;
 import tidewell.protocol.kinds.KindFinding;
 
+@Tag("slow")
 class KnownKindsTest {
     private static final Findings OF_THREE_POOLS = EarlierPools.measure(IntStream.range(9_000, 9_003)
             .mapToObj(seed ->

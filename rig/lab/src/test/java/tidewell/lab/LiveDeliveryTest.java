@@ -6,12 +6,14 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.status.MeterSumQuality;
 import tidewell.dispatch.status.PoolStatus;
 import tidewell.planner.model.Figures;
 import tidewell.testkit.ManySeeds;
 
+@Tag("slow")
 class LiveDeliveryTest {
     /** The latest meter's lag, its time between reports, and the age of a status. */
     private static final long TRAILS_MILLIS = 8_000;

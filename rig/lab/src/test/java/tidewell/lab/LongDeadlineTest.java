@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,6 +13,7 @@ import tidewell.dispatch.host.Offer;
 import tidewell.protocol.log.Notice;
 
 /** A deadline can be far longer than the 16 s that a proof reaches back. */
+@Tag("slow")
 class LongDeadlineTest {
     /** Those of the first 20 s, at two a second. */
     private static final int PEAK_TARGETS = 40;

@@ -2,12 +2,14 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.checker.PoolScore;
 import tidewell.scenario.Recipe;
 import tidewell.testkit.ManySeeds;
 
 /** The reserve, repeated trips, and plans that outlive their coordinator. */
+@Tag("slow")
 class LossTest {
     private static Run family(String name) {
         PoolCase pool = new Families(1000, 1, null).cases(name, 1).getFirst();

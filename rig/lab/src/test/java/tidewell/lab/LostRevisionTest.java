@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.overload.TickLength;
 import tidewell.planner.Planner;
@@ -16,6 +17,7 @@ import tidewell.protocol.log.Setpoints;
 import tidewell.testkit.ManySeeds;
 
 /** A starved node drops the commands that reach its socket too late, and its planner is not told. */
+@Tag("slow")
 class LostRevisionTest {
     private static final long EPOCH = 11;
     private static final int CUTS = 10;

@@ -2,6 +2,7 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -9,6 +10,7 @@ import tidewell.planner.Planner;
 import tidewell.testkit.ManySeeds;
 
 /** When a standing target gets a notice that only awaits meters, which is no alarm. */
+@Tag("slow")
 class MarkedNoticeTest {
     private static Hearing standing(String keys, int deadlineMillis) {
         return standing(keys, deadlineMillis, 150_000);

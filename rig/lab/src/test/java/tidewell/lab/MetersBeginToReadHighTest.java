@@ -2,9 +2,11 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("slow")
 class MetersBeginToReadHighTest {
     @ParameterizedTest
     @CsvSource({"101, 1.05, -0.8", "110, 1.05, 0.8", "102, 1.04, 0.8", "105, 1.04, -0.8"})

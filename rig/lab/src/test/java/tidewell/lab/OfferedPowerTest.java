@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.model.Figures;
 
 /** Power is offered only as far as charge and evidence bear it out. */
+@Tag("slow")
 class OfferedPowerTest {
     private static Figures figuresAt(long millis, Hearing run) {
         var seen = new AtomicReference<Figures>();

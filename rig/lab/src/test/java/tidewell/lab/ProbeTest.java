@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,6 +17,7 @@ import tidewell.protocol.unit.Downlink;
 import tidewell.scenario.Event;
 
 /** A unit that refuses a command looks like one that did not get it, and is probed until it takes one. */
+@Tag("slow")
 class ProbeTest {
     @Test
     void noProbeGoesAgainstTheTarget() {

@@ -2,6 +2,7 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -9,6 +10,7 @@ import tidewell.planner.model.Figures;
 import tidewell.planner.model.Figures.Trouble;
 
 /** Meters, links and limits as they are on real sites are no faults, and hide none. */
+@Tag("slow")
 class RealInstrumentsTest {
     private static Run run(String columns, String events) {
         return Run.of(Run.recipe(events).with("units", 600).with("columns", "{" + columns + "}"), Contender.TIDEWELL);

@@ -2,10 +2,12 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.testkit.ManySeeds;
 
+@Tag("slow")
 class ReportsAtTheEdgeOfSilenceTest {
     @ParameterizedTest
     @ValueSource(doubles = {3.5, 3.9, 4})

@@ -2,11 +2,13 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Planner;
 import tidewell.testkit.ManySeeds;
 
 /** The last target runs out at 20 s, and ramps down for a minute. Most units are away from 24 to 38 s. */
+@Tag("slow")
 class ReturnDuringARampTest {
     @Test
     void powerOnlyFallsIfTheyHadWithdrawn() {

@@ -3,6 +3,7 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -11,6 +12,7 @@ import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.scenario.Recipe;
 
+@Tag("slow")
 class ShardedPoolTest {
     private static Recipe recipe(int units, String more) {
         return Recipe.parse("{units: " + units + ", pools: 1, shards: 3, " + more + "}");

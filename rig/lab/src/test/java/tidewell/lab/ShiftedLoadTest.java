@@ -2,12 +2,14 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.overload.TickLength;
 import tidewell.protocol.Shards;
 import tidewell.testkit.ManySeeds;
 
 /** A starved node loses sight of units and finds them again, and so moves load from slow ones to quick ones. */
+@Tag("slow")
 class ShiftedLoadTest {
     private static final double TARGET_SHARE = 0.8;
 

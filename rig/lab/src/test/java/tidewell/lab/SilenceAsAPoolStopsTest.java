@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Planner;
 import tidewell.planner.model.Figures;
 
 /** The last target comes at 18 s, and the last commands are lost. A pool at rest sends none that could get through. */
+@Tag("slow")
 class SilenceAsAPoolStopsTest {
     private static final int UNITS = 200;
 

@@ -2,12 +2,14 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.scenario.Recipe;
 
 /** Meters that are late, frozen or off, in scenes that make the pool miss targets. */
+@Tag("slow")
 class SilentMissTest {
     private static ScoreTally tally(String keys) {
         return Run.of(Recipe.parse("{pools: 1, " + keys + "}"), Contender.TIDEWELL)

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.model.Figures;
 import tidewell.planner.model.Figures.Trouble;
 
 /** What goes wrong on real sites, each kind against the real agents and physics. */
+@Tag("slow")
 class SiteTroubleTest {
     private static Run rideOut(String event, int mostMisses) {
         Run run = Run.of(event);

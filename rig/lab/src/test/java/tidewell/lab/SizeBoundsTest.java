@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +24,7 @@ import tidewell.protocol.Aim;
 import tidewell.testkit.ManySeeds;
 
 /** Every size that a planner gives has the truth between its least and its most, however far off its estimate is. */
+@Tag("slow")
 class SizeBoundsTest {
     /** Of the sold power. Bounds are by the units' meters, which are up to 1% off. */
     private static final double SPARE_SHARE = 0.01;

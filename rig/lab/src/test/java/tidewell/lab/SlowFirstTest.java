@@ -3,9 +3,11 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.scenario.Recipe;
 
+@Tag("slow")
 class SlowFirstTest {
     @Test
     void underAHighSteadyTargetAQuickMakerTakesLittleWithIt() {

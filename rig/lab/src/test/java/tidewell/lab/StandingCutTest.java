@@ -3,9 +3,11 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Planner;
 
+@Tag("slow")
 class StandingCutTest {
     /** One target of five times the award stands for a minute. */
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.checker.PoolScore;
@@ -12,6 +13,7 @@ import tidewell.planner.Planner;
 import tidewell.protocol.Shards;
 
 /** Small real pools, whose nodes shed all they can from 10 s on. */
+@Tag("slow")
 class StarvedNodesTest {
     private static final int SEEDS = 20;
     private static final int SECONDS = 44;

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Notice;
 import tidewell.testkit.ManySeeds;
 
 /** A warning on every target is as useless as silence. */
+@Tag("slow")
 class StaysUsefulTest {
     private static final String DERATE = "events: [{at_s: 21.3, do: derate, to_pct: 15, units: {share: 1}, for_s: 10}]";
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -12,6 +13,7 @@ import tidewell.checker.PoolScore;
 import tidewell.scenario.Scenario;
 import tidewell.scenario.SimUnit;
 
+@Tag("slow")
 class SubstitutionTest {
     private static final String OUTAGE = "{at_s: 16.3, do: silence, units: {maker: m1}, for_s: 12}";
     private static final String TRIP = "{at_s: 16.3, do: trip, units: {maker: m1}, for_s: 12}";

@@ -3,12 +3,14 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Planner;
 import tidewell.testkit.ManySeeds;
 
+@Tag("slow")
 class SuccessorTest {
     /** The silent units follow commands that only the log has shown to the successors. */
     @ParameterizedTest(name = "with a checkpoint: {0}")

@@ -2,10 +2,12 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.testkit.ManySeeds;
 
 /** One unit that the estimate has wrong can be many bands of a pool of a dozen. */
+@Tag("slow")
 class TinyPoolAlarmsTest {
     @Test
     void hardlyAnyMissLacksAnAlarmAndMostSoundTargetsHaveNone() {

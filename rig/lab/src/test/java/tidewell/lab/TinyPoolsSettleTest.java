@@ -2,9 +2,11 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.testkit.ManySeeds;
 
+@Tag("slow")
 class TinyPoolsSettleTest {
     @Test
     void aLoneUnitIsNotToldToChargeAsItsTargetFallsToZero() {

@@ -2,12 +2,14 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.checker.PoolScore;
 import tidewell.scenario.Recipe;
 import tidewell.testkit.ManySeeds;
 
 /** A unit that says that its inverter has stopped is taken at its word, and again when it says that it is back. */
+@Tag("slow")
 class TripEvidenceTest {
     private static Recipe trip(double forSeconds) {
         return Run.recipe("{at_s: 30.3, do: inverter_trip, units: {maker: m3}, for_s: " + forSeconds + "}")

@@ -2,11 +2,13 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.checker.PoolScore;
 import tidewell.testkit.ManySeeds;
 
 /** A small pool of real units with no fault, whose signal turns back after one period. */
+@Tag("slow")
 class TurningTargetTest {
     private static final double[] SHARES = {0.4, 0.32, 0.48, 0.48};
 

@@ -3,10 +3,12 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Notice;
 
 /** Two fleets send the same reports and give different power, so no rule is right of both. These are the bounds that hold. */
+@Tag("slow")
 class TwinFleetsTest {
     private static List<Hearing.Told> toldBefore(long millis, Hearing run) {
         return run.told.stream().filter(told -> told.atMillis() < millis).toList();

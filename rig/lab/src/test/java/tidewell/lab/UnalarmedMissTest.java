@@ -3,6 +3,7 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -11,6 +12,7 @@ import tidewell.checker.AlarmScore;
 import tidewell.testkit.ManySeeds;
 
 /** A target from which power stays over one and a half bands away has an alarm: nearly always by its deadline, and else with its readings. */
+@Tag("slow")
 class UnalarmedMissTest {
     private static Hearing runOfASignalThatJumps(int units, int seed) {
         return Hearing.of("seed: " + seed + ", units: " + units + ", duration_s: 120, hardware: real, shape: sharp")

@@ -2,10 +2,12 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs of the gate that each gave over 3% of the sold power unasked, for a cause of their own. */
+@Tag("slow")
 class UnaskedPowerOfFamiliesTest {
     @ParameterizedTest(name = "{2}")
     @CsvSource({

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +17,7 @@ import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Steps;
 
 /** A unit may give more than it was told. */
+@Tag("slow")
 class UnaskedPowerTest {
     /** Of UTC, as the lab's nodes start. */
     private static final long START_SECOND = 1_800_000_000;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -11,6 +12,7 @@ import tidewell.protocol.log.Notice;
 import tidewell.protocol.unit.Report;
 
 /** The first few of 150 sites have no meter, so that under a load they may be giving anything. */
+@Tag("slow")
 class UnprovableUnitsTest {
     private static void stateIt(Report.Builder report) {
         report.setDoubtW(report.getSetpointW() == 0 ? 0 : Integer.MAX_VALUE);

@@ -2,12 +2,14 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.testkit.ManySeeds;
 
 /** The operator falls silent after 40 s, and the pool has wound down by 100 s. */
+@Tag("slow")
 class WatchedAtRestTest {
     private static final String STUCK = "{at_s: 25, do: own_power, to_pct: 60, units: {share: 0.1}}";
 

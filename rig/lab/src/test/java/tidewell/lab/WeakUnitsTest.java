@@ -2,9 +2,11 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class WeakUnitsTest {
     /** Many are left with less than twice the load that readies them. */
     @ParameterizedTest

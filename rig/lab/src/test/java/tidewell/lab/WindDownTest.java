@@ -3,12 +3,14 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.DoubleStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Planner;
 import tidewell.scenario.Recipe;
 
+@Tag("slow")
 class WindDownTest {
     /** A jump shortly before the operator falls silent leaves slow and quick units loaded against each other. */
     @ParameterizedTest

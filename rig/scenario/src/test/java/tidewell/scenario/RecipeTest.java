@@ -18,11 +18,13 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import tidewell.common.PoolRow;
 
+@Tag("slow")
 class RecipeTest {
     @TempDir
     Path folder;

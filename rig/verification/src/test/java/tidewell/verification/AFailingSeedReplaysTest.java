@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.verification.node.NodeSeeds;
 import tidewell.verification.world.Check;
 
 /** Another JVM hashes objects and orders its sets in another way. This one runs the seeds side by side, and that one in turn. */
+@Tag("slow")
 public class AFailingSeedReplaysTest {
     private static final int SEEDS = 6;
 

@@ -7,12 +7,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.verification.node.NodeSeeds;
 import tidewell.verification.world.Check;
 
 /** The node world with batches, queues and caches so small that its few units fill them, and with days that pass. */
+@Tag("slow")
 class CrampedNodesTest {
     /** No promise rests on the size of any of these. */
     private static final List<Mutant> BOUNDS = List.of(

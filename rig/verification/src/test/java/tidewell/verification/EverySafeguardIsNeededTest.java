@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.fail;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -17,6 +18,7 @@ import tidewell.verification.world.Check;
 import tidewell.verification.world.Run;
 
 /** Shows that the checks can fail: each safeguard is taken out in turn, and the check that it serves must object. */
+@Tag("slow")
 class EverySafeguardIsNeededTest {
     private static final int MAX_SEEDS = 2_000;
 

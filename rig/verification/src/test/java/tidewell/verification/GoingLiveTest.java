@@ -6,6 +6,7 @@ import static org.assertj.core.api.InstanceOfAssertFactories.list;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.verification.machine.Rewiring;
@@ -14,6 +15,7 @@ import tidewell.verification.node.CommandChecker;
 import tidewell.verification.node.GoingLive;
 
 /** The page takes a new user from a spreadsheet to a passed test. */
+@Tag("slow")
 class GoingLiveTest {
     @Test
     void itsCommandsWorkAsWritten(@TempDir Path folder) throws ReflectiveOperationException {

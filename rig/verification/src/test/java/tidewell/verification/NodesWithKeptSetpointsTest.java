@@ -3,11 +3,13 @@ package tidewell.verification;
 import static tidewell.verification.world.Timeline.FIRST_KEEPING_SEED;
 
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.verification.node.NodeSeeds;
 import tidewell.verification.world.Check;
 
 /** The world of {@link WholeNodeTest}, with agents that die, and inverters that then keep their setpoints. */
+@Tag("slow")
 class NodesWithKeptSetpointsTest {
     private static final int QUICK_SEEDS = 30;
 

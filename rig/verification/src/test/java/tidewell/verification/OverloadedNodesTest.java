@@ -2,11 +2,13 @@ package tidewell.verification;
 
 import static tidewell.verification.world.Timeline.FIRST_OVERLOADED_SEED;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.verification.node.NodeSeeds;
 import tidewell.verification.world.Check;
 
 /** The node world again, with nodes whose routine work often waits for up to seconds. */
+@Tag("slow")
 class OverloadedNodesTest {
     @Test
     void noSeedBreaksAnyCheck() {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +17,7 @@ import tidewell.verification.world.Check;
 import tidewell.verification.world.Run;
 
 /** The node world finds past bugs again when their fixes are undone. */
+@Tag("slow")
 class UndoneFixesTest {
     private static final int MOST_SEEDS = 2_000;
 

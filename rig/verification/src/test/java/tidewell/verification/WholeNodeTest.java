@@ -1,6 +1,7 @@
 package tidewell.verification;
 
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,6 +11,7 @@ import tidewell.verification.world.Check;
 
 /** Every promise, on whole nodes, with every feature and every fault drawn together. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Tag("slow")
 class WholeNodeTest {
     private static final int QUICK_SEEDS = 200;
 

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +17,7 @@ import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
 
 /** Whatever the journal or the inverter does, the hold ends and each applied command has its one record. */
+@Tag("slow")
 class FailSafeTest {
     private static final long BOOT = 11;
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.function.ToIntFunction;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +18,7 @@ import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
 
 /** Loads of under a second, behind a meter that holds each late reading for a whole one. Time goes in tenths of a second. */
+@Tag("slow")
 class ShortLoadsTest implements Inverter {
     private static final int READINGS_LATE_STEPS = 5;
     private static final int DEAD_STEPS = 2;

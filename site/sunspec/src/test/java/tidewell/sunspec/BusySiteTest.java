@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Ten minutes in which the house steps about every 20 s and the setpoint with each command, with a rest of 20 s in every
  * two minutes. Whatever the inverter's own control is, the truth stays within the doubt.
  */
+@Tag("slow")
 class BusySiteTest {
     private static final int SEEDS = 5;
     private static final int NOISE_WATTS = 20;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,6 +14,7 @@ import picocli.CommandLine;
 import tidewell.sunspec.Options.Control;
 
 /** A site with limits on what it gives the grid and takes from it. They are judged by its true power. */
+@Tag("slow")
 class ConnectionTest {
     private static final int SLACK_WATTS = 60;
 

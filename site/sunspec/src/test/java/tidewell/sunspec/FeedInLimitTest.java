@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A 5 kW hybrid with a site meter. It turns its sun down at a limit on feeding in, which no register shows. */
+@Tag("slow")
 class FeedInLimitTest {
     private final ModelledInverter device = new ModelledInverter();
     private final ModelledSite site;

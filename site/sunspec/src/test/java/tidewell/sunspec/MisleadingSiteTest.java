@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the agent has read of a site was wrong, passing, or is no longer so. */
+@Tag("slow")
 class MisleadingSiteTest {
     private final ModelledInverter device = new ModelledInverter();
     private final ModelledSite site = new ModelledSite(device);

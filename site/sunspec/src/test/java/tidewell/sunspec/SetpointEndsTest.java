@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,6 +14,7 @@ import tidewell.protocol.Reverts;
 import tidewell.protocol.unit.DeliveryRecord;
 
 /** A setpoint lasts for its hold, and no longer, whatever becomes of the agent. */
+@Tag("slow")
 class SetpointEndsTest {
     private final ModelledInverter device = new ModelledInverter();
 

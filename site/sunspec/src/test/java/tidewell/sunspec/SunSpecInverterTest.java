@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,7 @@ import tidewell.protocol.unit.Report;
 
 /** Against pymodbus's server, over a socket. The agent's time stands still unless a test moves it. */
 @Timeout(60)
+@Tag("slow")
 class SunSpecInverterTest {
     private static final String PYTHON = "/usr/bin/python3";
     private static final Options OPTIONS = Bench.STEADY;

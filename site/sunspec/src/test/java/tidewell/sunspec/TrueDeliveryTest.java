@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,6 +14,7 @@ import tidewell.agent.Agent;
 import tidewell.protocol.unit.DeliveryRecord;
 
 /** What is reported and recorded is what the battery did for the pool. */
+@Tag("slow")
 class TrueDeliveryTest {
     private final ModelledInverter device = new ModelledInverter();
 

@@ -3,6 +3,7 @@ package tidewell.sunspec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -10,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** A site with a believed meter, whose inverter has been seen to follow its house between 300 and 1,500 W. */
+@Tag("slow")
 class UnseenChangeTest {
     private static final int NOISE_WATTS = 50;
 

@@ -10,6 +10,7 @@ import static tidewell.sunspec.ModelledWindow.TIMER;
 
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.sunspec.ModelledWindow.Restart;
 
 /** Inverters with model 124. */
+@Tag("slow")
 class WindowControlsTest {
     private final ModelledWindow window = new ModelledWindow(103);
     private final ModelledInverter device = window.device;

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +25,7 @@ import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.Shards;
 
+@Tag("slow")
 class PlacementTest {
     private static CatalogContents after(CatalogContents base, CatalogRequest.Builder request) {
         return after(base, request, 3);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.catalog.Cluster;
 import tidewell.catalog.Edits;
@@ -15,6 +16,7 @@ import tidewell.catalog.wire.CatalogRequest;
 import tidewell.common.InputException;
 import tidewell.protocol.Pools;
 
+@Tag("slow")
 class DirectorySizeTest {
     private static final int POOLS = 9_000;
     private static final int POOLS_IN_A_TABLE = 100;

@@ -3,9 +3,11 @@ package tidewell.catalog.edit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.catalog.wire.UnitRow;
 
+@Tag("slow")
 class LabelHistoryTest {
     private UnitRow row = UnitRow.getDefaultInstance();
 

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,7 @@ import tidewell.protocol.log.Unit;
  * Every member of the catalog's group loses its disk. Node 3 is no member, and holds a replica of every pool and shard.
  * Two histories take a wrong word for the old disks.
  */
+@Tag("slow")
 class CatalogRebuildTest {
     private static final List<Integer> MEMBERS = List.of(0, 1, 2);
 

@@ -3,6 +3,7 @@ package tidewell.catalog.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.Cluster;
@@ -15,6 +16,7 @@ import tidewell.protocol.Pools;
 import tidewell.protocol.saved.SavedFleet;
 
 /** A pool has three replicas or more, or one on each node of a smaller cluster. */
+@Tag("slow")
 class RedundancyTest {
     @TempDir
     Path root;

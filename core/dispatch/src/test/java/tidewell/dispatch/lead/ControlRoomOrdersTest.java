@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,6 +22,7 @@ import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
 
 /** The control room's orders override the operator, until the pool is given back. */
+@Tag("slow")
 class ControlRoomOrdersTest {
     private static final PoolSettings TRADING = Bench.POOL.toBuilder()
             .setScheduleRampMs(0)

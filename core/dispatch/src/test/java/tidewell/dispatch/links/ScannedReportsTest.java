@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.RowObjects;
 import tidewell.dispatch.host.ZeroCopyParser;
@@ -22,6 +23,7 @@ import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
 
 /** Protobuf's own parser is the reference. */
+@Tag("slow")
 class ScannedReportsTest {
     private static final Shard WHOLE = Shards.slotsOf(PoolSettings.getDefaultInstance());
 

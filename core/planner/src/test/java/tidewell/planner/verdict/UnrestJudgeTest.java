@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Planner;
 import tidewell.planner.model.Aggregate;
@@ -21,6 +22,7 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
 
 /** One unit of a pool at rest goes on at its last setpoint, which is about four bands. */
+@Tag("slow")
 class UnrestJudgeTest {
     private static final int UNITS = 60;
     private static final int STUCK_WATTS = 2_000;

@@ -10,12 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.web.NodeOptions;
 import tidewell.web.Response;
 
+@Tag("slow")
 class FleetDeskTest extends DeskFixture {
     private static final String HEADER = "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh\n";
     private static final String FLEET =

@@ -9,12 +9,14 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.web.NodeClient;
 import tidewell.web.Response;
 import tools.jackson.databind.JsonNode;
 
 /** A change that lay in its client's link does not undo a later one. */
+@Tag("slow")
 class HeldChangeTest extends DeskFixture {
     private NodeClient client;
     private String ticket;

@@ -8,9 +8,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A unit's connection, group and tags. */
+@Tag("slow")
 class LabelsTest extends DeskFixture {
     private static final String UNITS = "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh";
 

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** It is 09:05:00, and the pools have taken targets. The inverter in F8 keeps a setpoint for two minutes. */
+@Tag("slow")
 class LateLimitsTest extends DeskFixture {
     @BeforeEach
     void enrol() throws IOException {

@@ -8,10 +8,12 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("slow")
 class LimitsDeskTest extends DeskFixture {
     private static final String HEADER = "area,from,until,max_up_kw,max_down_kw,reference\n";
     private static final String UNITS = "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,area\n";

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Awards as a market sends them, and the settings that go with a market. */
+@Tag("slow")
 class MarketTablesTest extends DeskFixture {
     private static final String FIRST_BID = """
 pool;from;until;Up (MW);Down (MW);up_kw;Bid ID

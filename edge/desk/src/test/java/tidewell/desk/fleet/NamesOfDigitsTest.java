@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A spreadsheet takes such names for numbers, and saves them with no leading zeros and 15 digits. */
+@Tag("slow")
 class NamesOfDigitsTest extends DeskFixture {
     private static final String FLEET = """
             unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,owner,area,connection_id,tag_zip

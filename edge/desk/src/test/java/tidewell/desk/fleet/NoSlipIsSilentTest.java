@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A command that did not do what was meant says so. */
+@Tag("slow")
 class NoSlipIsSilentTest extends DeskFixture {
     private static final String LIMITS = "area,max_up_kw,reference\n";
     private static final String SCHEDULE = "pool,from,until,up_kw,scheduled_kw\n";

@@ -3,9 +3,11 @@ package tidewell.desk.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A table is taken as it was meant, or not at all. */
+@Tag("slow")
 class NothingIgnoredTest extends DeskFixture {
     private static final String UNITS = "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh";
 

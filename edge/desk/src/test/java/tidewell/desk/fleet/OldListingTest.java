@@ -8,10 +8,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.web.NodeClient;
 
 /** A listing that is applied again takes no unit out of service in a pool that it does not speak of. */
+@Tag("slow")
 class OldListingTest extends DeskFixture {
     private static final String MOVING = "u1,north,m1,cloud,5,5,10,Ada,retired,0,south,false,0,0,,\n";
 

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Ada's unit is to go to Bob on 1 February, and then its time is changed. */
+@Tag("slow")
 class PlannedSaleTest extends DeskFixture {
     private static final String PLANNED = ",Bob,active,0,,false,0,0,Ada,2027-02-01T00:00:00Z,0,0,0\n";
 

@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.common.InputException;
 import tidewell.web.NodeClient;
 import tidewell.web.NodeOptions;
 import tools.jackson.databind.JsonNode;
 
+@Tag("slow")
 class PrequalificationDeskTest extends DeskFixture {
     private static final String ROUTE = "/v1/pools/north/test";
     private static final Map<String, Object> WHOLE_POOL = Map.of("seconds", List.of(900), "kw", List.of(5));

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.log.PoolSettings;
 
+@Tag("slow")
 class ScheduleDeskTest extends DeskFixture {
     private static final String HEADER = "pool,from,until,up_kw,down_kw\n";
 

@@ -34,12 +34,14 @@ import org.bouncycastle.jce.provider.BouncyCastleProvider;
 import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A grid operator's root, the authority under it, and the lists of both, as RFC 5280 has them. */
+@Tag("slow")
 class OperatorsAuthorityTest {
     private static final Provider ALL_CURVES = new BouncyCastleProvider();
     private static final int YEAR = 365;

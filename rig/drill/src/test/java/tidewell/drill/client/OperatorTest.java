@@ -20,6 +20,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +37,7 @@ import tidewell.web.WebServer;
 
 /** The operator against scripted nodes, which name node 0 as the coordinator, and a replica with no address. */
 @Timeout(60)
+@Tag("slow")
 class OperatorTest {
     private static final Response ACCEPTED = Response.json(Map.of("answer", "accepted", "epoch", 7));
     private static final Response UNAVAILABLE = Response.json(503, Map.of("answer", "refused", "reason", "cut off"));

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.agent.DataSheet;
@@ -27,6 +28,7 @@ import tidewell.simulator.conformance.Examination.Result;
 import tidewell.simulator.conformance.Examination.Verdict;
 
 /** Each examination mostly waits for reports, so they all run at once. */
+@Tag("slow")
 class ConformanceTest {
     private record Flaw(String rule, String finding, Consumer<JavaUnit> plant) {}
 

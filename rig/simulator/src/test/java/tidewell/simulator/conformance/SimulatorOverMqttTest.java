@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.scenario.SimulatorRun;
@@ -18,6 +19,7 @@ import tidewell.simulator.live.RunningSimulator;
 import tidewell.web.identity.Authority;
 import tidewell.web.identity.Identity;
 
+@Tag("slow")
 class SimulatorOverMqttTest {
     @TempDir
     Path folder;

@@ -8,12 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.replication.VouchWord;
 import tidewell.verification.world.Cluster.Packet;
 
+@Tag("slow")
 class DiskFaultsTest {
     private final Stage stage = new Stage(3);
 

@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.verification.world.Weather;
 
 /** All times are virtual, so they do not depend on the machine. */
+@Tag("slow")
 class ElectionsTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})

@@ -3,10 +3,12 @@ package tidewell.verification.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.replication.VouchWord;
 
 /** Five entries are on nodes 0 and 1 alone. All lose power, node 1 comes back empty, and node 0 stays down. */
+@Tag("slow")
 class EmptyFounderTest {
     private final Stage stage = new Stage(3);
 

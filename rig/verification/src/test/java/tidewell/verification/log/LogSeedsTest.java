@@ -3,12 +3,14 @@ package tidewell.verification.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.verification.Seeds;
 import tidewell.verification.world.Check;
 
+@Tag("slow")
 class LogSeedsTest {
     @Test
     void theLogLosesNothingAndRecoversFromEveryMixOfFaults() {

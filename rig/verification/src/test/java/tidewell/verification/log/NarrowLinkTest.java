@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.replication.model.LogLimits;
 import tidewell.verification.world.Cluster;
 import tidewell.verification.world.Timeline;
 
 /** Large messages to node 2 queue for a link of 0.4 MB/s. Small ones pass them, as they do on a lane of their own. */
+@Tag("slow")
 class NarrowLinkTest {
     private static final long BYTES_A_MILLISECOND = 400;
     private static final int LARGE_BYTES = 2 << 20;

@@ -8,10 +8,12 @@ import com.google.protobuf.ByteString;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class NodeLivenessTest {
     @Test
     void quietGroupsNeitherSendNorWake() {

@@ -3,9 +3,11 @@ package tidewell.verification.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
+@Tag("slow")
 class OneSlowDiskTest {
     private static final int SYNC_MILLIS = 1_500;
 

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tidewell.verification.log.HeavyPool.ENTRY_BYTES;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Load must not feed on itself. All times are virtual, so they do not depend on the machine. */
+@Tag("slow")
 class OverloadTest {
     @Test
     void aBurstOnASlowWireIsSentOnceAndNeedsNoSnapshot() {

@@ -6,12 +6,14 @@ import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.verification.world.Timeline;
 import tidewell.verification.world.Volume;
 
+@Tag("slow")
 class SharedSyncsTest {
     private static final int SECTOR_BYTES = 512;
 

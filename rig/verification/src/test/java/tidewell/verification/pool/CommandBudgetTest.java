@@ -3,10 +3,12 @@ package tidewell.verification.pool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Allocation;
 
 /** A unit gets at most 5 commands at once and 1.4 a second. */
+@Tag("slow")
 class CommandBudgetTest {
     /** Commands are counted as they are proposed, and charged as they are committed. */
     private static final double MOST = 5.1;

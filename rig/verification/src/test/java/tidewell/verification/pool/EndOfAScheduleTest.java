@@ -3,10 +3,12 @@ package tidewell.verification.pool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.LongSummaryStatistics;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.PoolSettings;
 
 /** A schedule outlasts the operator's last target, and then ends. */
+@Tag("slow")
 class EndOfAScheduleTest {
     @Test
     void thePoolComesToRest() {

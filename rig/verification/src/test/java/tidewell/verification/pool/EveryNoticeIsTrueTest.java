@@ -1,5 +1,6 @@
 package tidewell.verification.pool;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -7,6 +8,7 @@ import tidewell.verification.Seeds;
 import tidewell.verification.world.Check;
 
 /** Promise 3 in full: what is left after dropping repeats is true, and leaves no lapse untold. */
+@Tag("slow")
 class EveryNoticeIsTrueTest {
     private static final Seeds RUNS = Seeds.run("market", MarketWorld::run, 60);
 

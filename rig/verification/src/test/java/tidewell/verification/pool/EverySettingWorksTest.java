@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -13,6 +14,7 @@ import tidewell.protocol.log.PoolSettings;
 import tidewell.verification.world.Run;
 
 /** A pool with any one setting at either end of its range keeps its promises and its targets, through a failover. */
+@Tag("slow")
 class EverySettingWorksTest {
     private static final int TARGETS_EACH_SIDE = 12;
 

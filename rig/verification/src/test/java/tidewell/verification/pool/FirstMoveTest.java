@@ -1,8 +1,10 @@
 package tidewell.verification.pool;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.testkit.ManySeeds;
 
+@Tag("slow")
 class FirstMoveTest {
     /** These batteries step to their setpoint at once, which the planner has yet to learn. */
     @Test

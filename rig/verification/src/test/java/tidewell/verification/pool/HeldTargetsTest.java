@@ -1,11 +1,13 @@
 package tidewell.verification.pool;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.verification.Seeds;
 import tidewell.verification.world.Check;
 import tidewell.verification.world.Run;
 
 /** Every promise, with an operator whose targets stand for much longer than their deadline. */
+@Tag("slow")
 public class HeldTargetsTest {
     @Test
     void aTargetThatIsLostLongAfterItWasMetIsToldInTime() {

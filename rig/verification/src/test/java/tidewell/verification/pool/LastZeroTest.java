@@ -3,11 +3,13 @@ package tidewell.verification.pool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.unit.Command;
 
 /** Only a later record carries what a unit gave as it stopped. */
+@Tag("slow")
 class LastZeroTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3})

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.catalog.directory.ShardTree;
 import tidewell.protocol.Shards;
@@ -12,6 +13,7 @@ import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Entry;
 
 /** A shard has lost its log, and with it the stamps that it gave out. The pool's coordinator has stayed up. */
+@Tag("slow")
 class LeapUnderAStandingTargetTest extends ShardsOnOneNode {
     private static final long LEAP = 1_000;
 

@@ -3,10 +3,12 @@ package tidewell.verification.pool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidewell.verification.pool.PoolSeeds.RUNS;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.verification.world.Check;
 
 /** Promise 2. */
+@Tag("slow")
 class NoFencedOutCommandIsAppliedTest {
     @Test
     void unitsApplyInOrderAndNeverForADeposedCoordinator() {

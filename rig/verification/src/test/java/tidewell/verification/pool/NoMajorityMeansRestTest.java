@@ -3,11 +3,13 @@ package tidewell.verification.pool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.verification.world.Weather;
 
 /** Promise 5, with the widest window, commands that use most of it, and the long holds of a pool at its limit. */
+@Tag("slow")
 class NoMajorityMeansRestTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.verification.world.Weather;
 
 /** Load moves between shards only once the one that gives it up has committed its lower share. */
+@Tag("slow")
 class NoPowerIsCountedTwiceTest {
     private static final long WATTS = 60_000;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,6 +14,7 @@ import tidewell.protocol.log.PoolSettings;
 import tidewell.testkit.ManySeeds;
 
 /** A node that coordinates for a second time goes by the log, and not by what it planned the first time. */
+@Tag("slow")
 class NothingOutlivesATermTest {
     private static final PoolSettings KEPT =
             Scene.POOL.toBuilder().setKeepTargetMs(3_600_000).build();

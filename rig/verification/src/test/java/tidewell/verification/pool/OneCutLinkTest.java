@@ -3,8 +3,10 @@ package tidewell.verification.pool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class OneCutLinkTest {
     /** More than any two of the three shards can give. */
     private static final long WATTS = 100_000;

@@ -3,10 +3,12 @@ package tidewell.verification.pool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidewell.verification.pool.PoolSeeds.RUNS;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.verification.world.Check;
 
 /** The promises are easy to keep by doing nothing, so the pool must also work again. */
+@Tag("slow")
 class PoolRecoversTest {
     @Test
     void onceTheFaultsEndTargetsAreAcceptedAndEveryReplicaCatchesUp() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +25,7 @@ import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Reports;
 
 /** A unit goes from acme to volta, and acme's cloud hands in its records only after the unit has left that log or slot. */
+@Tag("slow")
 class RecordsOfAFormerMakerTest extends ShardsOnOneNode {
     private record Stored(int log, int slot, long epoch) {}
 

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,6 +50,7 @@ import tidewell.testkit.SteadyLog;
 import tidewell.testkit.VirtualTime;
 
 /** A pool of two shards, in which a silent unit is retired and enrolled again while it holds records. */
+@Tag("slow")
 class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
     private static final List<Layout.Holder> HOLDERS = List.of(new Layout.Holder(0, "virtual:0"));
 

@@ -2,10 +2,12 @@ package tidewell.verification.pool;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Notice;
 
 /** The operator has been told that its target ran out, so no later setting may bring that target back. */
+@Tag("slow")
 class RunOutTargetStaysOutTest {
     @Test
     void raisingKeepTargetMovesNoBattery() {

@@ -1,5 +1,6 @@
 package tidewell.verification.pool;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -7,6 +8,7 @@ import tidewell.verification.Seeds;
 import tidewell.verification.world.Check;
 
 /** All five promises, in a pool whose shards fail and are split while it runs. */
+@Tag("slow")
 class ShardsKeepThePromisesTest {
     private static final Seeds RUNS = Seeds.run("shards", ShardWorld::run, 90);
 

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.host.Answer;
 import tidewell.verification.world.Weather;
 
 /** The round trip between nodes may be up to 1 s. */
+@Tag("slow")
 class ShardsOnSlowLinksTest {
     @Test
     void everyTargetIsAcceptedAtARoundTripOf300Millis() {

@@ -2,10 +2,12 @@ package tidewell.verification.pool;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.dispatch.host.Answer;
 
+@Tag("slow")
 class SlowCoordinatorTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 400, 800, 1_200, 1_600})

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.testkit.ManySeeds;
 
 /** A shortfall that lasts is told again with what lacks then. */
+@Tag("slow")
 class StandingShortfallTest {
     private static final PoolSettings KEEPING =
             Scene.POOL.toBuilder().setKeepTargetMs(3_600_000).build();

@@ -1,5 +1,6 @@
 package tidewell.verification.pool;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -7,6 +8,7 @@ import tidewell.verification.Seeds;
 import tidewell.verification.world.Check;
 
 /** Promise 3, among batteries that give power which they were not told to. */
+@Tag("slow")
 class UnaskedPowerIsToldTest {
     private static final Seeds RUNS = Seeds.run("unasked", MarketWorld::runWithUnaskedPower, 60);
 

@@ -1,5 +1,6 @@
 package tidewell.verification.pool;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.verification.Seeds;
 import tidewell.verification.world.Check;
@@ -8,6 +9,7 @@ import tidewell.verification.world.Run;
 import tidewell.verification.world.Weather;
 
 /** Every promise, while all commands come too late for the pool's own fence window and nodes fail. */
+@Tag("slow")
 class WideWindowTest {
     private static final String WIDENED = "revisions with a widened window";
     private static final int USUAL_FENCE_MILLIS = 1_500;
