@@ -71,7 +71,7 @@ The table has 24 seeds of 120 real units with late counters, of which a tenth to
 
 Those three missed by 1.5 to 1.8 bands. A unit that has stopped repeats a zero, which may be a frozen meter, so its readings do not show the whole miss.
 
-**Cost.** No rise of false alarms showed. A shard takes 2.4 times as many proofs, and a log with an overdue target about twice as many. The processor time of that was not measured.
+**Cost.** No rise of false alarms showed on the seeds that the rule was chosen on. In the gate they rose from 2.4 to 8.6% in `real-late-counters`. This rule is the likely cause, which is not shown. A shard takes 2.4 times as many proofs, and a log with an overdue target about twice as many. The processor time of that was not measured.
 
 **Among a thousand pools,** 302 of 3,432 plain misses had no alarm within 4 s, and seven impossible targets had no `short`. Ticks of 400 ms alone did not bring that back in the lab: a maker's outage and a pause left none of 34 misses unalarmed, and no target impossible. That run's simulator fell up to 10 s behind, and it was not repeated.
 By the rules, a target that only silent units put out of reach gets an alarm and no `short`, since they may hear.

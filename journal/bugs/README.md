@@ -708,7 +708,10 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N172: A split dropped idle units' readings from the proof](N172-a-draw-between-two-logs.md)
 - [N173: A `short` left out power that was read and set aside](N173-a-short-without-stray-power.md)
 - [N174: An early last call took stated limits to last](N174-an-early-last-call.md)
+- [N175: A load that came and went between two readings was proved absent](N175-a-load-between-two-readings.md)
+- [N176: A `short` can still have false bounds behind late meters (open)](N176-fresh-seeds-with-false-bounds.md)
 - [P120: Healthy units stayed unreachable for as long as their pool was stopped](P120-unreachable-for-as-long-as-a-stop.md)
+- [P190: A small pool that started again from rest gave far too much (open, part of P57)](P190-a-start-from-rest.md)
 - [R120: Every local user could read the signing keys](R120-folders-open-to-all.md)
 - [R121: A backup to a URL stayed on the machine](R121-a-backup-to-a-url-stayed-local.md)
 - [R122: `lost+found` hid the size of the data folder](R122-lost-and-found-hid-the-disks-use.md)
