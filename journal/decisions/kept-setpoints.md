@@ -36,6 +36,7 @@ Where agents die, a quarter of the sound targets get an alarm, since nothing sho
 - Letting an heir count from when it owns its units. Its sums from just before were still in use, and one target was falsely `met`. The same gap was open for unread units.
 - Ending the parent's count at that same moment. For a second nobody steered by it, and power was 9% over.
 - Restoring only the enrolled times. Seed 4,000,000,080 of the node world had an agent die just before its cluster, and a false `met` after the restore. A restore now takes the stated times from the newest segments.
+- Counting a unit's readings only from when it first stated a time. One that stated it late, with no reading to believe, seemed unread since the planner began, and counted as its ratings both ways although it had no load. One false report so cost a pool of 150 units its `met` (`FalseReportsTest`). A reading that was believed before the time was stated now rules out unknown commands too. Nothing changes for a unit that has always had a time.
 - `ends_holds` was first overruled by any stated time, which would have kept each unread SunSpec site in doubt for ever. A time other than 0 and never now ends that doubt itself.
 
 ## What is left

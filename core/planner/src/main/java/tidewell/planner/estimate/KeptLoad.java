@@ -167,7 +167,7 @@ public final class KeptLoad {
 
     /** Whether commands that are unknown here may have left since its last reading. */
     private boolean lacksOrders() {
-        return steeredElsewhere || readPastSeconds <= all.missedSeconds();
+        return steeredElsewhere || Math.max(readPastSeconds, unit.readBeforeKeptSeconds) <= all.missedSeconds();
     }
 
     /** The furthest setpoint in the direction of the sign that its inverter may have. */

@@ -70,6 +70,9 @@ public final class KeptLoads {
     /** Only a reading that is believed lets a time become shorter, since the last load is then known. */
     public void heard(TrackedUnit unit, ReportRow report, boolean rebooted) {
         if (unit.kept == null && (report.getRevertMs() | report.getCommandDelayMs()) == 0) {
+            if (isBelieved(unit)) {
+                unit.readBeforeKeptSeconds = unit.delivery.seconds() - unit.link.fenceSeconds();
+            }
             return;
         }
         nowSeconds = Math.max(nowSeconds, unit.link.heardSeconds());
@@ -81,7 +84,7 @@ public final class KeptLoads {
         if (rebooted) {
             kept.lostOrders();
         }
-        if (unit.delivery.isSure() && unit.unasked.isRead() && unit.meter.health() == Meter.Health.SOUND) {
+        if (isBelieved(unit)) {
             kept.read();
             kept.state(
                     Reverts.longer(unit.revertMillis(), report.getRevertMs()),
@@ -93,6 +96,10 @@ public final class KeptLoads {
             lost.clear(unit.slot);
             changed.accept(unit.slot);
         }
+    }
+
+    private static boolean isBelieved(TrackedUnit unit) {
+        return unit.delivery.isSure() && unit.unasked.isRead() && unit.meter.health() == Meter.Health.SOUND;
     }
 
     /** What the log has of a unit. */
