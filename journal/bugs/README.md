@@ -701,6 +701,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M142: Past energy went with a new grid connection](M142-past-energy-followed-a-new-label.md)
 - [M143: Live figures that waited long for a revision were lost in a planned move (open)](M143-live-figures-wait-for-a-revision.md)
 - [M150: Units of a pool at rest held records a minute after all faults](M150-records-of-a-pool-at-rest.md)
+- [M151: After a restore, a retired slot took the records of its unit's later slot](M151-former-slot-after-a-restore.md)
 - [N110: A setpoint that outlived its agent was delivered twice, and `met`](N110-a-setpoint-outlived-its-agent.md)
 - [N120: Old figures stood beside a new target, with no mark](N120-old-figures-beside-a-new-target.md)
 - [N170: The planner's own bugs were blamed on a battery](N170-a-bug-blamed-on-a-battery.md)

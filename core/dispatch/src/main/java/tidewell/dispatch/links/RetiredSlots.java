@@ -22,7 +22,8 @@ final class RetiredSlots {
                 return state.retirements().has(slot)
                         && (report.getRecordsCount() == 0
                                 || state.isNotKnownToRetiredSlot(slot, Stamp.epoch(report.oldestRecordStamp()))
-                                || state.isOfLaterSlot(slot, report.newestStamp(), restoredEpoch));
+                                || state.isOfLaterSlot(slot, report.newestStamp(), restoredEpoch)
+                                || state.hasRecordsForLaterSlot(report, restoredEpoch));
             };
             reminders.send(link, batch, isDone, state.roster(), nowMillis);
         }

@@ -172,7 +172,8 @@ public final class ReportFeed {
 
     private boolean isOfLaterSlot(ReportRow report) {
         return state.retirements().any()
-                && state.isOfLaterSlot(report.getSlot(), report.newestStamp(), ledger.epochBase());
+                && (state.isOfLaterSlot(report.getSlot(), report.newestStamp(), ledger.epochBase())
+                        || state.hasRecordsForLaterSlot(report, ledger.epochBase()));
     }
 
     private void watchRecords(ReportRow report, long heardMillis) {

@@ -255,6 +255,24 @@ public final class PoolState {
     }
 
     /**
+     * Whether a retired slot's report has records that its unit must hand in under its later slot. A restored log does
+     * not know when a slot ended, but the later one finds its own first command, and passes back what is older.
+     */
+    public boolean hasRecordsForLaterSlot(ReportRow report, long restoredEpoch) {
+        int slot = report.getSlot();
+        if (!retirements.has(slot)
+                || report.getRecordsCount() == 0
+                || Stamp.epoch(report.oldestRecordStamp()) > restoredEpoch
+                || isNotKnownToRetiredSlot(slot, Stamp.epoch(report.newestRecordStamp()))) {
+            return false;
+        }
+        var unit = roster.unit(slot);
+        return roster.named(unit.getName())
+                .filter(later -> later.getSlot() > slot && later.getMaker().equals(unit.getMaker()))
+                .isPresent();
+    }
+
+    /**
      * Whether this slot is retired, and only its parent or its unit's former slot can tell whose a command of this epoch
      * was. An earlier slot's stamps can lie beyond the end of one that never had a command.
      */
