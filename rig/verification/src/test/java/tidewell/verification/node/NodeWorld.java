@@ -252,7 +252,9 @@ public final class NodeWorld {
         Person.Result restore =
                 withTables.text().contains("or restore without it") ? boss.ask("restore " + folder) : withTables;
         List<MatchResult> failed = FAILED_POOL.matcher(restore.text()).results().toList();
-        return !failed.isEmpty()
+        // One that broke off names only the pools that had failed by then, and must be run again.
+        return !restore.brokeOff()
+                && !failed.isEmpty()
                 && failed.stream().allMatch(pool -> pool.group(2) != null || isUnsaved(pool, restore))
                 && failed.stream()
                         .filter(pool -> !isUnsaved(pool, restore))

@@ -31,7 +31,7 @@ final class Person {
     private static final int LONGEST_LINE = 400;
 
     /** {@code refused}: the node said that it is wrong, and not that it failed. */
-    record Result(boolean done, boolean refused, String text) {}
+    record Result(boolean done, boolean refused, boolean brokeOff, String text) {}
 
     final Program program;
     private final Town town;
@@ -122,7 +122,8 @@ final class Person {
         tell("got " + code + ": " + out);
         // The world holds a late limit from its loading, which is more than is confirmed.
         boolean done = code == 0 || (code == 1 && words.getFirst().equals("limits"));
-        return new Result(done, !done && program.lastStatus / 100 == 4, plain(out.toString()));
+        boolean brokeOff = code == CommandLine.ExitCode.USAGE;
+        return new Result(done, !done && program.lastStatus / 100 == 4, brokeOff, plain(out.toString()));
     }
 
     private static Subcommand subcommand(String name) {

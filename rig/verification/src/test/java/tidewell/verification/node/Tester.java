@@ -69,7 +69,7 @@ final class Tester {
         if (town.timeline.chance(0.5)) {
             town.did("tests whose command was killed", "the tester's command is killed");
             person.program.die();
-            result.complete(new Person.Result(false, false, "killed"));
+            result.complete(new Person.Result(false, false, true, "killed"));
         }
     }
 
