@@ -18,6 +18,9 @@ It then had either that load, or hundreds of kW on units that cancelled each oth
 Now the parent's ramp begins anew while an heir is lost (`Sharing`), and so does the handover's wait while an heir has no leader (`Handover`). None of 44 pauses is over 3%, but the worst has 2.98%, and on an earlier commit 2 of 20 had up to 3.8%.
 A split now waits for as long as an heir has no leader.
 
+**Heard before its sums.** An heir's first news after a long silence can have no sums. It was given 420 of 800 kW by its old weight, and the next target took that back to 53 kW. The swing overshot by 4.1%.
+While a split shifts load, a shard whose news is over the longest grant newer than its sums now has no weight (`ShardView.dropOutdatedWeight`). That run has no overshoot. Outside a split the old weight still counts until the next sums.
+
 **Shards that recover from slow links** (part of P1) overshot for a like reason. Their shares were raised while the quick units of the others were still on their way up.
 An excess of over three bands on such units now holds a raise back, and one of six counts in full. None of 160 seeds overshoots by over 1%. Counting every excess lost: sound splits missed 22 targets of 470, where they miss 10.
 

@@ -63,3 +63,5 @@ But targets delivered fell from 97.2 to 87.5%, so it is not in. Those loads are 
 
 With paused shards, 31 of 40 other seeds were over the tests' limit, and about a quarter still are. So is a fifth of releases at a jump. None has 3% of unasked power.
 The margin is so thin that how far power keeps below the target was chosen with the tests' own seeds in view.
+Since 57ae8377 takes proofs more often, seed 3 of `norDoShardsThatArePausedJustAfterOne` is among them, with 7.2%, as are seeds 8 and 9 of the first twelve. Power is still falling at the deadline, mostly in a shard that was not paused.
+Letting a lost shard that cancels its tail keep its share did not change that peak.

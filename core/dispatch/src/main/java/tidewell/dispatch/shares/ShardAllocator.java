@@ -62,6 +62,9 @@ final class ShardAllocator {
         table.steering().stream()
                 .filter(view -> view.isGivingUp() && table.hasLostAnHeir(view, nowMillis))
                 .forEach(ShardView::restartRamp);
+        if (table.steering().stream().anyMatch(ShardView::isGivingUp)) {
+            table.steering().forEach(ShardView::dropOutdatedWeight);
+        }
         var shares = new HashMap<>(runningDown(targetWatts, nowMillis));
         long restWatts = restWatts(targetWatts, shares);
         shares.putAll(divide(restWatts, inTouch(epoch, nowMillis)));

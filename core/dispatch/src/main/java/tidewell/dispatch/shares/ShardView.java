@@ -180,6 +180,14 @@ final class ShardView {
         downWeight = (double) side(-1).getLastingW();
     }
 
+    /** A shard that is back may be heard before it has new sums. Its ramp starts from nothing already then. */
+    void dropOutdatedWeight() {
+        if (number != Shards.NONE && heardMillis - summedMillis > ShardTable.LONGEST_GRANT_MILLIS) {
+            upWeight = 0;
+            downWeight = 0;
+        }
+    }
+
     /** Takes its ramp forward to where it has this much weight for each of the others'. */
     void weighsAtMost(double ratio, List<ShardView> others) {
         double mostUp =
