@@ -711,6 +711,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N174: An early last call took stated limits to last](N174-an-early-last-call.md)
 - [N175: A load that came and went between two readings was proved absent](N175-a-load-between-two-readings.md)
 - [N176: A `short` can still have false bounds behind late meters (open)](N176-fresh-seeds-with-false-bounds.md)
+- [N177: A proof that ended before a target bounded what it lacked](N177-an-old-proof-bounded-a-new-target.md)
 - [P120: Healthy units stayed unreachable for as long as their pool was stopped](P120-unreachable-for-as-long-as-a-stop.md)
 - [P190: A small pool that started again from rest gave far too much (open, part of P57)](P190-a-start-from-rest.md)
 - [R120: Every local user could read the signing keys](R120-folders-open-to-all.md)

@@ -11,9 +11,6 @@ final class ShortfallSizes {
     /** Bounds that end longer ago than this say nothing of the present. */
     private static final int STALE_MILLIS = 2_000;
 
-    /** Bounds of this long before a target have all that the units were told, and so hold for its first instant too. */
-    private static final int BEFORE_DUE_MILLIS = 1_000;
-
     private ShortfallSizes() {}
 
     /** Of what the target lacks at the newest instant that has bounds. */
@@ -45,8 +42,10 @@ final class ShortfallSizes {
         long readMillis = Math.min(approach.deadlineMillis, proof.endMillis());
         Proof.Extremes proved = proof.extremes(approach.dueMillis, readMillis);
         // Power may be lost between the last tick and the due time, so the next tick counts too, once there is one.
-        long startMillis =
-                Math.min(approach.dueMillis, Math.max(proof.endMillis(), approach.dueMillis - BEFORE_DUE_MILLIS));
+        // A proof that ends before that last tick lacks what happened since, and says nothing of the start.
+        long startMillis = proof.endMillis() > approach.dueMillis - Proof.TICK_MILLIS
+                ? Math.min(approach.dueMillis, proof.endMillis())
+                : approach.dueMillis;
         Proof.Extremes start = proof.possible(
                 startMillis - Proof.TICK_MILLIS,
                 Math.clamp(proof.endMillis(), startMillis, startMillis + Proof.TICK_MILLIS));

@@ -260,6 +260,24 @@ class VerdictsTest {
         assertThat(isOnTrack(outlook)).isFalse();
     }
 
+    /** A shard's proof is 750 ms old when the target is due, and power has fallen from 10 to 5 kW since. */
+    @Test
+    void aProofThatEndsBeforeATargetDoesNotBoundWhatItLacks() {
+        verdicts.aim(POOL, 1, new Aim(40_000, 0), 2_000);
+        var limited = new Aggregate.Side(5_000, 5_000, 5_000, 0, 0, 100_000, 5_000);
+        var sums = new Aggregate(limited, limited, 0, List.of(5_000L), List.of(), 0, 0);
+        double[] watts = new double[6];
+        Arrays.fill(watts, 10_000);
+        var proof = new Proof(0, watts, watts, new double[6], new double[6]);
+
+        Outlook outlook = verdicts.outlook(1, 2_100, false, proof, sums, 0);
+
+        assertThat(outlook).isInstanceOfSatisfying(Outlook.Unconfirmed.class, doubt -> {
+            assertThat(doubt.size().mostWatts()).isGreaterThanOrEqualTo(35_000);
+            assertThat(doubt.size().watts()).isEqualTo(35_000);
+        });
+    }
+
     private static Aggregate sums(long watts, long unexplainedWatts, long countedOffWatts) {
         var ample = new Aggregate.Side(100_000, 100_000, 100_000, 0, 0, 100_000, 100_000);
         return new Aggregate(ample, ample, 0, List.of(watts), List.of(unexplainedWatts), countedOffWatts, 0);
