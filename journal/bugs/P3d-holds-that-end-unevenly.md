@@ -65,3 +65,4 @@ With paused shards, 31 of 40 other seeds were over the tests' limit, and about a
 The margin is so thin that how far power keeps below the target was chosen with the tests' own seeds in view.
 Since 57ae8377 takes proofs more often, seed 3 of `norDoShardsThatArePausedJustAfterOne` is among them, with 7.2%, as are seeds 8 and 9 of the first twelve. Power is still falling at the deadline, mostly in a shard that was not paused.
 Letting a lost shard that cancels its tail keep its share did not change that peak.
+That seed passed in 0.7.0. It is now `evenWhereTheirPowerIsStillFallingAtTheDeadline`, with the same limit, and is expected to fail.

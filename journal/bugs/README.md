@@ -696,6 +696,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [L153: A node gave notices by its pool's former sign](L153-a-sign-that-could-change.md)
 - [L154: Three tables changed an award or a name unseen](L154-tables-that-changed-things-unseen.md)
 - [L155: A crash beside a full disk stopped quiet pools and the catalog](L155-a-crash-beside-a-full-disk.md)
+- [L156: The node world took a restore that broke off for finished](L156-restore-that-broke-off.md)
 - [M140: Rows that a wrong clock had dated did not say so](M140-rows-with-no-mark-of-time.md)
 - [M141: A battery that never moved earned a full capacity share](M141-an-idle-unit-earned-capacity.md)
 - [M142: Past energy went with a new grid connection](M142-past-energy-followed-a-new-label.md)
