@@ -50,7 +50,10 @@ class DashboardOfRealUnitsTest extends BackupFixture {
                 "their lost commands show",
                 () -> read("/v1/pools/a/troubles").contains("\"trouble\":\"commands_lost\""));
         Eventually.holds("none is listed", () -> page("/#/troubles/a").contains("Every unit answers and follows"));
-        assertThat(page("/#/pool/a")).contains("Stopped", "60.0 kW");
+        // Usable power allows for each unit's measured gain, so it can be just under the ratings. A unit has 5 kW.
+        assertThat(page("/#/pool/a"))
+                .contains("Stopped")
+                .containsPattern("Usable now((<[^>]*>)+(59\\.[5-9]|60\\.0) kW){2}");
     }
 
     /** The alarm stands for only 6 s more, so each page that comes too late is tried after a new shortfall. */
