@@ -66,3 +66,5 @@ The margin is so thin that how far power keeps below the target was chosen with 
 Since 57ae8377 takes proofs more often, seed 3 of `norDoShardsThatArePausedJustAfterOne` is among them, with 7.2%, as are seeds 8 and 9 of the first twelve. Power is still falling at the deadline, mostly in a shard that was not paused.
 Letting a lost shard that cancels its tail keep its share did not change that peak.
 That seed passed in 0.7.0. It is now `evenWhereTheirPowerIsStillFallingAtTheDeadline`, with the same limit, and is expected to fail.
+
+**Worse than the test shows.** With 1,000 real units and a majority lost 0.2 to 2 s after a fall, 22 of 80 fresh seeds strayed by over 3%, and the worst by 16.6%.
