@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.host.Answer;
+import tidewell.dispatch.overload.StandbyPolicy;
 import tidewell.dispatch.overload.TickLength;
 import tidewell.dispatch.status.PoolFigures;
 import tidewell.planner.model.Figures;
 import tidewell.planner.model.Outlook;
 import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
 import tidewell.testkit.ExpectedToFail;
 
@@ -133,12 +136,22 @@ class OnlyTheLeaderEstimatesTest {
         assertThat(standbys.admit(40_000, 0)).isFalse();
 
         standbys.addUnits(80_000);
+        assertThat(standbys.admit(5_000, 0)).isFalse();
         assertThat(standbys.admit(40_000, 0)).isTrue();
         assertThat(standbys.admit(40_000, 3_999)).isFalse();
         assertThat(standbys.admit(40_000, 4_000)).isTrue();
     }
 
     private TickLength addUnitsToTheFollowersNode() {
+        List<Unit> units = IntStream.range(0, StandbyPolicy.LEAST_UNITS_OF_A_LOG)
+                .mapToObj(slot -> slot < Bench.UNITS.size()
+                        ? Bench.UNITS.get(slot)
+                        : Bench.UNITS.getLast().toBuilder()
+                                .setSlot(slot)
+                                .setName("u" + slot)
+                                .build())
+                .toList();
+        bench.nodes.forEach(node -> node.replica.define(2, Bench.POOL, units));
         var tickLength = new TickLength();
         tickLength.standbys().addUnits(10 * 40_000);
         follower.replica.tickBy(tickLength);

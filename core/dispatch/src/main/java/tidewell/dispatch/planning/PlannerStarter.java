@@ -47,11 +47,11 @@ public final class PlannerStarter {
     public void tick(int enrolledUnits, boolean leaderInReach) {
         count(enrolledUnits);
         if (standsBy) {
-            standsBy = !leaderInReach || standbys.get().areKept(environment.nowMillis());
+            standsBy = !leaderInReach || standbys.get().keeps(units, environment.nowMillis());
         } else if (leaderInReach && units > 0 && log.caughtUp()) {
             // A leader has its planner, and keeps it if it is deposed.
             standsBy = ready
-                    ? standbys.get().areKept(environment.nowMillis())
+                    ? standbys.get().keeps(units, environment.nowMillis())
                     : standbys.get().admit(units, environment.nowMillis());
         }
     }
