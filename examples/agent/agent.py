@@ -32,6 +32,7 @@ HELLO_PERIOD_S, TICK_S, LOST_AFTER_S, BROKER_HELLO_PERIOD_S = 1.0, 0.02, 5.0, 60
 RETRY_SAVE_MS, LINGER_S, COUNT_PERIOD_MS, NOTE_AFTER_MS, FALL_MS = 500, 3.0, 250, 400, 10_000
 MAX_HOLD_MS, MAX_RECORDS_PER_REPORT, MAX_RECORDS_KEPT = 10_000, 64, 65_536
 NOTE_WAIT_S = 0.02
+IDLE_COUNT_PERIOD_MS = 5_000
 NEVER = 2**32 - 1
 LOOK_PERIOD_MS, OUT_OF_TURN_PERIOD_MS, LEAST_LOSS_W = 100, 1_000, 200
 
@@ -283,6 +284,30 @@ class Tally:
         return self.joules + (self.read_j if by_readings else 0), bridged, doubt_j
 
 
+class IdleCounter:
+    """Watches the energy counter while no record counts, since a battery may give power that nobody has asked for."""
+
+    def __init__(self) -> None:
+        self.count, self.counted_ms, self.unstated_j, self.moves = math.nan, 0, 0.0, False
+
+    def see(self, count: float, idle: bool, span_w: int, now_ms: int) -> float:
+        """Gives the energy that is newly known to be more than noise, with its sign."""
+        most_j = 1.25 * span_w * (now_ms - self.counted_ms) / 1000 + 10 * Tally.STEP_J
+        moved_j, self.count, self.counted_ms = count - self.count, count, now_ms
+        if not (idle and math.isfinite(moved_j)):
+            self.moves = False
+            return 0
+        self.unstated_j += max(-most_j, min(moved_j, most_j))
+        self.moves |= abs(self.unstated_j) >= Tally.STEP_J
+        return self.take_rest() if abs(self.unstated_j) >= Tally.STEP_J else 0
+
+    def take_rest(self) -> float:
+        """What is left of a power that was stated in this rest."""
+        joules = self.unstated_j * self.moves
+        self.unstated_j -= joules
+        return joules
+
+
 def counters_of(bridged: bool, start_ms: int, up_j: int, down_j: int, fall_up_j: int, fall_down_j: int,
                 doubt_j: int) -> pb.Counters:
     """A bridged record that states no doubt is all in doubt."""
@@ -299,7 +324,15 @@ class RecordMeter:
         self.start_ms, self.fall_ends_ms, self.total_j, self.first_since_boot = 0, -1, 0.0, True
         self.in_force_j, self.fall_j = [0.0, 0.0], [float(carried.fall_up_j), float(carried.fall_down_j)]  # up, down
         self.bridged = carried.bridged
-        self.doubt_j = carried.doubt_j or carried.bridged * sum(self.fall_j)
+        self.flags, carried_j = carried.flags, carried.doubt_j or carried.bridged * sum(self.fall_j)
+        self.uncounted_j = carried_j if self.flags & (pb.Counters.UNCOUNTED_UP | pb.Counters.UNCOUNTED_DOWN) else 0
+        self.doubt_j, self.notes_end_ms = carried_j - self.uncounted_j, -1
+
+    def doubt_uncounted(self, joules: float, now_ms: int) -> None:
+        """Energy in the direction of its sign that the unit may have given, and no counter of a record has."""
+        if joules:
+            self.uncounted_j, self.notes_end_ms = self.uncounted_j + abs(joules), now_ms + FALL_MS
+            self.flags |= pb.Counters.UNCOUNTED_UP if joules > 0 else pb.Counters.UNCOUNTED_DOWN
 
     def counting(self, now_ms: int) -> bool:
         return self.stamp is not None or now_ms <= self.fall_ends_ms
@@ -316,17 +349,23 @@ class RecordMeter:
         (epoch, revision), in_force_ms = (self.stamp, now_ms - self.start_ms) if self.stamp else ((0, 0), 0)
         up_j, down_j = self.in_force_j if in_force_ms else (0.0, 0.0)
         mean_w = round((up_j - down_j) * 1000 / max(in_force_ms, 1))
-        doubt_j = max(math.ceil(self.doubt_j), self.bridged)
+        doubt_j = max(math.ceil(self.doubt_j + self.uncounted_j), self.bridged)
+        # Beside uncounted energy, a record bears no more doubt than its own energy unless it says so.
+        hidden = self.uncounted_j > 0 and self.doubt_j > up_j + down_j + sum(self.fall_j)
+        flags = self.flags | hidden * pb.Counters.DOUBTS_EARLIER
         whole_j = [min(round(joules), 2**32 - 1) for joules in (up_j, down_j, *self.fall_j, doubt_j)]
-        return pb.DeliveryRecord(
+        record = pb.DeliveryRecord(
             epoch=epoch, revision=revision, in_force_ms=in_force_ms,
             delivered_w=max(-2**31, min(mean_w, 2**31 - 1)), first_since_boot=self.first_since_boot,
             counters=counters_of(self.bridged, self.start_ms, *whole_j))
+        record.counters.flags = flags
+        return record
 
     def close(self, now_ms: int) -> pb.DeliveryRecord | None:
         if record := self.so_far(now_ms) if self.stamp else None:
             self.stamp, self.fall_ends_ms, self.first_since_boot, self.bridged = None, now_ms + FALL_MS, False, False
             self.in_force_j, self.fall_j, self.doubt_j = [0.0, 0.0], [0.0, 0.0], 0.0
+            self.flags, self.uncounted_j = 0, 0.0
         return record
 
 
@@ -340,7 +379,7 @@ class Journal:
     ENTRY_BEFORE_4 = struct.Struct("<QQIiI?")  # the token, and a record unless its epoch is 0
     ENTRY_4 = struct.Struct(ENTRY_BEFORE_4.format + "B?Q4I")  # and its marks and counters
     ENTRY = struct.Struct(ENTRY_4.format + "I")  # and its doubt
-    COUNTED, CUT_SHORT, NOTE = 1, 2, 4
+    COUNTED, CUT_SHORT, NOTE, FLAGS_SHIFT = 1, 2, 4, 4  # the marks' upper half is the record's flags
     SPARE_ENTRIES = 4_096
 
     def __init__(self, path: Path, pool: str = "") -> None:
@@ -409,6 +448,8 @@ class Journal:
                 counters=counters_of(*counters) if marks & self.COUNTED else None)
             if marks & self.CUT_SHORT:
                 record.counters.cut_short = True
+            if flags := marks >> self.FLAGS_SHIFT:
+                record.counters.flags = flags
             if marks & self.NOTE:
                 self.noted = record
             elif epoch:
@@ -421,7 +462,7 @@ class Journal:
     def entry(self, record: pb.DeliveryRecord) -> bytes:
         counters = record.counters
         marks = (self.COUNTED * record.HasField("counters") + self.CUT_SHORT * counters.cut_short
-                 + self.NOTE * (record is self.noted))
+                 + self.NOTE * (record is self.noted) + (counters.flags << self.FLAGS_SHIFT))
         return self.sealed(self.ENTRY.pack(
             self.token, record.epoch, record.revision, record.delivered_w, record.in_force_ms, record.first_since_boot,
             marks, counters.bridged, counters.start_clock_ms,
@@ -527,6 +568,7 @@ class Agent:
     def __init__(self, battery: Battery, journal: Path, command_gap_ms: int = 0, pool: str = "") -> None:
         """With no pool, the journal is that of whichever it names."""
         self.battery, self.in_doubt, self.stopped = battery, False, False
+        self.told_w, self.unseen_w, self.is_read, self.idle = 0, 0.0, True, IdleCounter()
         self.steer(0)
         self.journal, self.save_due_ms = Journal.of_pool(journal, pool) if pool else Journal(journal), 0
         self.meter, self.noted_ms = RecordMeter(self.journal.take_up()), -NOTE_AFTER_MS
@@ -541,10 +583,10 @@ class Agent:
 
     def steer(self, setpoint_w: int) -> bool:
         """After a failed write the inverter may be following either setpoint, until `expire` has made it good."""
-        self.in_doubt = True
+        self.in_doubt, self.told_w = True, max(self.told_w, setpoint_w, key=abs)
         with going_on("steer the inverter"):
             self.battery.steer(setpoint_w)
-            self.in_doubt = False
+            self.in_doubt, self.told_w = False, setpoint_w
         return not self.in_doubt
 
     def counter(self) -> float:
@@ -561,6 +603,7 @@ class Agent:
     def readings(self, now_ms: int) -> pb.Report:
         readings = self.read()
         self.tally.metered(readings, now_ms)
+        self.is_read = readings.HasField("delivered_w")
         return readings
 
     def handle(self, token: int, stamp: tuple[int, int], command: pb.Command) -> None:
@@ -591,7 +634,8 @@ class Agent:
         """Gives the record of a hold that has run out."""
         if self.hold_ends_ms is None or now_ms < self.hold_ends_ms:
             return None
-        self.steer(0)
+        if not self.steer(0) and self.told_w:
+            self.meter.flags |= pb.Counters.UNRELEASED
         return self.change_to(0, now_ms)
 
     def expire(self, now_ms: int) -> None:
@@ -599,7 +643,8 @@ class Agent:
             self.journal.save_record(record)
         elif self.in_doubt:
             self.steer(self.setpoint_w)
-        if now_ms >= self.count_due_ms and self.meter.counting(now_ms):
+        works = self.meter.counting(now_ms) or self.unseen_w
+        if now_ms >= (self.count_due_ms if works else self.idle.counted_ms + IDLE_COUNT_PERIOD_MS):
             self.count(now_ms)
             self.note(now_ms, NOTE_AFTER_MS)
         if not self.journal.sound and now_ms >= self.save_due_ms:
@@ -618,17 +663,26 @@ class Agent:
 
     def count(self, now_ms: int) -> None:
         self.count_due_ms = now_ms + COUNT_PERIOD_MS
-        self.tally.counted(self.counter(), now_ms)
+        count, span_w = self.counter(), max(self.tally.rated_span_w, self.tally.steered_span_w)
+        self.meter.doubt_uncounted(self.unseen_w * (now_ms - self.idle.counted_ms) / 1000, now_ms)
+        # Before its first command, a unit's power is no concern of the pool's.
+        rests = not self.meter.counting(now_ms) and self.journal.token > 0
+        self.meter.doubt_uncounted(self.idle.see(count, rests, span_w, now_ms), now_ms)
+        # An inverter that cannot be reached may go on as it was last told, and nothing meters that.
+        self.unseen_w = 0 if math.isfinite(count) or self.is_read else 1.25 * self.told_w
+        self.tally.counted(count, now_ms)
         self.meter.count(*self.tally.total(now_ms), now_ms)
 
     def note(self, now_ms: int, unless_within_ms: int = 0) -> None:
-        if self.meter.counting(now_ms) and now_ms - self.noted_ms >= unless_within_ms:
+        needed = self.meter.counting(now_ms) or now_ms <= self.meter.notes_end_ms
+        if needed and now_ms - self.noted_ms >= unless_within_ms:
             self.noted_ms = now_ms
             self.journal.note(self.meter.so_far(now_ms))
 
     def change_to(self, setpoint_w: int, now_ms: int) -> pb.DeliveryRecord | None:
         """Counts the delivery up to where this setpoint takes over, and closes the record of the one in force."""
         self.count(now_ms)
+        self.meter.doubt_uncounted(self.idle.take_rest(), now_ms)
         self.tally.change_to(setpoint_w, now_ms)
         self.setpoint_w, self.hold_ends_ms = setpoint_w, None
         return self.meter.close(now_ms)

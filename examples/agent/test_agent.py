@@ -225,6 +225,36 @@ class AgentTest(unittest.TestCase):
         self.assertEqual((report.records_held, report.open_record.in_force_ms, report.open_record.counters),
                          (1, 500, pb.Counters(start_clock_ms=12_501, up_j=500, fall_up_j=750)))
 
+    def flagged(self, between: Callable[[Bench], None], watts: int) -> list[pb.Counters]:
+        """Two commands of 2 s, 60 s apart, with a reboot before the second. The battery gives `watts` in between."""
+        bench, path = Bench(), self.path()
+        with mock.patch.object(agent, "clock_ms", lambda: bench.now_ms), mock.patch.object(agent, "warn"):
+            for epoch in 1, 2:
+                unit = agent.Agent(bench, path, pool="north")
+                unit.handle(1, (epoch, 0), pb.Command(
+                    boot_id=unit.boot_id, apply_by_ms=bench.now_ms + 1, setpoint_w=2_000, hold_ms=2_000))
+                for step in range(124 if epoch == 1 else 4):
+                    bench.now_ms, bench.joules = bench.now_ms + 500, bench.joules + (2_000 if step < 4 else watts) / 2
+                    if (epoch, step) == (1, 3):
+                        between(bench)
+                    unit.report(0)
+                bench.failing = range(0)
+        return [record.counters for record in agent.Journal(path).records.values()]
+
+    def test_a_battery_at_rest_gets_no_flags(self) -> None:
+        self.assertEqual([(each.flags, each.doubt_j) for each in self.flagged(lambda _: None, 0)], [(0, 0), (0, 0)])
+
+    def test_power_that_nobody_asked_for_is_flagged_with_its_direction(self) -> None:
+        for watts, flag in (900, pb.Counters.UNCOUNTED_UP), (-900, pb.Counters.UNCOUNTED_DOWN):
+            first, second = self.flagged(lambda _: None, watts)
+            self.assertEqual((first.flags, second.flags), (0, flag))
+            self.assertAlmostEqual(second.doubt_j, 900 * 50, delta=agent.Tally.STEP_J)
+
+    def test_an_inverter_out_of_reach_is_flagged_as_unreleased_and_its_power_as_uncounted(self) -> None:
+        first, second = self.flagged(lambda bench: setattr(bench, "failing", range(10**9)), 2_000)
+        self.assertEqual((first.flags, second.flags), (pb.Counters.UNRELEASED, pb.Counters.UNCOUNTED_UP))
+        self.assertGreaterEqual(second.doubt_j + second.fall_up_j, 2_000 * 60)
+
     def test_a_power_cut_loses_neither_the_open_record_nor_a_fall(self) -> None:
         bench, path = Bench(), self.path()
         with mock.patch.object(agent, "clock_ms", lambda: bench.now_ms):

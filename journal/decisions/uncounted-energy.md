@@ -44,6 +44,6 @@ The rules for coarse counters and idle counts were mended on these seeds.
 ## What it leaves
 
 - A page of the series is sealed minutes after its quarter-hour, and lacks a doubt that is stated later. `resettle` has it.
-- An agent states under a watt-hour of idle energy only once more has come, and one without notes loses it in a reboot. The example agent sets no flags, and does not watch its counter at rest.
+- An agent states under a watt-hour of idle energy only once more has come, and one without notes loses it in a reboot.
 - A restore loses the open loads with the log, and a retired slot's are dropped at the next seal. A pool that makes no revision from a period's start until a day after it states none.
 - Records that 0.7.0 stored have no mark for an undated counter, so theirs still pass for prompt.
