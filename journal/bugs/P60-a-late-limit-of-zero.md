@@ -25,7 +25,8 @@ The 60 s cover the wait for the pools (6 s), a silent unit's hold (13 s) and the
 It holds for every level, since a silent unit passes any. A repeat counts from the area's last change, so sending it again after a 503 confirms no more.
 
 **Cost.** None in delivery. A script that loads a limit for now gets 1 where it got 0. So does one that repeats a standing limit within a minute of another change of that area.
-The catalog does not see a `revert_ms` that only an agent states.
+At first the catalog did not see a time that only an agent states, and confirmed such an area's limit too early. Each replica now tells it the longest in its log, and a limit is answered with 503 while a log is unheard.
+That is one number for each log, so it also delays the pool's other areas. A number for each area would be exact, but would put thousands of them into every poll.
 
 **Tests.** `LateLimitsTest`. In `GridLimitsTest`, `soIsOneThatIsLoadedOnlySecondsAheadFromWhenItIsConfirmed` judges as long a time as before, from then on, and `itsUnitsAreAllStoppedAtOnceAndStayStopped` has the bound.
 `InverterLimitsTest.noSetpointsBringAUnitThatMustRestBackToItsBaselineSooner` has the argument's home, under 200 sequences of setpoints.

@@ -114,6 +114,7 @@ final class PoolLog implements StateMachine {
                 status.beyondRepair(),
                 List.of(),
                 0,
+                0,
                 false,
                 PoolSettings.getDefaultInstance());
     }

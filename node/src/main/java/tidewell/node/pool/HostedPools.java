@@ -217,6 +217,7 @@ public final class HostedPools implements PoolHost, AutoCloseable {
                 seen.lost(),
                 seen.log().beyondRepair(),
                 seen.dated(),
+                seen.statedOutlastMillis(),
                 seen.logId(),
                 seen.awaitsCatalog(),
                 seen.pool().map(PoolStatus::settings).orElse(PoolSettings.getDefaultInstance()));

@@ -22,6 +22,7 @@ public record ReplicaSighting(
         boolean whole,
         boolean disputesDefinition,
         List<Taking> dated,
+        long statedOutlastMillis,
         boolean lost,
         long logId,
         long takenMillis) {

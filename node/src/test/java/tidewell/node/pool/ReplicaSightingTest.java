@@ -63,6 +63,6 @@ class ReplicaSightingTest {
                 List.of(0),
                 1,
                 1);
-        return new ReplicaSighting(Optional.of(status), log, List.of(0), true, false, List.of(), false, 1, millis);
+        return new ReplicaSighting(Optional.of(status), log, List.of(0), true, false, List.of(), 0, false, 1, millis);
     }
 }

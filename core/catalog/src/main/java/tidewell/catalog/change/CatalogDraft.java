@@ -37,6 +37,7 @@ public final class CatalogDraft {
     private final Map<String, PoolRow.Builder> pools = new TreeMap<>();
     private final Map<PageKey, List<ByteString>> openPages = new LinkedHashMap<>();
     private final Set<String> concerned = new TreeSet<>();
+    private final Set<String> unconfirmable = new TreeSet<>();
     private final Set<String> withNewOwners = new TreeSet<>();
     private final Set<String> withNewSigns = new TreeSet<>();
 
@@ -153,6 +154,15 @@ public final class CatalogDraft {
         concerned.add(pool);
     }
 
+    /** The change is stored, but what its answer says of this pool may be untrue. So it is answered as if the pool lacked it. */
+    public void cannotConfirm(String pool) {
+        unconfirmable.add(pool);
+    }
+
+    Set<String> unconfirmable() {
+        return unconfirmable;
+    }
+
     List<String> changedPools() {
         return pools.keySet().stream().map(Shards::poolOf).toList();
     }
@@ -243,6 +253,7 @@ public final class CatalogDraft {
         pools.clear();
         openPages.clear();
         concerned.clear();
+        unconfirmable.clear();
         withNewOwners.clear();
         withChangedAreas.clear();
         versionForAllNodes = 0;

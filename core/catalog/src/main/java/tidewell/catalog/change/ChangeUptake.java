@@ -51,6 +51,7 @@ public record ChangeUptake(
                 slots = Math.max(slots, pool.getSlots());
             }
         }
+        draft.unconfirmable().forEach(name -> versions.put(name, Long.MAX_VALUE));
         long version = draft.versionForAllNodes();
         return new ChangeUptake(
                 versions,

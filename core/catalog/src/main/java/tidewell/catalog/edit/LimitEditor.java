@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -24,6 +26,7 @@ import tidewell.catalog.placement.LogMarks;
 import tidewell.catalog.wire.LimitEdit;
 import tidewell.catalog.wire.LimitEdits;
 import tidewell.catalog.wire.PoolRow;
+import tidewell.catalog.wire.ReplicaReport;
 import tidewell.common.Names;
 import tidewell.common.Numbers;
 import tidewell.common.TextFiles;
@@ -65,6 +68,7 @@ public final class LimitEditor {
     private final NodeCensus census;
     private final AreaParts areas;
     private final List<LimitEdit> inVain = new ArrayList<>();
+    private final Map<String, Long> statedOutlastMillis = new HashMap<>();
     private int noted;
 
     LimitEditor(CatalogDraft draft, RequestTally tally, LimitEdits request, PastRows past, NodeCensus census) {
@@ -152,7 +156,8 @@ public final class LimitEditor {
         Set<String> pools = areas.poolsIn(area);
         pools.forEach(draft::concerns);
         if (pools.stream().anyMatch(this::mayHaveLoadedUnits)) {
-            COLUMNS.forEach(column -> toCome.forEach(edit -> noteIfLate(edit, column, old)));
+            long leadSeconds = toCome.stream().anyMatch(LimitEditor::limits) ? leadSeconds(area, pools) : 0;
+            COLUMNS.forEach(column -> toCome.forEach(edit -> noteIfLate(edit, column, old, leadSeconds)));
         }
         List<LimitRows.Change> changes = rows.changesFrom(LimitRows.of(old), request.getNowS());
         if (changes.isEmpty()) {
@@ -185,13 +190,37 @@ public final class LimitEditor {
                 .isPresent();
     }
 
+    private long leadSeconds(String area, Set<String> pools) {
+        long statedMillis = pools.stream()
+                .mapToLong(pool -> statedOutlastMillis.computeIfAbsent(pool, this::statedOutlastMillis))
+                .max()
+                .orElse(0);
+        return AreaLimits.LEAD_SECONDS + Math.max(areas.outlastSeconds(area), Math.ceilDiv(statedMillis, 1_000));
+    }
+
+    /** Only a pool's logs know what its agents state. While one of them is unheard, no limit of the pool is confirmed. */
+    private long statedOutlastMillis(String name) {
+        Directory before = draft.base().directory();
+        long longestMillis = 0;
+        for (PoolRow log : before.poolRow(name).stream().flatMap(before::logsOf).toList()) {
+            OptionalLong millis = census.latest(log)
+                    .filter(report -> report.getEnrolmentVersion() > 0)
+                    .mapToLong(ReplicaReport::getStatedOutlastMs)
+                    .max();
+            if (millis.isEmpty() && LogMarks.isMarked(log, before)) {
+                draft.cannotConfirm(name);
+            }
+            longestMillis = Math.max(longestMillis, millis.orElse(0));
+        }
+        return longestMillis;
+    }
+
     /** A row that lowers nothing may repeat a late one, so it counts from the area's last change. */
-    private void noteIfLate(LimitEdit edit, Column column, AreaLimit old) {
+    private void noteIfLate(LimitEdit edit, Column column, AreaLimit old, long leadSeconds) {
         long watts = column.watts().applyAsLong(edit);
         if (!column.given().test(edit) || watts == AreaLimits.NONE) {
             return;
         }
-        long leadSeconds = AreaLimits.LEAD_SECONDS + areas.outlastSeconds(edit.getArea());
         long fromSecond = Math.max(edit.getFromS(), request.getNowS());
         long nearSecond = Math.min(edit.getUntilS(), request.getNowS() + leadSeconds);
         Steps before = AreaLimits.side(old, column.sign()).getLimit();

@@ -21,6 +21,7 @@ import tidewell.protocol.log.Taking;
  * @param lost its log has had a record, and waits for a restore
  * @param damagedAndAlone its log has lost entries that no peer has, and waits for a person
  * @param dated when its log took its latest changes of an owner, the keep, the sign or the address
+ * @param statedOutlastMillis see {@code PoolState.statedOutlastMillis}
  * @param logId see {@link tidewell.protocol.LogIds}; 0 while it has none
  * @param awaitsCatalog its log has no definition yet, or none with its id
  * @param settings as its log has committed them
@@ -40,6 +41,7 @@ public record ReplicaView(
         boolean lost,
         boolean damagedAndAlone,
         List<Taking> dated,
+        long statedOutlastMillis,
         long logId,
         boolean awaitsCatalog,
         PoolSettings settings) {
@@ -60,6 +62,7 @@ public record ReplicaView(
                 .setBlank(blank)
                 .setDisputesDefinition(disputesDefinition)
                 .setLost(lost)
+                .setStatedOutlastMs(statedOutlastMillis)
                 .setLogId(logId)
                 .setAwaitsCatalog(awaitsCatalog)
                 .addAllDated(dated.stream()

@@ -39,6 +39,15 @@ public final class LogMarks {
                 || census.latest(pool).anyMatch(LogMarks::showsARecord);
     }
 
+    /** Whether this log, of a pool or a shard, is noted to have a record. */
+    public static boolean isMarked(PoolRow log, Directory directory) {
+        String name = log.getSettings().getName();
+        return directory
+                .poolRow(Shards.poolOf(name))
+                .filter(pool -> pool.getSettings().getRecordedLogsList().contains(Shards.numberOf(name)))
+                .isPresent();
+    }
+
     private static boolean showsARecord(ReplicaReport report) {
         return report.getEpoch() > 0;
     }

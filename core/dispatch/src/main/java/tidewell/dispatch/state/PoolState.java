@@ -94,6 +94,7 @@ public final class PoolState {
         enrolment.getUnitsList().forEach(this::noteFormerMaker);
         reenrolments.apply(enrolment, roster);
         roster.apply(enrolment);
+        unread.enrolled();
         retirements.apply(enrolment.getUnitsList(), roster.size(), lastStamp());
         heirs = HeirShards.in(settings());
         storedThrough = Arrays.copyOf(storedThrough, roster.size());
@@ -233,6 +234,11 @@ public final class PoolState {
 
     public Map<Integer, UnreadUnit> unread() {
         return unread.bySlot();
+    }
+
+    /** How long past its hold a unit in an area may keep a setpoint, of those whose agents state more than is enrolled. */
+    public long statedOutlastMillis() {
+        return unread.statedOutlastMillis(roster);
     }
 
     public Retirements retirements() {

@@ -3,6 +3,7 @@ package tidewell.dispatch.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import tidewell.protocol.Reverts;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
@@ -13,6 +14,36 @@ import tidewell.protocol.log.UnreadChanges;
 import tidewell.protocol.log.UnreadUnit;
 
 class UnreadUnitsTest {
+    @Test
+    void theLongestStatedTimeIsOfUnitsInAnAreaThatHaveATimerAndAreEnrolledWithLess() {
+        var state = new PoolState();
+        var enrolment =
+                Enrolment.newBuilder().setSettings(PoolSettings.newBuilder().setName("north"));
+        var changes = UnreadChanges.newBuilder();
+        int[] statedMillis = {60_000, 120_000, Reverts.NEVER, 300_000};
+        for (int slot = 0; slot < statedMillis.length; slot++) {
+            enrolment.addUnits(Unit.newBuilder()
+                    .setSlot(slot)
+                    .setName("u" + slot)
+                    .setArea(slot == 1 ? "" : "F7")
+                    .setRevertMs(slot == 3 ? statedMillis[slot] : 0));
+            changes.addUnitsBuilder()
+                    .setSlot(slot)
+                    .getKeptBuilder()
+                    .setRevertMs(statedMillis[slot])
+                    .setCommandDelayMs(slot == 0 ? 700 : 0);
+        }
+        state.apply(enrolment.build());
+        assertThat(state.statedOutlastMillis()).isZero();
+
+        state.apply(Entry.newBuilder().setUnread(changes).build(), state::apply);
+        assertThat(state.statedOutlastMillis()).isEqualTo(60_700);
+
+        enrolment.setVersion(1).getUnitsBuilder(1).setArea("F8");
+        state.apply(enrolment.build());
+        assertThat(state.statedOutlastMillis()).isEqualTo(120_000);
+    }
+
     @Test
     void aLaterLoadWidensWhatAUnitMayGiveAndASnapshotKeepsThat() {
         var state = new PoolState();

@@ -40,6 +40,16 @@ class LateLimitsTest extends DeskFixture {
     }
 
     @Test
+    void aTimeThatOnlyAnAgentStatesCountsToo() throws IOException {
+        cluster.statedOutlastMillis = 90_000;
+        // The replicas' word reaches the catalog's leader with the poll that confirms this.
+        run("units", "change", "u2", "capacity_kwh=21");
+
+        assertThat(apply("F7;2027-01-05T09:07:00Z;0")).contains("holds only from 2027-01-05T09:07:30Z");
+        assertThat(exitCode).isOne();
+    }
+
+    @Test
     void aRepeatNamesTheSameTimeUntilThatHasCome() throws IOException {
         apply("F7;;0");
 
