@@ -88,7 +88,7 @@ record LossIncident(double onsetSeconds, int units, int sign, double keptShare, 
         var samples = new Sample[makers];
         Arrays.setAll(samples, _ -> new Sample());
         for (TrackedUnit unit : all) {
-            if (unit.isAnswering(nowSeconds)) {
+            if (unit.canBePrompt() && unit.isAnswering(nowSeconds)) {
                 add(unit, samples[unit.maker.number], nowSeconds);
             }
         }
@@ -111,17 +111,24 @@ record LossIncident(double onsetSeconds, int units, int sign, double keptShare, 
     }
 
     private void add(TrackedUnit unit, Sample sample, double nowSeconds) {
-        double atStakeWatts = Math.max(0, sign * unit.watts() - unit.keptWatts(sign, keptShare));
         boolean struck = unit.lostSeconds >= onsetSeconds - LinkEstimate.REPORT_PERIOD_SECONDS / 2;
-        double askedWatts = sign * unit.commands.newestWatts(nowSeconds);
-        boolean spared = shareBefore(unit) == 0 && atStakeWatts > TELLING_SHARE * unit.nameplateWatts;
-        // A unit that is steered the other way cannot show that it was spared, and leaving it out would leave the
-        // struck.
-        boolean turned = Math.min(askedWatts, sign * unit.watts()) < -TELLING_SHARE * unit.nameplateWatts;
-        if (unit.canBePrompt() && (struck || spared || turned)) {
+        if (struck || wasSpared(unit) || isTurned(unit, nowSeconds)) {
             sample.seen++;
             sample.struck += struck ? 1 : 0;
         }
+    }
+
+    private boolean wasSpared(TrackedUnit unit) {
+        double tellingWatts = TELLING_SHARE * unit.nameplateWatts;
+        return sign * unit.watts() > tellingWatts
+                && sign * unit.watts() - unit.keptWatts(sign, keptShare) > tellingWatts
+                && shareBefore(unit) == 0;
+    }
+
+    /** A unit that is steered the other way cannot show that it was spared, and leaving it out would leave the struck. */
+    private boolean isTurned(TrackedUnit unit, double nowSeconds) {
+        return Math.min(sign * unit.commands.newestWatts(nowSeconds), sign * unit.watts())
+                < -TELLING_SHARE * unit.nameplateWatts;
     }
 
     /** It has no such ceiling yet, and has not delivered more since. One with a newer reading is capped only at first. */

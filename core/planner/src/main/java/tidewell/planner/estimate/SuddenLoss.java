@@ -36,6 +36,7 @@ public final class SuddenLoss {
     private final double[] lostWatts = new double[BINS];
     private long newestBin = Long.MIN_VALUE / 2;
     private double judgedSeconds = Double.NEGATIVE_INFINITY;
+    private double turnSeconds = Double.NEGATIVE_INFINITY;
     private @Nullable LossIncident incident;
 
     /** A unit has reported, with or without a loss. */
@@ -77,9 +78,17 @@ public final class SuddenLoss {
                 && atSeconds < incident.onsetSeconds() + HIDDEN_SECONDS;
     }
 
-    /** A replica that makes no plans must judge by the clock, since ceilings are presumed soon after a loss or never. */
-    public boolean isJudgementDue(double nowSeconds) {
-        return incident != null && incident.isFresh(nowSeconds) && nowSeconds > judgedSeconds + JUDGE_EVERY_SECONDS;
+    /**
+     * Says whether a report that is heard now is the occasion for a judgement, and then gives no other for a while. A replica
+     * that makes no plans must judge by the clock, since ceilings are presumed soon after a loss or never. The time that
+     * it judges by may be far behind this one, while its reports wait to be read.
+     */
+    public boolean takeTurnToJudge(double heardSeconds) {
+        boolean due = incident != null
+                && incident.isFresh(heardSeconds)
+                && heardSeconds > Math.max(judgedSeconds, turnSeconds) + JUDGE_EVERY_SECONDS;
+        turnSeconds = due ? heardSeconds : turnSeconds;
+        return due;
     }
 
     /** It is the start of the span in which losses stand out most against the reports. */

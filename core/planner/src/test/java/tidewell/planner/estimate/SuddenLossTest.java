@@ -74,6 +74,23 @@ class SuddenLossTest {
         assertThat(capped).isEmpty();
     }
 
+    /** A judgement reads every unit. */
+    @Test
+    void aReplicaThatIsBehindWithItsReportsJudgesNoMoreOftenThanAnother() {
+        reportUntil(LOSS_SECONDS + 0.15, 4_000, unit -> unit % 5 == 0, _ -> false);
+
+        int judgements = 0;
+        for (int millis = 200; millis < 2_000; millis++) {
+            double heardSeconds = LOSS_SECONDS + millis / 1e3;
+            if (suddenLoss.takeTurnToJudge(heardSeconds)) {
+                suddenLoss.judge(units, MAKERS, heardSeconds - 1, capped::add);
+                judgements++;
+            }
+        }
+
+        assertThat(judgements).isEqualTo(4);
+    }
+
     private static boolean hasShownTheLoss(TrackedUnit unit) {
         return Math.abs(unit.meterWatts()) < 100;
     }
