@@ -32,7 +32,17 @@ public final class CpuStrain {
     /** Shedding revisions costs targets on a sharp signal, so it is tried without as soon as ticks are punctual. */
     static final int FIRST_DEEP_RELIEF_MILLIS = 3_000;
 
-    private static final int PUNCTUAL_MILLIS = 20;
+    /** So an overload costs no target for longer than this after its end. */
+    static final int LONGEST_DEEP_RELIEF_MILLIS = 6_000;
+
+    /**
+     * A pool that sheds revisions cannot cover a maker's outage, and the work for targets is no less for it. So revisions
+     * are shed only once under the first share of ticks is punctual, and until the second is.
+     */
+    private static final double STARVED_SHARE = 1 / 3.0;
+
+    private static final double RECOVERED_SHARE = 2 / 3.0;
+
     private static final int LONGEST_RELIEF_MILLIS = 320_000;
     /** One stall, however long, is not a full machine. */
     private static final int MOST_LATE_MILLIS = 200;
@@ -57,9 +67,10 @@ public final class CpuStrain {
         void prolong(long nowMillis, long lateMillis) {
             if (nowMillis >= endsMillis) {
                 boolean back = nowMillis < endsMillis + FIRST_RELIEF_MILLIS;
+                boolean deep = work == Work.REVISIONS;
                 lengthMillis = back
-                        ? Math.min(2 * lengthMillis, LONGEST_RELIEF_MILLIS)
-                        : work == Work.REVISIONS ? FIRST_DEEP_RELIEF_MILLIS : FIRST_RELIEF_MILLIS;
+                        ? Math.min(2 * lengthMillis, deep ? LONGEST_DEEP_RELIEF_MILLIS : LONGEST_RELIEF_MILLIS)
+                        : deep ? FIRST_DEEP_RELIEF_MILLIS : FIRST_RELIEF_MILLIS;
             }
             // The next tick may be as late as this one, and nothing else would prolong it.
             endsMillis = nowMillis + Math.max(lengthMillis, Math.min(2 * lateMillis, FIRST_RELIEF_MILLIS));
@@ -67,6 +78,7 @@ public final class CpuStrain {
     }
 
     private final List<Shed> order = Arrays.stream(Work.values()).map(Shed::new).toList();
+    private final PunctualShare punctual = new PunctualShare(Work.REVISIONS.lateMillis);
     private double lateMillis;
     private long behindMillis;
     private long tickedMillis;
@@ -86,16 +98,22 @@ public final class CpuStrain {
         if (behindMillis >= SWAMPED_MILLIS) {
             lateMillis = Math.max(lateMillis, Work.REVISIONS.lateMillis);
         }
+        punctual.ticked(nowMillis - plannedMillis, nowMillis);
         for (Shed shed : order) {
-            boolean needed = lateMillis >= shed.work.lateMillis;
-            if (shed.work == Work.REVISIONS) {
-                needed |= nowMillis < shed.endsMillis && lateMillis >= PUNCTUAL_MILLIS;
-                needed &= nowMillis - plannedMillis >= shed.work.lateMillis;
-            }
+            boolean needed = shed.work == Work.REVISIONS
+                    ? nowMillis - plannedMillis >= shed.work.lateMillis && isStarved(nowMillis < shed.endsMillis)
+                    : lateMillis >= shed.work.lateMillis;
             if (needed) {
                 shed.prolong(nowMillis, nowMillis - plannedMillis);
             }
         }
+    }
+
+    private boolean isStarved(boolean already) {
+        return behindMillis >= SWAMPED_MILLIS
+                || (already
+                        ? punctual.get() < RECOVERED_SHARE
+                        : lateMillis >= Work.REVISIONS.lateMillis && punctual.get() < STARVED_SHARE);
     }
 
     public synchronized double lateMillis() {

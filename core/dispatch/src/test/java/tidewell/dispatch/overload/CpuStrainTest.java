@@ -36,6 +36,31 @@ class CpuStrainTest {
     }
 
     @Test
+    void aNodeThatCatchesUpAfterEachBurstOfTargetsShedsNoRevisionsEvenAfterAnOverload() {
+        for (; nowMillis < 30_000; nowMillis += 2) {
+            strain.ticked(nowMillis - 300, nowMillis, 300);
+        }
+        assertThat(strain.shed(nowMillis)).contains(Work.REVISIONS);
+
+        for (; nowMillis < 90_000; nowMillis += 2) {
+            strain.ticked(nowMillis - (nowMillis % 2_000 < 500 ? 250 : 0), nowMillis, 300);
+            if (nowMillis > 40_000) {
+                assertThat(strain.shed(nowMillis)).doesNotContain(Work.REVISIONS);
+            }
+        }
+    }
+
+    @Test
+    void revisionsComeBackWithinTenSecondsHoweverOftenTheyWereShed() {
+        for (int overload = 0; overload < 8; overload++) {
+            tick(20, 100);
+            assertThat(strain.shed(nowMillis)).contains(Work.REVISIONS);
+            tick(100, 0);
+            assertThat(strain.shed(nowMillis)).doesNotContain(Work.REVISIONS);
+        }
+    }
+
+    @Test
     void aNodeStaysStarvedBetweenTicksThatAreSecondsLate() {
         for (; !strain.sheds(Work.REVISIONS, nowMillis); strain.ticked(nowMillis - 3_050, nowMillis, 1)) {
             nowMillis += 3_450;
