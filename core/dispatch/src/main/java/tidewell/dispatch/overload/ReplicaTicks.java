@@ -69,11 +69,12 @@ public final class ReplicaTicks {
     /** Takes note of a tick, and says how much longer than usual the next is. */
     public int stretchMillis(long plannedMillis, PoolState pool, boolean leaderHoldsAll) {
         boolean split = pool.settings().hasShard() || pool.settings().getShardsCount() > 0;
-        int units = split ? Integer.MAX_VALUE : pool.roster().size();
+        int units = pool.roster().size();
         int millis = goesFirst
                 ? TickLength.LONGEST_MILLIS
-                : tickLength.ticked(plannedMillis, environment.nowMillis(), units);
+                : tickLength.ticked(plannedMillis, environment.nowMillis(), units, split);
         sparse = leaderHoldsAll
+                && !split
                 && pool.settings().getDeadlineMs() >= SPARSE_TICKS_PER_DEADLINE * TickLength.STARVED_MILLIS
                 && tickLength.starves(units, environment.nowMillis());
         return (sparse ? TickLength.STARVED_MILLIS : millis) - TickLength.USUAL_MILLIS;

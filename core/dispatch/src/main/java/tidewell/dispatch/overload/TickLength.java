@@ -15,6 +15,9 @@ public final class TickLength {
     /** From here on, a pool's reports cost more than its ticks. */
     static final int LARGE_POOL_UNITS = 2_000;
 
+    /** Quicker ticks cost such a pool a fifth more, and it delivers no better. See journal/decisions/when-a-replica-works.md. */
+    static final int LARGE_POOL_MILLIS = 200;
+
     private static final int TICKS_PER_SECOND = 500;
 
     private final CpuStrain strain = new CpuStrain();
@@ -44,13 +47,21 @@ public final class TickLength {
         return replicas;
     }
 
-    /** Takes note of a replica's tick, and says how long its next is. */
-    synchronized int ticked(long plannedMillis, long nowMillis, int units) {
+    /**
+     * Takes note of a replica's tick, and says how long its next is.
+     *
+     * @param units of its own log
+     * @param split its pool has shards, whose news and grants the ticks of a small log must not hold up
+     */
+    synchronized int ticked(long plannedMillis, long nowMillis, int units, boolean split) {
         strain.ticked(plannedMillis, nowMillis, replicas);
         if (strain.sheds(CpuStrain.Work.REPORTS, nowMillis) || !triage.servesAll()) {
             return LONGEST_MILLIS;
         }
-        return units < LARGE_POOL_UNITS ? smallPoolsMillis() : USUAL_MILLIS;
+        if (units >= LARGE_POOL_UNITS) {
+            return LARGE_POOL_MILLIS;
+        }
+        return split ? USUAL_MILLIS : smallPoolsMillis();
     }
 
     /** Whether such a pool should tick at {@link #STARVED_MILLIS}, if it can. */

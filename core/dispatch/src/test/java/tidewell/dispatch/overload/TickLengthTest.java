@@ -26,22 +26,24 @@ class TickLengthTest {
     @ParameterizedTest
     @CsvSource({"1, 100", "50, 100", "51, 200", "100, 200", "101, 400", "5000, 400"})
     void onlySmallPoolsTickLessOftenOnACrowdedNode(int replicas, int millis) {
-        assertThat(of(replicas).ticked(0, 0, LARGE - 1)).isEqualTo(millis);
-        assertThat(of(replicas).ticked(0, 0, LARGE)).isEqualTo(100);
+        assertThat(of(replicas).ticked(0, 0, LARGE - 1, false)).isEqualTo(millis);
+        assertThat(of(replicas).ticked(0, 0, LARGE, false)).isEqualTo(200);
+        assertThat(of(replicas).ticked(0, 0, LARGE, true)).isEqualTo(200);
+        assertThat(of(replicas).ticked(0, 0, 0, true)).isEqualTo(100);
     }
 
     @Test
     void ticksThatKeepRunningLateAreStretchedForAWhileButNotAfterOneStall() {
         TickLength tickLength = of(12);
-        assertThat(IntStream.range(0, 12).map(_ -> tickLength.ticked(0, 10_000, LARGE)))
-                .containsOnly(100);
+        assertThat(IntStream.range(0, 12).map(_ -> tickLength.ticked(0, 10_000, LARGE, false)))
+                .containsOnly(200);
 
-        IntStream.range(0, 60).forEach(_ -> tickLength.ticked(10_000, 10_120, LARGE));
-        assertThat(IntStream.range(0, 120).map(_ -> tickLength.ticked(11_000, 11_000, LARGE)))
+        IntStream.range(0, 60).forEach(_ -> tickLength.ticked(10_000, 10_120, LARGE, false));
+        assertThat(IntStream.range(0, 120).map(_ -> tickLength.ticked(11_000, 11_000, LARGE, false)))
                 .containsOnly(400);
 
         long laterMillis = 11_000 + CpuStrain.FIRST_RELIEF_MILLIS;
-        assertThat(tickLength.ticked(laterMillis, laterMillis, LARGE)).isEqualTo(100);
+        assertThat(tickLength.ticked(laterMillis, laterMillis, LARGE, false)).isEqualTo(200);
     }
 
     @Test
@@ -70,7 +72,7 @@ class TickLengthTest {
                 () -> events.add("sign at " + time.nowMillis()));
         var tickLength = new TickLength();
         ticks.follow(tickLength);
-        IntStream.range(0, 10).forEach(_ -> tickLength.ticked(-1_000, 0, LARGE));
+        IntStream.range(0, 10).forEach(_ -> tickLength.ticked(-1_000, 0, LARGE, false));
 
         ticks.next(400);
         time.pass(5_000);
