@@ -9,16 +9,18 @@ groups:
         annotations:
           summary: "{{ $labels.pool }} refuses targets, or is a shard with no leader. Run `tidewell status`, and bring its replicas back."
       - alert: PoolFallsShort
-        expr: max by (pool) (tidewell_pool_alarm{severity="critical"}) == 1
+        expr: max by (pool, cause, origin) (tidewell_pool_finding_watts{severity="critical"})
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.pool }} is missing targets, is dark, or refuses them all. Run `tidewell status`."
+          summary: &alarm >-
+            {{ $labels.pool }} has the alarm {{ $labels.cause }}{{ if $value }}, and lacks {{ $value | humanize }}W{{ end }}
+            {{- with $labels.origin }}, with units of {{ . }} silent{{ end }}. Run `tidewell status`.
       - alert: PoolIsAtRisk
-        expr: max by (pool) (tidewell_pool_alarm{severity="warning"}) == 1
-        for: 30s
+        expr: max by (pool, cause, origin) (tidewell_pool_finding_watts{severity="warning", cause=~"at_risk|no_coordinator"})
+        for: 10s
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.pool }} is off track by its estimate. Check silent units and charge."
+          summary: *alarm
       - alert: NodeFindsItselfInTrouble
         expr: tidewell_findings{severity="critical"} > 0
         for: 15s
@@ -52,16 +54,17 @@ groups:
         annotations:
           summary: "More than a quarter of the units of {{ $labels.maker }} are silent. Call the maker."
       - alert: ReserveDoesNotCover
-        expr: max by (pool, direction) (tidewell_pool_covered) == 0
-        for: 1m
-        labels: {severity: warning}
+        expr: sum by (cause) (max by (pool, cause) (tidewell_pool_finding_watts{severity="advice", cause!="spending_reserve"}))
+        for: 5m
+        labels: {severity: advice}
         annotations:
-          summary: "{{ $labels.pool }} could not hold what it sold for 45 minutes without its largest maker. Trade energy, or sell less."
+          summary: "Pools are {{ $value | humanize }}W short of covering what they sold: {{ $labels.cause }}. `tidewell status` names them, and says what to do."
       - alert: ReserveIsBeingSpent
-        expr: avg_over_time(max by (pool) (tidewell_pool_condition{condition="spending_reserve"})[5m:]) > 0.5
-        labels: {severity: warning}
+        expr: sum(max by (pool) (tidewell_pool_finding_watts{cause="spending_reserve"}))
+        for: 5m
+        labels: {severity: advice}
         annotations:
-          summary: "{{ $labels.pool }} could not make up for a lost maker in time. Enrol quick units, or sell less."
+          summary: "After the loss of a maker, pools could not make up {{ $value | humanize }}W in time. Enrol quick units, or sell less."
       - alert: PoolIsOverridden
         expr: max by (pool, condition) (tidewell_pool_condition{condition=~"stopped|manual"}) == 1
         labels: {severity: warning}

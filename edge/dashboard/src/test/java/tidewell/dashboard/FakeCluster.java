@@ -70,13 +70,13 @@ final class FakeCluster implements Site {
 
     /** Its figures have just come to cover what it sold. */
     static Seen lately(String pool, LackOfCover lack) {
-        var troubles = new LingeringLack.Troubles(Optional.of(lack), Optional.empty(), false);
+        var troubles = new LingeringLack.Troubles(Optional.of(lack), Optional.empty(), 0, false);
         return new Seen(seen(pool, 0, 1, true, 0).status().with(troubles), 0);
     }
 
     /** It is untested upward, and lacks charge downward. */
     static Seen lackingBothWays(String pool) {
-        var troubles = new LingeringLack.Troubles(Optional.of(LackOfCover.UNTESTED), Optional.empty(), false);
+        var troubles = new LingeringLack.Troubles(Optional.of(LackOfCover.UNTESTED), Optional.empty(), 0, false);
         return new Seen(seen(pool, 0, 1, false, 0).status().with(troubles), 0);
     }
 

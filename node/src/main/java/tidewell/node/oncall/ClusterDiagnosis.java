@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -12,10 +11,9 @@ import java.util.stream.Stream;
 import tidewell.catalog.directory.NodeAddress;
 import tidewell.catalog.directory.Placement;
 import tidewell.common.Words;
-import tidewell.dispatch.status.Condition;
-import tidewell.dispatch.status.LackOfCover;
-import tidewell.dispatch.wire.Alarm;
-import tidewell.node.api.AlarmView;
+import tidewell.desk.fleet.OrderJson;
+import tidewell.dispatch.status.Attention;
+import tidewell.dispatch.status.PoolFinding.Cause;
 import tidewell.planner.model.Figures;
 import tidewell.protocol.LogIds;
 import tidewell.protocol.Shards;
@@ -23,11 +21,6 @@ import tidewell.protocol.log.Shard;
 
 /** Works out from the nodes' own words what is wrong with the cluster. */
 final class ClusterDiagnosis {
-    /** Some units are always silent. A maker with this share of them silent has an outage. */
-    private static final double OUTAGE_SHARE = 0.25;
-    /** With fewer silent units than this, a share says little. */
-    private static final int OUTAGE_UNITS = 5;
-
     private record Seen(int node, PoolView view) {}
 
     private final List<Finding> found = new ArrayList<>();
@@ -64,7 +57,13 @@ final class ClusterDiagnosis {
         List<PoolView> ofPools =
                 views.stream().filter(view -> !Shards.isShard(view.pool())).toList();
         diagnosis.checkMakers(ofPools);
-        return new Overview(asker.node(), asker.wallUs(), Finding.merge(diagnosis.found.stream()), members, ofPools);
+        return new Overview(
+                asker.node(),
+                asker.wallUs(),
+                Finding.merge(diagnosis.found.stream().filter(finding -> !finding.isAdvice())),
+                Finding.merge(diagnosis.found.stream().filter(Finding::isAdvice)),
+                members,
+                ofPools);
     }
 
     private Overview.Member checkNode(
@@ -136,34 +135,15 @@ final class ClusterDiagnosis {
     }
 
     private void checkDelivery(PoolView view) {
-        if (view.alarm() != null) {
-            found.add(finding(view.alarm()));
-        }
-        if (view.order() != null) {
-            found.add(Finding.warning(
-                    "the operator's targets are refused, since the pool is "
-                            + view.order().words(),
-                    "`tidewell pools resume` gives it back. What is sold is still owed meanwhile.",
-                    view.pool()));
-        }
-        if (view.is(Condition.OPERATOR_SILENT)) {
-            found.add(Finding.warning(
-                    "the operator has fallen silent, and power is ramped to zero",
-                    "Check the operator's connection, unless no activation is expected.",
-                    view.pool()));
-        }
-        for (LackOfCover lack : LackOfCover.values()) {
-            if (view.lacks(lack)) {
-                found.add(lackOfCover(lack, view.pool()));
-            }
+        for (PoolView.Judged finding : view.findings()) {
+            found.add(new Finding(
+                            finding.severity(),
+                            problem(finding, view),
+                            finding.known().action(),
+                            List.of(view.pool()))
+                    .lacking(finding.kw()));
         }
         checkLimits(view);
-        if (view.is(Condition.SPENDING_RESERVE)) {
-            found.add(Finding.warning(
-                    "the reserve is being spent: the loss of a maker could not be made up in time",
-                    "It is rebuilt when the target falls or units come back. If it lasts, enrol quick units or sell less.",
-                    view.pool()));
-        }
         checkReceipts(view);
         checkTimers(view);
     }
@@ -179,14 +159,14 @@ final class ClusterDiagnosis {
 
     private void checkTimers(PoolView view) {
         unitsWith(Figures.Trouble.SETPOINT_KEPT, view)
-                .filter(_ -> view.alarm() != null)
+                .filter(_ -> view.alarmFinding().isPresent())
                 .ifPresent(units -> found.add(Finding.warning(
                         "a setpoint may have outlived its agent on " + units,
                         "`tidewell troubles` lists them. Start their agents again. If revert_ms is never, only that ends"
                                 + " the doubt, or releasing the inverter by hand and retiring the unit.",
                         view.pool())));
         unitsWith(Figures.Trouble.NEVER_REVERTS, view)
-                .ifPresent(units -> found.add(Finding.warning(
+                .ifPresent(units -> found.add(Finding.advice(
                         "no load is given to " + units + ", whose revert_ms is never: it could outlive the agent",
                         "`tidewell troubles` lists them. Set each inverter's timer and state it, or allow such load"
                                 + " with `tidewell pools set " + view.pool() + " unfenced_kw=KW`.",
@@ -203,30 +183,15 @@ final class ClusterDiagnosis {
                         view.pool())));
     }
 
-    private static Finding finding(AlarmView alarm) {
-        List<String> words = switch (Alarm.Cause.valueOf(alarm.cause().toUpperCase(Locale.ROOT))) {
-            case DARK ->
-                List.of(
-                        "the units that answer cannot give half of the target",
-                        "Find out why they are silent or empty with `tidewell troubles`, and tell the operator.");
-            case REFUSING ->
-                List.of(
-                        "every target is refused",
-                        "The alarm in /v1/status has the reason. Have the operator correct what it sends.");
-            case SHORT ->
-                List.of(
-                        "a target is not being met",
-                        "The operator gets notices, which give the cause. Bring silent units back, or have the target lowered.");
-            case AT_RISK ->
-                List.of(
-                        "a target is at risk",
-                        "If it lasts, look for silent units and bad meters with `tidewell troubles`.");
-            case NO_COORDINATOR, UNRECOGNIZED ->
-                List.of(
-                        "for a while no coordinator judged the pool",
-                        "A failover can do that. If it lasts, check the nodes' load and the network between them.");
-        };
-        return new Finding(alarm.severity(), words.getFirst(), words.getLast(), List.of(alarm.pool()));
+    private static String problem(PoolView.Judged finding, PoolView view) {
+        OrderJson order = view.order();
+        if (order != null && (finding.known() == Cause.STOPPED || finding.known() == Cause.MANUAL)) {
+            // Without the order's number and time, all the pools that were stopped together are listed once.
+            return "the operator's targets are refused, since the pool is " + order.state() + ", by an order of "
+                    + order.by() + (order.reason().isEmpty() ? "" : ": " + order.reason());
+        }
+        return finding.known().problem()
+                + (finding.origin().isEmpty() ? "" : ", with units of " + finding.origin() + " silent");
     }
 
     private void checkLimits(PoolView view) {
@@ -237,37 +202,12 @@ final class ClusterDiagnosis {
                 .sorted()
                 .toList();
         if (!areas.isEmpty()) {
-            found.add(Finding.warning(
+            found.add(Finding.advice(
                     "the grid's limits keep back power that the reserve needs, most of it in "
                             + String.join(", ", areas),
                     "Sell less while they last, or enrol units elsewhere.",
                     view.pool()));
         }
-    }
-
-    private static Finding lackOfCover(LackOfCover lack, String pool) {
-        return switch (lack) {
-            case POWER ->
-                Finding.warning(
-                        "the reserve would not cover the loss of the largest maker",
-                        "Check charge and silent units. If it lasts, enrol more units or sell less.",
-                        pool);
-            case SPEED ->
-                Finding.warning(
-                        "the units are too slow to reach what is sold by the deadline",
-                        "Sell no more than in_time_kw, enrol quicker units, or agree a longer deadline.",
-                        pool);
-            case CHARGE ->
-                Finding.warning(
-                        "the charge would not hold what is sold for " + Figures.COVER_MINUTES + " minutes",
-                        "Trade energy now: rebalance_kw says how much.",
-                        pool);
-            case UNTESTED ->
-                Finding.warning(
-                        "no load has shown yet that the idle units are awake, and reverse at once",
-                        "Send the pool targets of both signs for two minutes, up to what it has sold.",
-                        pool);
-        };
     }
 
     private void checkMakers(List<PoolView> views) {
@@ -277,21 +217,17 @@ final class ClusterDiagnosis {
         for (Figures.Maker maker : makers.values()) {
             int units = maker.answering() + maker.silent();
             String ofAll = " of the " + units + " units of maker " + maker.name();
-            if (many(maker.silent(), units)) {
+            if (Attention.areMany(maker.silent(), units)) {
                 found.add(Finding.warning(
                         maker.silent() + ofAll + " are silent",
                         "Call the maker. Other units stand in, and these are taken back as they return."));
             }
-            if (many(maker.setAside(), units)) {
+            if (Attention.areMany(maker.setAside(), units)) {
                 found.add(Finding.warning(
                         maker.setAside() + ofAll + " answer, but are given no load",
                         "If they have just returned, wait. Otherwise have the maker check their readings."));
             }
         }
-    }
-
-    private static boolean many(int some, int all) {
-        return some >= Math.min(OUTAGE_UNITS, all) && some > OUTAGE_SHARE * all;
     }
 
     private static Figures.Maker sum(Figures.Maker one, Figures.Maker other) {

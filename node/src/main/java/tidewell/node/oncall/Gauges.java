@@ -6,6 +6,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidewell.common.Words;
 import tidewell.dispatch.overload.CpuStrain;
@@ -93,9 +94,20 @@ final class Gauges {
 
     private void ofFigures(Labels pool, PoolView view) {
         for (String severity : new String[] {Finding.CRITICAL, Finding.WARNING}) {
-            boolean stands = view.alarm() != null && view.alarm().severity().equals(severity);
-            add("pool_alarm", "1 while the pool's alarm stands", pool.add("severity", severity), one(stands));
+            boolean stands = view.alarmFinding()
+                    .filter(it -> it.severity().equals(severity))
+                    .isPresent();
+            add("pool_alarm", "1 while the pool's alarm needs a person", pool.add("severity", severity), one(stands));
         }
+        // One cause can hold in both directions.
+        view.findings().stream()
+                .collect(Collectors.toMap(
+                        it -> pool.merge(
+                                Labels.of("cause", it.cause(), "severity", it.severity(), "origin", it.origin())),
+                        it -> Math.abs(it.kw()) * 1_000,
+                        Math::max))
+                .forEach((labels, watts) ->
+                        add("pool_finding_watts", "What is missing, for as long as the finding holds", labels, watts));
         add(
                 "pool_target_watts",
                 "The target in force, positive upward, or 0 if none stands",

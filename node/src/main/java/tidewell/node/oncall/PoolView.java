@@ -1,6 +1,8 @@
 package tidewell.node.oncall;
 
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,7 @@ import tidewell.desk.fleet.OrderJson;
 import tidewell.dispatch.status.Condition;
 import tidewell.dispatch.status.LackOfCover;
 import tidewell.dispatch.status.MeterSumQuality;
+import tidewell.dispatch.status.PoolFinding;
 import tidewell.dispatch.status.PoolStatus;
 import tidewell.node.api.AlarmView;
 import tidewell.node.pool.HostedPool;
@@ -29,6 +32,7 @@ import tidewell.replication.ReplicaStatus;
  *
  * @param coordinator a node, or -1
  * @param conditions each {@link Condition} that holds, worst first
+ * @param findings what needs a person, and then the advice
  * @param alarm the one that stands
  * @param order the control room's, while it overrides the operator
  * @param phase starting, asking (the restart rule), catching_up or current
@@ -45,6 +49,7 @@ public record PoolView(
         int coordinator,
         boolean ready,
         List<String> conditions,
+        List<Judged> findings,
         @Nullable AlarmView alarm,
         @Nullable OrderJson order,
         String phase,
@@ -81,6 +86,22 @@ public record PoolView(
 
     private static final Figures.Direction NOTHING = new Figures.Direction(0, 0, 0, 0, 0, 0, 0, 0);
     private static final Figures NO_FIGURES = new Figures(0, 0, 0, 0, 0, NOTHING, NOTHING, List.of());
+
+    public PoolView {
+        findings = Objects.requireNonNullElse(findings, List.of());
+    }
+
+    /** See {@link PoolFinding}. */
+    public record Judged(String cause, String severity, double kw, String origin) {
+        static Judged of(PoolFinding finding) {
+            return new Judged(
+                    Words.of(finding.cause()), Words.of(finding.severity()), kilo(finding.watts()), finding.origin());
+        }
+
+        PoolFinding.Cause known() {
+            return PoolFinding.Cause.valueOf(cause.toUpperCase(Locale.ROOT));
+        }
+    }
 
     /** See {@link Figures.Suspect}. */
     public record Suspect(String unit, String trouble) {
@@ -147,6 +168,9 @@ public record PoolView(
                         .stream()
                         .map(Words::of)
                         .toList(),
+                seen.flatMap(it -> it.current(nowMillis)).map(PoolStatus::findings).orElse(List.of()).stream()
+                        .map(Judged::of)
+                        .toList(),
                 hosted.watchdog()
                         .flatMap(watchdog -> watchdog.episode().open())
                         .map(alarm -> AlarmView.of(settings.getName(), alarm))
@@ -205,8 +229,9 @@ public record PoolView(
         return conditions.contains(Words.of(condition));
     }
 
-    boolean lacks(LackOfCover lack) {
-        return Words.of(lack).equals(up.lacks()) || Words.of(lack).equals(down.lacks());
+    /** The finding that its alarm makes, unless that is a passing doubt. */
+    Optional<Judged> alarmFinding() {
+        return findings.stream().filter(finding -> finding.known().isAlarm()).findFirst();
     }
 
     boolean hasGoodFigures() {

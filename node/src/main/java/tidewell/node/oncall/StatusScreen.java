@@ -4,13 +4,19 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidewell.common.Words;
+import tidewell.dispatch.status.Condition;
 
 /** An {@link Overview} as text. Where a list is too long for one screen, those in trouble are the ones shown. */
 final class StatusScreen {
     private static final int MAX_FINDINGS = 6;
+    private static final int MAX_ADVICE = 3;
     private static final int MAX_NODES = 6;
     private static final int MAX_POOLS = 12;
     private static final String NODE_ROW = "%4s  %-22s %-9s %8s %11s %7s %9s  %s";
@@ -28,6 +34,10 @@ final class StatusScreen {
     List<String> lines() {
         lines.add(headline());
         add(overview.findings(), MAX_FINDINGS, "findings", StatusScreen::finding);
+        if (!overview.advice().isEmpty()) {
+            lines.add("");
+            add(overview.advice(), MAX_ADVICE, "pieces of advice", StatusScreen::finding);
+        }
         lines.add("");
         lines.add(format(
                 NODE_ROW, "node", "address", "state", "replicas", "coordinates", "links", "disk free", "version"));
@@ -45,7 +55,7 @@ final class StatusScreen {
                     "delivered kW",
                     "units answering",
                     "reserve",
-                    "condition"));
+                    "state"));
             Set<String> troubled = overview.findings().stream()
                     .flatMap(it -> it.pools().stream())
                     .collect(Collectors.toSet());
@@ -87,9 +97,34 @@ final class StatusScreen {
 
     private static String finding(Finding finding) {
         String pools = finding.pools().isEmpty() ? "" : " (" + Text.list(finding.pools()) + ")";
+        String amounts = Stream.of(amount(finding.upKw(), "upward"), amount(finding.downKw(), "downward"))
+                .flatMap(Optional::stream)
+                .collect(Collectors.joining(" and "));
         return format(
-                "%-8s  %s%s%n%10s%s",
-                finding.severity().toUpperCase(Locale.ROOT), finding.problem(), pools, "", finding.action());
+                "%-8s  %s%s%n%10s%s%s",
+                finding.isAdvice() ? finding.severity() : finding.severity().toUpperCase(Locale.ROOT),
+                finding.problem(),
+                pools,
+                "",
+                amounts.isEmpty() ? "" : "Missing: " + amounts + ". ",
+                finding.action());
+    }
+
+    private static Optional<String> amount(@Nullable Double kw, String direction) {
+        return Optional.ofNullable(kw)
+                .map(known -> format(known < 100 ? "%,.1f kW %s" : "%,.0f kW %s", known, direction));
+    }
+
+    /** As on the dashboard: its worst finding that needs a person, if it has one. */
+    private static String state(PoolView pool) {
+        if (!pool.ready()) {
+            return Words.of(Condition.NO_COORDINATOR);
+        }
+        return pool.findings().stream()
+                .filter(finding -> !finding.severity().equals(Finding.ADVICE))
+                .map(PoolView.Judged::cause)
+                .findFirst()
+                .orElse(Words.of(pool.is(Condition.IDLE) ? Condition.IDLE : Condition.NORMAL));
     }
 
     private static String node(Overview.Member node) {
@@ -130,8 +165,7 @@ final class StatusScreen {
                 pool.ready() ? format(pool.hasGoodFigures() ? "%,d" : "%,d?", Math.round(pool.deliveredKw())) : "-",
                 format("%,d/%,d", pool.answering(), pool.units()),
                 pool.covered() ? "covers" : "thin",
-                pool.conditions().stream().findFirst().orElse("-")
-                        + (pool.scheduledKw() == 0 ? "" : format(", %+,.0f kW scheduled", pool.scheduledKw())));
+                state(pool) + (pool.scheduledKw() == 0 ? "" : format(", %+,.0f kW scheduled", pool.scheduledKw())));
     }
 
     @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency for this one line.

@@ -70,14 +70,7 @@ class ClusterDiagnosisTest {
     @Test
     void norIsThatTargetInTheMetrics() {
         view.putAll(Map.of("replicas", NODES, "waiting_for", List.of(), "target_stands", false));
-        var gauges = new Gauges();
-        gauges.ofPool(0, viewOf("p1"));
-
-        assertThat(gauges.snapshots())
-                .filteredOn(gauge -> gauge.getMetadata().getName().equals("tidewell_pool_target_watts"))
-                .extracting(gauge ->
-                        ((GaugeSnapshot) gauge).getDataPoints().getFirst().getValue())
-                .containsExactly(0.0);
+        assertThat(values("tidewell_pool_target_watts")).containsExactly(0.0);
     }
 
     /** Prometheus takes the most over a pool's replicas, so one that is cut off would show a replaced target. */
@@ -99,9 +92,9 @@ class ClusterDiagnosisTest {
     @Test
     void gridLimitsAreNamedOnlyWhileThePoolIsUncovered() {
         view.put("up", Map.of("covered", true, "limited_areas", List.of("north")));
-        assertThat(screen(0, 1, 2)).startsWith("All is well.");
+        assertThat(screen(0, 1, 2)).doesNotContain("limits");
         view.put("up", Map.of("covered", false, "lacks", "power", "limited_areas", List.of("north")));
-        assertThat(screen(0, 1, 2)).contains("the grid's limits keep back", "north");
+        assertThat(screen(0, 1, 2)).contains("advice    the grid's limits keep back", "north");
     }
 
     @Test
@@ -148,32 +141,37 @@ class ClusterDiagnosisTest {
     }
 
     @Test
-    void lostCoverWarnsAndAShortfallIsCritical() {
-        view.put("conditions", List.of("uncovered"));
-        view.put("up", lacking("power"));
-        assertThat(screen(0, 1, 2))
-                .contains("WARNING   the reserve would not cover")
-                .doesNotContain("CRITICAL", "covers");
-
+    void lostCoverIsAdviceThatIsListedOnceWithWhatIsMissing() {
         view.put("up", lacking("charge"));
-        view.put("down", lacking("speed"));
+        view.put("findings", List.of(finding("lacks_charge", "advice", 120), finding("lacks_charge", "advice", -7.5)));
         assertThat(screen(0, 1, 2))
-                .contains("the charge would not hold what is sold for 45 minutes", "too slow")
-                .doesNotContain("would not cover");
+                .startsWith("All is well.")
+                .containsOnlyOnce("advice    the charge would not hold what is sold for 45 minutes (p1, p2)")
+                .contains("Missing: 240 kW upward and 15.0 kW downward. Trade energy", "thin     normal")
+                .doesNotContain("WARNING", "covers");
+    }
 
-        view.put("conditions", List.of("spending_reserve"));
-        assertThat(screen(0, 1, 2)).contains("WARNING   the reserve is being spent");
+    @Test
+    void anAlarmIsAFindingWithItsSizeAndOrigin() {
+        view.put("findings", List.of(new PoolView.Judged("short", "critical", 300, "maker acme")));
+        assertThat(screen(0, 1, 2))
+                .contains("CRITICAL  a target is not being met, with units of maker acme silent (p1, p2)")
+                .contains("1 critical", "Missing: 600 kW upward.");
+        view.put("findings", List.of(finding("at_risk", "warning", 0), finding("operator_silent", "warning", 0)));
+        assertThat(screen(0, 1, 2))
+                .contains("WARNING   a target is at risk", "the operator has fallen silent")
+                .doesNotContain("CRITICAL", "Missing");
+    }
 
-        view.put("alarm", alarm("critical", "short"));
-        assertThat(screen(0, 1, 2)).contains("CRITICAL  a target is not being met");
-        view.put("alarm", alarm("critical", "dark"));
-        assertThat(screen(0, 1, 2)).contains("CRITICAL  the units that answer cannot give half");
-        view.put("alarm", alarm("critical", "refusing"));
-        assertThat(screen(0, 1, 2)).contains("CRITICAL  every target is refused");
-        view.put("alarm", alarm("warning", "at_risk"));
-        assertThat(screen(0, 1, 2)).contains("WARNING   a target is at risk");
-        view.put("conditions", List.of("operator_silent"));
-        assertThat(screen(0, 1, 2)).contains("the operator has fallen silent").doesNotContain("CRITICAL");
+    @Test
+    void anAlarmThatNeedsNobodyIsNeitherInTheStatusNorInTheMetrics() {
+        view.putAll(Map.of("replicas", NODES, "waiting_for", List.of()));
+        view.put("alarm", Map.of("pool", "p1", "severity", "warning", "cause", "at_risk"));
+        assertThat(screen(0, 1, 2)).startsWith("All is well.");
+        assertThat(values("tidewell_pool_alarm")).containsOnly(0.0);
+        view.put("findings", List.of(finding("at_risk", "warning", -40)));
+        assertThat(values("tidewell_pool_alarm")).containsExactlyInAnyOrder(0.0, 1.0);
+        assertThat(values("tidewell_pool_finding_watts")).containsExactly(40_000.0);
     }
 
     @Test
@@ -185,8 +183,18 @@ class ClusterDiagnosisTest {
                 .satisfies(text -> assertThat(text.lines()).hasSizeLessThan(36));
     }
 
-    private static Map<String, Object> alarm(String severity, String cause) {
-        return Map.of("pool", "p1", "severity", severity, "cause", cause);
+    private static PoolView.Judged finding(String cause, String severity, double kw) {
+        return new PoolView.Judged(cause, severity, kw, "");
+    }
+
+    private List<Double> values(String name) {
+        var gauges = new Gauges();
+        gauges.ofPool(0, viewOf("p1"));
+        return gauges.snapshots()
+                .filter(gauge -> gauge.getMetadata().getName().equals(name))
+                .flatMap(gauge -> gauge.getDataPoints().stream())
+                .map(GaugeSnapshot.GaugeDataPointSnapshot::getValue)
+                .toList();
     }
 
     private static Map<String, Object> lacking(String what) {

@@ -32,6 +32,15 @@ public final class LocalCommand extends LongCommand {
     /** A person types more slowly than a grid operator sends. */
     private static final Duration KEEP_TARGET = Duration.ofMinutes(5);
 
+    /** A much smaller pool may have no quick commercial unit, and home systems alone reach little by the deadline. */
+    private static final int UNITS_PER_POOL = 500;
+
+    private static final int FEWEST_POOLS = 3;
+    private static final int MOST_POOLS = 12;
+
+    /** Real hardware reaches about a third of its nameplate from rest by the deadline, so a pool sells less than that. */
+    private static final double NAMEPLATE_RATIO = 4.5;
+
     @Option(names = "--units", paramLabel = "N", defaultValue = "6000", description = "Default: ${DEFAULT-VALUE}.")
     private int units;
 
@@ -60,8 +69,14 @@ public final class LocalCommand extends LongCommand {
 
     @Override
     protected boolean run(Progress progress) throws IOException, InterruptedException {
-        Recipe recipe =
-                hardware.named("calm").with("units", units).with("nodes", nodes).with("replicas", replicas);
+        int pools = Math.clamp(units / UNITS_PER_POOL, Math.clamp(units, 1, FEWEST_POOLS), MOST_POOLS);
+        Recipe recipe = hardware.named("calm")
+                .with("units", units)
+                .with("nodes", nodes)
+                .with("replicas", replicas)
+                .with("pools", pools)
+                .with("largest_pool", Math.max(1, Math.ceilDiv(units, pools)))
+                .with("nameplate_ratio", NAMEPLATE_RATIO);
         Scenario scenario = recipe.generate();
         Sizing sizing = Sizing.of(scenario);
         LocalCluster.PortSource ports = anyPorts ? _ -> Ports.anyFree() : Ports::usual;

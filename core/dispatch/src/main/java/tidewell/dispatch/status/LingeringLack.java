@@ -1,6 +1,7 @@
 package tidewell.dispatch.status;
 
 import java.util.Optional;
+import tidewell.dispatch.wire.Alarm;
 
 /** A pool at the edge of its cover crosses it with each unit that comes or goes. So such trouble shows at once, and ends only once it is clearly over. */
 public final class LingeringLack {
@@ -10,9 +11,15 @@ public final class LingeringLack {
     private static final int LACK_MILLIS = 60_000;
     private static final int SPENDING_MILLIS = 10_000;
 
-    /** What a status goes on showing, though its figures no longer do. */
-    public record Troubles(Optional<LackOfCover> up, Optional<LackOfCover> down, boolean spendingReserve) {
-        public static final Troubles NONE = new Troubles(Optional.empty(), Optional.empty(), false);
+    /**
+     * What a status goes on showing, though its figures no longer do.
+     *
+     * @param spentReserveWatts the last amount that was over the band, or 0
+     * @param alarmNeedsAPerson the alarm that stands has done so before, and so does until it ends
+     */
+    public record Troubles(
+            Optional<LackOfCover> up, Optional<LackOfCover> down, long spentReserveWatts, boolean alarmNeedsAPerson) {
+        public static final Troubles NONE = new Troubles(Optional.empty(), Optional.empty(), 0, false);
     }
 
     private static final class Way {
@@ -40,6 +47,8 @@ public final class LingeringLack {
     private final Way up = new Way();
     private final Way down = new Way();
     private long spendingUntilMillis = Long.MIN_VALUE;
+    private long spentWatts;
+    private Optional<Long> seriousAlarm = Optional.empty();
 
     LingeringLack() {}
 
@@ -48,8 +57,16 @@ public final class LingeringLack {
         if (!bare.ready()) {
             return Troubles.NONE;
         }
-        spendingUntilMillis = bare.isSpendingReserve() ? nowMillis + SPENDING_MILLIS : spendingUntilMillis;
+        if (bare.isSpendingReserve()) {
+            spendingUntilMillis = nowMillis + SPENDING_MILLIS;
+            spentWatts = bare.spentReserveWatts();
+        }
+        Optional<Long> alarm = bare.alarm().map(Alarm::getId);
+        seriousAlarm = alarm.equals(seriousAlarm) || Attention.alarmNeedsAPerson(bare) ? alarm : Optional.empty();
         return new Troubles(
-                up.after(bare, 1, nowMillis), down.after(bare, -1, nowMillis), nowMillis < spendingUntilMillis);
+                up.after(bare, 1, nowMillis),
+                down.after(bare, -1, nowMillis),
+                nowMillis < spendingUntilMillis ? spentWatts : 0,
+                seriousAlarm.isPresent());
     }
 }

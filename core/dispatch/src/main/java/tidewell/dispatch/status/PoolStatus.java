@@ -115,6 +115,11 @@ public record PoolStatus(
         return Condition.of(this);
     }
 
+    /** What needs a person, and then the advice. */
+    public List<PoolFinding> findings() {
+        return Attention.findings(this);
+    }
+
     /**
      * Whether the pool could lose its worst failure domain and still hold the target in force, and every award that
      * there is no longer time to trade energy for. It must also be quick enough for them.
@@ -163,7 +168,13 @@ public record PoolStatus(
 
     /** Whether the loss of the worst failure domain, now, would take power out of the band before it was made up. */
     public boolean isSpendingReserve() {
-        return targetStands()
-                && (lingering.spendingReserve() || figures.uncoveredWatts() > Pools.bandWatts(settings, targetWatts));
+        return targetStands() && spentReserveWatts() > 0;
+    }
+
+    /** What could not be made up in time, if that is or just was more than the band. */
+    long spentReserveWatts() {
+        return figures.uncoveredWatts() > Pools.bandWatts(settings, targetWatts)
+                ? figures.uncoveredWatts()
+                : lingering.spentReserveWatts();
     }
 }
