@@ -37,7 +37,7 @@ final class RevocationRoutes {
     void mount(Router router) {
         router.get(
                         ROUTE,
-                        Access.READ,
+                        Access.COPY,
                         _ -> Response.json(Serials.of(watch.map(CredentialsWatch::distrust)
                                 .orElse(Distrust.NONE)
                                 .revoked())))

@@ -42,7 +42,8 @@ class OrdersTest extends BackupFixture {
         backUpLoseEverythingAndRestore();
 
         assertThat(cluster.finalStatus(0, "a", "{\"seq\":2,\"target_kw\":5}")).isEqualTo(423);
-        Eventually.holds("the overview says so", () -> read("/v1/overview").contains("the pool is stopped, by order"));
+        Eventually.holds(
+                "the overview says so", () -> read("/v1/overview").contains("the pool is stopped, by an order"));
         assertThat(succeed(new PoolsCommand(), "order", "a"))
                 .contains("is stopped", "a local client", "smoke, in hall 2");
         succeed(new PoolsCommand(), "resume", "a");
@@ -53,6 +54,27 @@ class OrdersTest extends BackupFixture {
                                 .contains(",under its operator,", "on manual at -12.5 kW until", "by telephone"),
                         line -> assertThat(line).contains(",stopped,\"smoke, in hall 2\","),
                         line -> assertThat(line).contains(",stopped,under its operator,,"));
+    }
+
+    @Test
+    void oneCommandStopsAllPoolsAndItsEndLeavesAnEarlierStopStanding() throws Exception {
+        apply("pools", "pool,sold_kw\nb,100\nc,100\n");
+        succeed(new PoolsCommand(), "manual", "b", "--kw", "5", "--until", "1h", "--reason", "by telephone");
+        succeed(new PoolsCommand(), "stop", "c", "--reason", "fire");
+
+        assertThat(succeed(new PoolsCommand(), "stop", "--all", "--reason", "blackout"))
+                .contains("2 of 3 pools were stopped.", "pool c stays stopped");
+
+        for (String pool : List.of("a", "b", "c")) {
+            assertThat(cluster.finalStatus(0, pool, "{\"seq\":9,\"target_kw\":5}"))
+                    .isEqualTo(423);
+        }
+        assertThat(succeed(new PoolsCommand(), "order", "b")).contains("all pools: blackout");
+        assertThat(succeed(new PoolsCommand(), "resume", "--all")).contains("2 of 3 pools were resumed.", "fire");
+        assertThat(succeed(new PoolsCommand(), "order", "a")).contains("under its operator");
+        assertThat(succeed(new PoolsCommand(), "order", "c")).contains("is stopped");
+        assertThat(fail(new PoolsCommand(), "stop")).contains("name the pool, or give --all");
+        assertThat(fail(new PoolsCommand(), "stop", "a", "--all")).contains("one or the other");
     }
 
     @Test

@@ -70,7 +70,7 @@ class RightsTest {
             test/forget?from_s=1 | {}
             order                | {"action": "stop", "after": 0}
             """)
-    void onlyAnAdminGivesAnOrderOrRunsATest(String path, String body) throws IOException {
+    void onlyTheStaffGivesAnOrderOrRunsATest(String path, String body) throws IOException {
         for (Role role : List.of(Role.OPERATOR, Role.VIEWER, Role.NODE, Role.MAKER, Role.UNIT, Role.ADMIN)) {
             Answer answer = ask(role, "POST", "pools/up/" + path, body);
             assertThat(answer.status).as("%s: %s", role, answer.text).isEqualTo(role == Role.ADMIN ? 200 : 403);

@@ -52,7 +52,7 @@ public final class Dashboard implements AutoCloseable {
     /** Adds the routes, and starts to keep the recent history. */
     public void start(Router router) {
         router.get("/", Access.ANYONE, _ -> file("index.html"))
-                .get("/dashboard/overview", Access.READ_FILTERED, List.of("history_s"), this::overview)
+                .get("/dashboard/overview", Access.WATCH_FILTERED, List.of("history_s"), this::overview)
                 .get("/dashboard/{file}", Access.ANYONE, request -> file(request.path("file")));
         var _ = sampler.scheduleAtFixedRate(
                 Background.task("the dashboard's history", () -> recorder.record(site.replicas(), clock.nowMillis())),

@@ -83,7 +83,7 @@ class OperatorsEvidenceTest {
                         desk.run("query", "owners", "--pool=p01", "--day=2027-01-15", asOperator),
                         desk.run("prove", "--pool=p01", "--unit=u1", asOperator),
                         desk.run("backup", root.resolve("backup"), asOperator)))
-                .allMatch(run -> run.status() != 0 && run.text().contains("needs a viewer or admin"));
+                .allMatch(run -> run.status() != 0 && run.text().contains("viewer or admin"));
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import tidewell.protocol.Background;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Loop;
+import tidewell.web.Access;
 import tidewell.web.identity.Identity;
 import tidewell.web.identity.Role;
 
@@ -91,7 +92,7 @@ final class Session {
     private Identity master() {
         return means.master()
                 .get()
-                .filter(identity -> identity.readsAllPools() || identity.role() == Role.OPERATOR)
+                .filter(identity -> Access.READ_STATIONS.isHeldBy(identity) || identity.role() == Role.OPERATOR)
                 .orElseThrow(() ->
                         new Violation("its certificate is not that of an operator or viewer, or no longer holds"));
     }

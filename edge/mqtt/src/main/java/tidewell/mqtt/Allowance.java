@@ -19,7 +19,7 @@ public record Allowance(int maxPacketBytes, int packetsPerSecond, int burstPacke
         return switch (role) {
             case UNIT -> Optional.of(UNIT);
             case MAKER, LOCAL -> Optional.of(CLOUD);
-            case NODE, ADMIN, OPERATOR, VIEWER -> Optional.empty();
+            case NODE, ADMIN, OPERATOR, VIEWER, METRICS, ONCALL, DESK, FINANCE, BACKUP -> Optional.empty();
         };
     }
 }

@@ -582,7 +582,19 @@ class IdentitiesTest {
 
         assertThat(set.toFile().list())
                 .containsExactlyInAnyOrder(
-                        "authority", "node-0", "node-1", "admin", "viewer", "operator", "maker-acme", "unit-u2");
+                        "authority",
+                        "node-0",
+                        "node-1",
+                        "admin",
+                        "oncall",
+                        "desk",
+                        "finance",
+                        "metrics",
+                        "backup",
+                        "viewer",
+                        "operator",
+                        "maker-acme",
+                        "unit-u2");
         assertThat(Credentials.load(set.resolve("operator")).own().orElseThrow().pools())
                 .containsOnly("p1", "p2");
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(set.resolve("authority/key.pem"))))

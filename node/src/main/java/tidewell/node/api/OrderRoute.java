@@ -40,7 +40,7 @@ public final class OrderRoute {
     }
 
     public void mount(Router router) {
-        router.get(PATH, Access.READ, this::get).post(PATH, Access.ADMINISTER, this::post);
+        router.get(PATH, Access.WATCH, this::get).post(PATH, Access.INTERVENE, this::post);
     }
 
     private Response get(Request request) {

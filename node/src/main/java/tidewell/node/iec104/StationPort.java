@@ -53,7 +53,7 @@ public final class StationPort {
         return switch (role) {
             case OPERATOR, LOCAL -> Optional.of(new Door.Quota("operators", places, places));
             case ADMIN, VIEWER, NODE -> Optional.of(new Door.Quota("readers", places, places));
-            case MAKER, UNIT -> Optional.empty();
+            case MAKER, UNIT, METRICS, ONCALL, DESK, FINANCE, BACKUP -> Optional.empty();
         };
     }
 

@@ -77,7 +77,7 @@ public final class Metrics {
     public void mount(Router router, SelfCheck self) {
         router.get(
                 "/metrics",
-                Access.READ,
+                Access.SCRAPE,
                 _ -> Response.stream(PrometheusTextFormatWriter.CONTENT_TYPE, out -> write(self, out)));
     }
 

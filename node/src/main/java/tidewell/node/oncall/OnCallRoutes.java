@@ -55,10 +55,10 @@ public final class OnCallRoutes {
                         request -> Response.json(self.status().seenBy(request.identity())))
                 .get("/v1/health", Access.ANYONE, _ -> health())
                 .get("/v1/ready", Access.ANYONE, _ -> ready())
-                .get("/v1/overview", Access.READ, _ -> Response.json(overview()))
+                .get("/v1/overview", Access.WATCH, _ -> Response.json(overview()))
                 .get(
                         Proposals.ROUTE,
-                        Access.READ_FILTERED,
+                        Access.WATCH_FILTERED,
                         List.of("notice_minutes", "csv"),
                         new ProposalRoute(catalog, this::overview, time)::propose);
         vouching.mount(router);

@@ -52,7 +52,7 @@ public final class TroubleRoute {
     }
 
     public void mount(Router router) {
-        router.get("/v1/pools/{pool}/troubles", Access.READ, List.of("offset", "limit"), this::list);
+        router.get("/v1/pools/{pool}/troubles", Access.WATCH, List.of("offset", "limit"), this::list);
     }
 
     private Response list(Request request) throws InterruptedException {

@@ -67,14 +67,15 @@ final class VouchRoute {
     }
 
     void mount(Router router) {
-        router.action("/v1/nodes/{node}/vouch", Access.READ, List.of("gone", "damaged"), this::vouch);
+        router.action("/v1/nodes/{node}/vouch", Access.VOUCH, List.of("gone", "damaged"), this::vouch);
     }
 
     private Response vouch(Request request) {
 
         int node = known(String.valueOf(request.pathLong("node")));
         // A node that does not know yet what is revoked trusts no other identity.
-        if (!request.identity().mayAdminister() && !request.identity().equals(Identity.node(node))) {
+        if (!Access.ADMINISTER.isHeldBy(request.identity())
+                && !request.identity().equals(Identity.node(node))) {
             return Response.error(
                     403, request.identity() + " may not do this: it needs an admin identity, or that of node " + node);
         }

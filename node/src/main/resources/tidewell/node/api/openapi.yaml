@@ -57,7 +57,7 @@ paths:
     get:
       operationId: lastOrder
       tags: [fleet]
-      x-access: read
+      x-access: watch
       summary: The control room's last order
       parameters:
         - $ref: "#/components/parameters/pool"
@@ -70,7 +70,7 @@ paths:
     post:
       operationId: giveOrder
       tags: [fleet]
-      x-access: administer
+      x-access: intervene
       summary: Stops a pool, steers it by hand, or gives it back to its operator
       description: Sending the same order again is safe. After a 503 it may have been taken.
       parameters:
@@ -176,7 +176,7 @@ paths:
     get:
       operationId: overview
       tags: [on-call]
-      x-access: read
+      x-access: watch
       summary: The whole cluster, with what is wrong and what to do
       responses:
         "200":
@@ -187,7 +187,7 @@ paths:
     get:
       operationId: listTroubles
       tags: [on-call]
-      x-access: read
+      x-access: watch
       summary: Lists a pool's silent and misbehaving units, worst first, a page at a time
       parameters:
         - $ref: "#/components/parameters/pool"
@@ -224,7 +224,7 @@ paths:
     get:
       operationId: metrics
       tags: [on-call]
-      x-access: read
+      x-access: scrape
       summary: Metrics for Prometheus
       responses:
         "200":
@@ -246,7 +246,7 @@ paths:
     post:
       operationId: vouch
       tags: [on-call]
-      x-access: read
+      x-access: vouch
       summary: Lets a restarted node take part without hearing from all other replicas
       description: >-
         Only for a disk that was neither replaced nor restored. Otherwise accepted targets may be lost. It needs an admin
@@ -284,7 +284,7 @@ paths:
     post:
       operationId: editPools
       tags: [fleet]
-      x-access: administer
+      x-access: edit_fleet
       summary: Creates or changes pools, all or none
       description: >-
         The columns are pool, sold_kw, and any other setting of a Pool.
@@ -325,7 +325,7 @@ paths:
     post:
       operationId: editLimits
       tags: [fleet]
-      x-access: administer
+      x-access: edit_fleet
       summary: Loads the grid's limits, all rows or none
       description: >-
         The columns are area, from, until, max_up_kw, max_down_kw and reference. A row replaces what its area had under its
@@ -352,7 +352,7 @@ paths:
     post:
       operationId: withdrawLimits
       tags: [fleet]
-      x-access: administer
+      x-access: edit_fleet
       summary: Lifts the grid's limits, both ways
       description: The columns are area, and optionally from, until and reference. A row with no reference lifts all of its area's.
       parameters:
@@ -388,7 +388,7 @@ paths:
     post:
       operationId: editSchedule
       tags: [fleet]
-      x-access: administer
+      x-access: edit_fleet
       summary: Loads what pools have sold, all rows or none
       description: The columns are those of Scheduled. Without until, a row is one quarter-hour. The past is never changed.
       parameters:
@@ -412,7 +412,7 @@ paths:
     get:
       operationId: proposeSchedule
       tags: [fleet]
-      x-access: read_filtered
+      x-access: watch_filtered
       summary: Proposes the energy that each pool should trade next, to stay charged
       description: For the first quarter-hour that begins after the notice. It changes nothing.
       parameters:
@@ -477,7 +477,7 @@ paths:
     post:
       operationId: beginTest
       tags: [fleet]
-      x-access: administer
+      x-access: edit_fleet
       summary: Takes units out of dispatch, and has them follow these steps
       description: The same group and steps change nothing until that test is stopped or forgotten. A stopped pool refuses a new one, so a node without a replica of the pool redirects. `tidewell prequalify` also judges it.
       parameters:
@@ -504,7 +504,7 @@ paths:
     post:
       operationId: stopTest
       tags: [fleet]
-      x-access: administer
+      x-access: edit_fleet
       summary: Ends a test before its last step
       parameters:
         - $ref: "#/components/parameters/pool"
@@ -520,7 +520,7 @@ paths:
     post:
       operationId: forgetTest
       tags: [fleet]
-      x-access: administer
+      x-access: edit_fleet
       summary: Forgets a test that is over
       parameters:
         - $ref: "#/components/parameters/pool"
@@ -549,7 +549,7 @@ paths:
     get:
       operationId: getTicket
       tags: [fleet]
-      x-access: administer
+      x-access: take_ticket
       summary: Dates a change that is about to be sent to this node
       responses:
         "200":
@@ -562,7 +562,7 @@ paths:
     post:
       operationId: editUnits
       tags: [fleet]
-      x-access: administer
+      x-access: edit_fleet
       summary: Enrols or changes units, all or none
       description: >-
         The columns are unit, pool, maker, link, discharge_kw, charge_kw and capacity_kwh, and optionally
@@ -602,7 +602,7 @@ paths:
     get:
       operationId: listNodes
       tags: [cluster]
-      x-access: read
+      x-access: watch
       summary: Lists nodes and the replicas that are moving
       responses:
         "200":
@@ -630,7 +630,7 @@ paths:
     post:
       operationId: rebalance
       tags: [cluster]
-      x-access: administer
+      x-access: intervene
       summary: Evens out the load over the nodes
       parameters:
         - $ref: "#/components/parameters/dryRun"
@@ -689,7 +689,7 @@ paths:
     post:
       operationId: restNode
       tags: [cluster]
-      x-access: administer
+      x-access: intervene
       summary: Moves coordinators off a node, before a restart
       parameters:
         - $ref: "#/components/parameters/node"
@@ -704,7 +704,7 @@ paths:
     post:
       operationId: resumeNode
       tags: [cluster]
-      x-access: administer
+      x-access: intervene
       summary: Ends a drain or a rest
       parameters:
         - $ref: "#/components/parameters/node"
@@ -950,7 +950,7 @@ paths:
     get:
       operationId: changes
       tags: [record]
-      x-access: read
+      x-access: read_owners
       summary: Who changed what and when, with the values before and after
       description: It names owners, so a grid operator gets 403.
       parameters:
@@ -1058,7 +1058,7 @@ paths:
     get:
       operationId: owners
       tags: [record]
-      x-access: read
+      x-access: read_accounts
       summary: The owners' statements for one day
       parameters:
         - $ref: "#/components/parameters/pool"
@@ -1077,7 +1077,7 @@ paths:
     get:
       operationId: roster
       tags: [record]
-      x-access: read
+      x-access: read_owners
       summary: The units as the pool's own log has them
       parameters:
         - $ref: "#/components/parameters/pool"
@@ -1092,7 +1092,7 @@ paths:
     get:
       operationId: moves
       tags: [record]
-      x-access: read
+      x-access: copy
       summary: The units of the pool's own log that have moved or are moving, for `tidewell backup`
       parameters:
         - $ref: "#/components/parameters/pool"
@@ -1123,7 +1123,7 @@ paths:
     get:
       operationId: proof
       tags: [record]
-      x-access: read
+      x-access: read_accounts
       summary: One unit's rows, with the hashes that tie them to a checkpoint
       parameters:
         - $ref: "#/components/parameters/pool"
@@ -1145,7 +1145,7 @@ paths:
     get:
       operationId: logHead
       tags: [record]
-      x-access: read
+      x-access: copy
       summary: How far one log's chain has come
       parameters:
         - $ref: "#/components/parameters/log"
@@ -1159,7 +1159,7 @@ paths:
     get:
       operationId: logTail
       tags: [record]
-      x-access: read
+      x-access: copy
       summary: One log's unsealed entries
       parameters:
         - $ref: "#/components/parameters/log"
@@ -1173,7 +1173,7 @@ paths:
     get:
       operationId: logLinks
       tags: [record]
-      x-access: read
+      x-access: copy
       summary: A page of one log's links
       parameters:
         - $ref: "#/components/parameters/log"
@@ -1187,7 +1187,7 @@ paths:
     get:
       operationId: logSegment
       tags: [record]
-      x-access: read
+      x-access: copy
       summary: One segment of one log
       parameters:
         - $ref: "#/components/parameters/log"
@@ -1245,7 +1245,7 @@ paths:
     get:
       operationId: saveFleet
       tags: [record]
-      x-access: read
+      x-access: copy
       summary: Every pool and unit at one version of the catalog, for `tidewell backup`
       responses:
         "200":
@@ -1269,7 +1269,7 @@ paths:
     get:
       operationId: revocations
       tags: [record]
-      x-access: read
+      x-access: copy
       summary: The certificates that this node knows to be revoked, for `tidewell backup`
       responses:
         "200":
@@ -1540,10 +1540,22 @@ components:
       type: object
       required: [severity, problem, action, pools]
       properties:
-        severity: {enum: [critical, warning]}
+        severity: {enum: [critical, warning, advice]}
         problem: {type: string}
         action: {type: string}
         pools: {type: array, items: {type: string}}
+        up_kw: {type: number, description: "What those pools lack upward together, if that is known."}
+        down_kw: {type: number}
+    PoolFinding:
+      type: object
+      required: [cause, severity, kw, origin]
+      properties:
+        cause:
+          enum: [dark, refusing, short, no_coordinator, at_risk, stopped, manual, operator_silent, lacks_power, lacks_speed, lacks_charge,
+            spending_reserve, untested]
+        severity: {enum: [critical, warning, advice]}
+        kw: {type: number, description: "What is missing, signed like a target, or 0 if no amount is known."}
+        origin: {type: string, description: "What many pools may have in common, such as `maker acme`, or empty."}
     Direction:
       type: object
       required: [usable_kw, firm_kw, reserve_kw, covered, energy_kwh, sellable_quarter_hour_kw,
@@ -1587,6 +1599,7 @@ components:
           type: array
           description: Each that holds, worst first.
           items: {enum: [no_coordinator, short, unconfirmed, stopped, manual, operator_silent, uncovered, untested, spending_reserve, idle, normal]}
+        findings: {type: array, description: "What needs a person, and then the advice.", items: {$ref: "#/components/schemas/PoolFinding"}}
         phase: {enum: [starting, asking, catching_up, current]}
         waiting_for: {type: array, items: {type: integer}, description: "Those it must hear from after a restart."}
         voters: {type: array, items: {type: integer}, description: "A dead replica is none until it is back."}
@@ -1676,7 +1689,8 @@ components:
       properties:
         node: {type: integer}
         wall_us: {type: integer, format: int64}
-        findings: {type: array, items: {$ref: "#/components/schemas/Finding"}}
+        findings: {type: array, description: "What needs a person.", items: {$ref: "#/components/schemas/Finding"}}
+        advice: {type: array, items: {$ref: "#/components/schemas/Finding"}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Member"}}
         pools: {type: array, items: {$ref: "#/components/schemas/PoolView"}}
     Vouched:

@@ -96,18 +96,18 @@ public final class CatalogApi {
             Router router, Catalog catalog, Clock clock, LongUnaryOperator unseenMillis, DeskTime time, Duties duties) {
         var api = new CatalogApi(catalog, new Tickets(clock, unseenMillis), time);
         router.get("/v1/pools", Access.READ_FILTERED, List.of("stale"), api::listPools)
-                .post("/v1/pools", Access.ADMINISTER, tableKeys("leap", "over_backup"), api::editPools)
+                .post("/v1/pools", Access.EDIT_FLEET, tableKeys("leap", "over_backup"), api::editPools)
                 .get("/v1/schedule", Access.READ_FILTERED, List.of("stale"), api::listSchedule)
-                .post("/v1/schedule", Access.ADMINISTER, tableKeys("zone"), api::editSchedule)
+                .post("/v1/schedule", Access.EDIT_FLEET, tableKeys("zone"), api::editSchedule)
                 .get(LimitsCommand.ROUTE, Access.READ_FILTERED, List.of("stale"), api::listLimits)
                 .post(
                         LimitsCommand.ROUTE,
-                        Access.ADMINISTER,
+                        Access.EDIT_FLEET,
                         tableKeys("zone"),
                         request -> api.editLimits(request, LimitSheet::read))
                 .post(
                         LimitsCommand.WITHDRAW_ROUTE,
-                        Access.ADMINISTER,
+                        Access.EDIT_FLEET,
                         tableKeys("zone"),
                         request -> api.editLimits(request, LimitSheet::readWithdrawals))
                 .get(
@@ -117,14 +117,14 @@ public final class CatalogApi {
                                 .toList(),
                         api::listUnits)
                 .get("/v1/labels", Access.READ_FILTERED, api::listLabels)
-                .post("/v1/units", Access.ADMINISTER, tableKeys("zone", "over_backup"), api::editUnits)
+                .post("/v1/units", Access.EDIT_FLEET, tableKeys("zone", "over_backup"), api::editUnits)
                 .get("/v1/units/{unit}", Access.READ, api::findUnit)
-                .get("/v1/nodes", Access.READ, _ -> api.listNodes())
+                .get("/v1/nodes", Access.WATCH, _ -> api.listNodes())
                 .post("/v1/nodes", Access.ADMINISTER, DRY_RUN, api::addNode)
                 .action("/v1/nodes/refound", Access.ADMINISTER, DRY_RUN, api::refound)
                 .action(
                         "/v1/nodes/rebalance",
-                        Access.ADMINISTER,
+                        Access.INTERVENE,
                         DRY_RUN,
                         request -> api.editNodes(request, NodeEdits.newBuilder().setRebalance(true)));
         api.tickets.mount(router);
@@ -133,7 +133,7 @@ public final class CatalogApi {
         new TreeMap<>(ACTIONS)
                 .forEach((action, state) -> router.action(
                         "/v1/nodes/{node}/" + action,
-                        Access.ADMINISTER,
+                        state == State.RESTING || state == State.ACTIVE ? Access.INTERVENE : Access.ADMINISTER,
                         DRY_RUN,
                         request -> api.editNodes(
                                 request,
@@ -191,6 +191,7 @@ public final class CatalogApi {
     }
 
     private Response editPools(Request request) throws IOException, InterruptedException {
+        checkRightToRestore(request);
         var edits = Sheets.pools(sheet(request, MAX_POOLS_BYTES));
         long leap = request.queryLong("leap", 0);
         checkLeap(leap);
@@ -200,6 +201,12 @@ public final class CatalogApi {
                         .setPools(edits.setLeap(leap)
                                 .setFromFile(isFile(request))
                                 .setOverBackup(request.flag("over_backup"))));
+    }
+
+    private static void checkRightToRestore(Request request) {
+        if (request.query("leap").isPresent() || request.query("over_backup").isPresent()) {
+            Access.ADMINISTER.require(request.identity(), "send a table as part of a restore");
+        }
     }
 
     static void checkLeap(long leap) {
@@ -236,6 +243,7 @@ public final class CatalogApi {
     }
 
     private Response editUnits(Request request) throws IOException, InterruptedException {
+        checkRightToRestore(request);
         if (!uploads.tryAcquire()) {
             throw HttpException.unavailable("this node is reading " + MAX_UPLOADS + " tables already. Try again.");
         }
@@ -270,10 +278,9 @@ public final class CatalogApi {
     }
 
     private Response listLabels(Request request) throws InterruptedException {
-        return Response.json(
-                new UnitJson.LabelColumns(ask(question().setListLabels(true)).getLabelColumnsList().stream()
-                        .filter(column ->
-                                UnitJson.isShown(column, request.identity().readsAllPools()))
+        return Response.json(new UnitJson.LabelColumns(
+                ask(question().setListLabels(true)).getLabelColumnsList().stream()
+                        .filter(column -> UnitJson.isShown(column, Access.READ_OWNERS.isHeldBy(request.identity())))
                         .toList()));
     }
 
@@ -298,7 +305,7 @@ public final class CatalogApi {
     private List<UnitJson> units(Request request, Outcome outcome) throws InterruptedException {
         long nowMicros = time.micros();
         return outcome.getUnitsList().stream()
-                .map(found -> UnitJson.of(found, request.identity().readsAllPools(), nowMicros))
+                .map(found -> UnitJson.of(found, Access.READ_OWNERS.isHeldBy(request.identity()), nowMicros))
                 .toList();
     }
 

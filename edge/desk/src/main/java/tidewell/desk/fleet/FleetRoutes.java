@@ -45,7 +45,7 @@ final class FleetRoutes {
     }
 
     void mount(Router router) {
-        router.get("/v1/fleet", Access.READ, this::save).post("/v1/fleet", Access.ADMINISTER, this::restore);
+        router.get("/v1/fleet", Access.COPY, this::save).post("/v1/fleet", Access.ADMINISTER, this::restore);
     }
 
     private Response save(Request request) throws InterruptedException {

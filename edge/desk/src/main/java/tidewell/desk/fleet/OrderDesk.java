@@ -1,5 +1,6 @@
 package tidewell.desk.fleet;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -11,6 +12,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tidewell.common.InputException;
 import tidewell.common.Moments;
 import tidewell.web.NodeClient;
 import tidewell.web.NodeOptions;
@@ -23,8 +25,12 @@ final class OrderDesk {
     @Mixin
     private NodeOptions node;
 
-    @Parameters(paramLabel = "POOL")
-    private String pool;
+    @Parameters(paramLabel = "POOL", arity = "0..1")
+    private @Nullable String pool;
+
+    interface ToAll {
+        boolean give(OrderToAll all) throws IOException;
+    }
 
     /** A time, or a length of time from now. */
     static Instant until(String text, @Nullable String zone) {
@@ -46,6 +52,17 @@ final class OrderDesk {
         }
     }
 
+    /** Returns the command's exit status. */
+    int giveToAll(ToAll order) throws IOException {
+        if (pool != null) {
+            throw new InputException("--all goes with no pool's name: give one or the other");
+        }
+        try (var client = node.client()) {
+            var line = spec.commandLine();
+            return order.give(new OrderToAll(client, line.getOut(), line.getErr())) ? 0 : 1;
+        }
+    }
+
     void show() {
         try (var client = node.client()) {
             print("is " + client.get(route(), OrderJson.class).words());
@@ -58,6 +75,13 @@ final class OrderDesk {
     }
 
     private String route() {
+        if (pool == null) {
+            throw new InputException("name the pool" + (spec.findOption("--all") == null ? "" : ", or give --all"));
+        }
+        return route(pool);
+    }
+
+    static String route(String pool) {
         return "/v1/pools/" + NodeClient.encode(pool) + "/order";
     }
 }

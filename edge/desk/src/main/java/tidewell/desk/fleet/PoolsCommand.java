@@ -1,5 +1,6 @@
 package tidewell.desk.fleet;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -105,10 +106,19 @@ public final class PoolsCommand implements Subcommand {
     @Command(
             description =
                     "Takes a pool to zero at once, its energy schedule too, and refuses its operator's targets until it is resumed.")
-    void stop(
+    int stop(
             @Mixin OrderDesk desk,
-            @Option(names = "--reason", paramLabel = "TEXT", description = REASON) @Nullable String reason) {
+            // Stops the whole fleet; there is no gain to measure. Off by default, since a forgotten name must not do
+            // that.
+            // Turn it on in an emergency that concerns every pool. See journal/decisions/team-roles.md.
+            @Option(names = "--all", description = "Every pool, in place of one.") boolean all,
+            @Option(names = "--reason", paramLabel = "TEXT", description = REASON) @Nullable String reason)
+            throws IOException {
+        if (all) {
+            return desk.giveToAll(pools -> pools.stop(reason));
+        }
         desk.give(last -> new OrderJson.Wanted("stop", last, null, null, reason));
+        return 0;
     }
 
     @Command(
@@ -140,10 +150,18 @@ public final class PoolsCommand implements Subcommand {
     }
 
     @Command(description = "Gives a pool that is stopped or on manual back to its operator.")
-    void resume(
+    int resume(
             @Mixin OrderDesk desk,
-            @Option(names = "--reason", paramLabel = "TEXT", description = REASON) @Nullable String reason) {
+            // As for a stop.
+            @Option(names = "--all", description = "Every pool that `stop --all` has stopped, in place of one.")
+                    boolean all,
+            @Option(names = "--reason", paramLabel = "TEXT", description = REASON) @Nullable String reason)
+            throws IOException {
+        if (all) {
+            return desk.giveToAll(pools -> pools.resume(reason));
+        }
         desk.give(last -> new OrderJson.Wanted("resume", last, null, null, reason));
+        return 0;
     }
 
     @Command(description = "Shows whether a pool is stopped or on manual, and who ordered that.")

@@ -40,16 +40,16 @@ record PrequalificationRoutes(
         String route = "/v1/pools/{pool}/test";
         List<String> which = List.of("from_s", "dry_run");
         router.get(route, Access.READ, this::show)
-                .post(route, Access.ADMINISTER, List.of("dry_run"), this::begin)
+                .post(route, Access.EDIT_FLEET, List.of("dry_run"), this::begin)
                 .action(
                         route + "/stop",
-                        Access.ADMINISTER,
+                        Access.EDIT_FLEET,
                         which,
                         request ->
                                 edit(request, PrequalificationEdit.newBuilder().setStopFromS(fromSecond(request))))
                 .action(
                         route + "/forget",
-                        Access.ADMINISTER,
+                        Access.EDIT_FLEET,
                         which,
                         request ->
                                 edit(request, PrequalificationEdit.newBuilder().setForgetFromS(fromSecond(request))));

@@ -38,7 +38,7 @@ final class Tickets {
     void mount(Router router) {
         router.get(
                 NodeClient.TICKET_ROUTE,
-                Access.ADMINISTER,
+                Access.TAKE_TICKET,
                 _ -> Response.json(Map.of("ticket", process + "-" + uptimeMillis())));
     }
 

@@ -68,8 +68,9 @@ public record Identity(Role role, String name, Set<String> pools) {
                         + URLEncoder.encode(name, StandardCharsets.UTF_8).replace("+", "%20");
     }
 
+    /** Whether an answer that it has the right to may cover every pool. See {@code Access}. */
     public boolean readsAllPools() {
-        return mayAdminister() || role == Role.VIEWER || role == Role.NODE;
+        return role != Role.OPERATOR && !role.links();
     }
 
     public boolean mayRead(String pool) {
@@ -78,10 +79,6 @@ public record Identity(Role role, String name, Set<String> pools) {
 
     public boolean mayOperate(String pool) {
         return role == Role.LOCAL || (role == Role.OPERATOR && pools.contains(pool));
-    }
-
-    public boolean mayAdminister() {
-        return role == Role.LOCAL || role == Role.ADMIN;
     }
 
     public boolean speaksFor(String unit, String maker) {

@@ -63,6 +63,11 @@ record IdentityTable(Map<String, Map<String, Identity>> byIssuer) {
         OPERATOR,
         VIEWER,
         ADMIN,
+        METRICS,
+        ONCALL,
+        DESK,
+        FINANCE,
+        BACKUP,
         MAKER,
         UNIT
     }

@@ -25,7 +25,8 @@ import tidewell.common.Table;
 /** {@code tidewell pki}. All input is checked before anything is written. */
 @Command(name = "pki", description = "Makes, replaces and revokes the identities of a cluster with TLS.")
 public final class PkiCommand implements Subcommand {
-    private static final String ROLES = "node, admin, operator, maker, unit or viewer.";
+    private static final String ROLES =
+            "node, admin, oncall, desk, finance, metrics, backup, viewer, operator, maker or unit.";
     private static final Pattern NOT_A_NAME = Pattern.compile("(.*\\.)?[0-9]+");
     private static final int MAX_DAYS = 3_650;
 
@@ -54,7 +55,11 @@ public final class PkiCommand implements Subcommand {
                     @Nullable
                     Path fleet) {
         hosts.forEach(PkiCommand::checkHost);
-        var clients = new LinkedHashSet<>(List.of(named(Role.ADMIN, "admin"), named(Role.VIEWER, "viewer")));
+        var clients = new LinkedHashSet<Identity>();
+        for (Role role :
+                List.of(Role.ADMIN, Role.ONCALL, Role.DESK, Role.FINANCE, Role.METRICS, Role.BACKUP, Role.VIEWER)) {
+            clients.add(named(role, role.word()));
+        }
         if (pools != null) {
             var names = new LinkedHashSet<String>();
             var parser = new PoolRow.Parser();

@@ -6,7 +6,7 @@ import tidewell.common.Words;
 public enum Role {
     /** Another node of the cluster. */
     NODE,
-    /** The fleet desk and whoever is on call. */
+    /** Does all that any person may, and alone changes the cluster's members and restores it. */
     ADMIN,
     /** A grid operator, for the pools that its identity names. */
     OPERATOR,
@@ -16,6 +16,16 @@ public enum Role {
     UNIT,
     /** Reads everything and changes nothing. */
     VIEWER,
+    /** Prometheus. */
+    METRICS,
+    /** Watches the pools, gives orders, acknowledges alarms, and rests nodes for a restart. It sees no owners. */
+    ONCALL,
+    /** Changes pools, units, awards and limits, and runs prequalification tests. */
+    DESK,
+    /** Reads the record with its owners, to issue statements and pay them. */
+    FINANCE,
+    /** Takes backups, and says that it has. */
+    BACKUP,
     /** Whoever reaches a node that has no TLS, and so listens on loopback. No certificate can carry this role. */
     LOCAL;
 

@@ -71,7 +71,7 @@ final class LogRoutes {
     }
 
     private void get(String path, List<String> keys, Answer answer) {
-        router.get(LOG + path, Access.READ, keys, request -> {
+        router.get(LOG + path, Access.COPY, keys, request -> {
             PoolLedger ledger = logs.here(request.path("log"))
                     .orElseThrow(() -> HttpException.notFound("this node has no running replica of that log"));
             return Response.stream(BINARY, out -> answer.write(ledger, request, out));

@@ -36,6 +36,7 @@ import tidewell.web.HttpException;
 import tidewell.web.Request;
 import tidewell.web.Response;
 import tidewell.web.Router;
+import tidewell.web.identity.Identity;
 
 /** The record over HTTP. An answer holds all that was committed before its request, or it is a 503. */
 public final class SettlementRoutes {
@@ -47,15 +48,10 @@ public final class SettlementRoutes {
     /** In place of a shard's number: what the pool commanded itself, before it was split. */
     private static final String OWN_LOG = "none";
 
-    /** @param withOwners false for a grid operator, who checks every row and may not know who is paid for it */
-    private record Asked(LiveRecord record, Question question, boolean withOwners) {
-        void needOwners(String what) {
-            if (!withOwners) {
-                throw new HttpException(
-                        403,
-                        what
-                                + " names owners, and needs a viewer or admin identity. An operator's evidence is `tidewell export`");
-            }
+    private record Asked(LiveRecord record, Question question, Identity reader) {
+        /** False for a grid operator, who checks every row and may not know who is paid for it. */
+        boolean withOwners() {
+            return Access.READ_OWNERS.isHeldBy(reader);
         }
     }
 
@@ -77,19 +73,33 @@ public final class SettlementRoutes {
         var routes = new SettlementRoutes(router, logs, pace);
         for (Document document : Document.values()) {
             String keys = String.join(" ", document.parameters()) + (document == Document.COMMANDS ? " shard" : "");
-            routes.get(document.path(), document.contentType(), keys, (asked, out) -> write(document, asked, out));
+            routes.get(
+                    document.path(),
+                    accessTo(document),
+                    document.contentType(),
+                    keys,
+                    (asked, out) -> write(document, asked, out));
         }
         routes.get(
                 Checkpoint.FILE,
+                Access.READ,
                 "text/plain",
                 "as_of",
                 (asked, out) -> out.write(
                         asked.record().checkpoint(asked.question()).text().getBytes(US_ASCII)));
-        routes.get("proof.json", Response.JSON, Question.OF_ROWS + " as_of", SettlementRoutes::proof);
         routes.get(
-                SEGMENTS, "application/zip", Question.OF_ROWS + " as_of after shard links", SettlementRoutes::segments);
-        routes.get("roster.csv", Response.CSV, "", (asked, out) -> {
-            asked.needOwners("the roster");
+                "proof.json",
+                Access.READ_ACCOUNTS,
+                Response.JSON,
+                Question.OF_ROWS + " as_of",
+                SettlementRoutes::proof);
+        routes.get(
+                SEGMENTS,
+                Access.READ,
+                "application/zip",
+                Question.OF_ROWS + " as_of after shard links",
+                SettlementRoutes::segments);
+        routes.get("roster.csv", Access.READ_OWNERS, Response.CSV, "", (asked, out) -> {
             CsvExport.units(
                     asked.record().pool(),
                     asked.record().units().stream()
@@ -97,8 +107,7 @@ public final class SettlementRoutes {
                             .toList(),
                     out);
         });
-        routes.get("moves.bin", "application/octet-stream", "", (asked, out) -> {
-            asked.needOwners("the list of moves");
+        routes.get("moves.bin", Access.COPY, "application/octet-stream", "", (asked, out) -> {
             for (Unit unit : asked.record().units()) {
                 if (unit.getMoves() > 0 || !unit.getTransfer().isEmpty()) {
                     unit.writeDelimitedTo(out);
@@ -109,10 +118,18 @@ public final class SettlementRoutes {
         new RestoreRoutes(logs).mount(router);
     }
 
+    private static Access accessTo(Document document) {
+        return switch (document) {
+            case OWNERS -> Access.READ_ACCOUNTS;
+            case CHANGES -> Access.READ_OWNERS;
+            default -> Access.READ;
+        };
+    }
+
     /** {@code spacedNames} are the parameters that the answer heeds. Every route also takes {@code seal}. */
-    private void get(String path, String contentType, String spacedNames, Answer answer) {
+    private void get(String path, Access access, String contentType, String spacedNames, Answer answer) {
         List<String> keys = Question.names((spacedNames + " seal").strip());
-        router.get(POOL + path, Access.READ, keys, request -> {
+        router.get(POOL + path, access, keys, request -> {
             var parameters = new TreeMap<String, String>();
             keys.forEach(name -> request.query(name).ifPresent(value -> parameters.put(name, value)));
             if (path.equals(Document.EPOCH.path())
@@ -130,7 +147,6 @@ public final class SettlementRoutes {
             if (request.flag("seal") || (path.equals(Checkpoint.FILE) && !parameters.containsKey("as_of"))) {
                 LiveRecord.bringUpToDate(logs, ledger, request.flag("seal"));
             }
-            boolean withOwners = request.identity().readsAllPools();
             long bytes = Readers.bytesToRead(LedgerCalls.view(ledger).tail(), path);
             // The view is taken when the query's turn comes, so those that wait hold no memory.
             return Response.stream(
@@ -143,7 +159,7 @@ public final class SettlementRoutes {
                             out -> Readers.read(LedgerCalls.view(ledger), view -> {
                                 var record = new LiveRecord(logs, view);
                                 try {
-                                    answer.write(new Asked(record, question, withOwners), out);
+                                    answer.write(new Asked(record, question, request.identity()), out);
                                 } catch (DamageException damage) {
                                     record.report(damage);
                                     throw damage;
@@ -210,12 +226,6 @@ public final class SettlementRoutes {
     }
 
     private static void write(Document document, Asked asked, OutputStream out) throws IOException {
-        if (document == Document.OWNERS) {
-            asked.needOwners("the owners' statement");
-        }
-        if (document == Document.CHANGES) {
-            asked.needOwners("the list of changes");
-        }
         Question question = asked.question();
         PoolRecord record = recordFor(document, asked.record(), question);
         document.write(
@@ -232,7 +242,6 @@ public final class SettlementRoutes {
     }
 
     private static void proof(Asked asked, OutputStream out) throws IOException {
-        asked.needOwners("a unit's proof");
         Question question = asked.question();
         UnitProof.write(
                 asked.record().sealed(question),
@@ -258,7 +267,7 @@ public final class SettlementRoutes {
                 : (file, zip) -> WithoutOwners.copy(file, asked.record().key(), zip);
         Optional<Long> after = question.number("after", 0, chain.head().number());
         if (after.isPresent()) {
-            asked.needOwners("a backup");
+            Access.READ_ACCOUNTS.require(asked.reader(), "copy whole segments, which name owners");
             SegmentBundle.write(chain, after.get() + 1, _ -> true, copier, out);
             return;
         }
