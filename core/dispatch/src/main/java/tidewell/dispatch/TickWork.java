@@ -170,7 +170,6 @@ final class TickWork {
 
     private void keepUpWithLeader(RunningParts now, boolean leading, long nowMillis) {
         int leader = now.log().leader();
-        now.plannerStarter().tick(state.roster().size(), leading || now.peers().inReach(leader));
         if (leader != environment.node() && now.peers().inReach(leader)) {
             if (now.log().caughtUp()) {
                 checkpointKeeper.ask(leader, nowMillis);

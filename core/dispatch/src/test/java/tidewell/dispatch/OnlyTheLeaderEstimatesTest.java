@@ -4,16 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.host.Answer;
-import tidewell.dispatch.overload.StandbyPolicy;
-import tidewell.dispatch.overload.TickLength;
 import tidewell.dispatch.status.PoolFigures;
 import tidewell.planner.model.Figures;
 import tidewell.planner.model.Outlook;
 import tidewell.protocol.log.Notice;
-import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
 import tidewell.testkit.ExpectedToFail;
 
@@ -85,10 +81,25 @@ class OnlyTheLeaderEstimatesTest {
     }
 
     @Test
-    void oneThatNeedsOverThreeSecondsAnswersInTimeAndTakesTheNextTarget() {
-        List<Answer> answers = offerToASuccessorThatNeedsOverThreeSeconds();
+    void oneThatWouldNeedOverThreeSecondsReadsOnlyTheLastReportsAndTakesTheTargetThatCameFirst() {
+        assertThat(offerToASlowSuccessor(45)).singleElement().isInstanceOf(Answer.Accepted.class);
 
-        assertThat(answers).singleElement().isInstanceOf(Answer.Unknown.class);
+        assertThat(follower.planner.heard).hasSize(3);
+        assertThat(leader.planner.heard).endsWith(follower.planner.heard.toArray(Report[]::new));
+    }
+
+    @Test
+    void oneThatIsSlowButInTimeReadsAll() {
+        assertThat(offerToASlowSuccessor(15)).singleElement().isInstanceOf(Answer.Accepted.class);
+
+        assertThat(follower.planner.heard).hasSizeBetween(75, 85);
+    }
+
+    @Test
+    void oneThatNeedsOverThreeSecondsEvenSoAnswersInTimeAndTakesTheNextTarget() {
+        List<Answer> answers = offerToASlowSuccessor(190);
+
+        assertThat(answers).singleElement().isInstanceOf(Answer.Refused.class);
         assertThat(bench.allocations().getLast().getSeq()).isOne();
         assertThat(bench.answer(2, 3, SETPOINT_WATTS)).isInstanceOf(Answer.Accepted.class);
     }
@@ -96,81 +107,22 @@ class OnlyTheLeaderEstimatesTest {
     @Test
     @ExpectedToFail("K16")
     void andItTakesTheTargetThatCameFirstToo() {
-        assertThat(offerToASuccessorThatNeedsOverThreeSeconds()).singleElement().isInstanceOf(Answer.Accepted.class);
+        assertThat(offerToASlowSuccessor(190)).singleElement().isInstanceOf(Answer.Accepted.class);
     }
 
-    @Test
-    void aFollowerOnANodeWithManyUnitsIsReadyAndTakesThatTarget() {
-        addUnitsToTheFollowersNode();
-
-        List<Answer> answers = offerToASuccessorThatNeedsOverThreeSeconds();
-        bench.run(3_000);
-
-        assertThat(answers).singleElement().isInstanceOf(Answer.Accepted.class);
-        assertThat(follower.planner.timesMade).isOne();
-        assertThat(leader.planner.heard).endsWith(follower.planner.heard.toArray(Report[]::new));
-    }
-
-    @Test
-    void itGivesItsPlannerUpUnderStrainAndLosesNoReportByThat() {
-        TickLength tickLength = addUnitsToTheFollowersNode();
-        report(5_000);
-        assertThat(follower.planner.timesMade).isOne();
-        assertThat(follower.replica.troubles(0, 1)).isEmpty();
-
-        for (int i = 0; i < 20; i++) {
-            tickLength.strain().ticked(follower.nowMillis() - 30, follower.nowMillis(), 1);
-        }
-        report(1_000);
-        bench.elect(2);
-        bench.run(100);
-
-        assertThat(follower.planner.timesMade).isEqualTo(2);
-        assertThat(follower.planner.heard).hasSizeBetween(14, 17);
-    }
-
-    @Test
-    void aNodeBeginsOnePlannerAtATime() {
-        var standbys = new TickLength().standbys();
-        standbys.addUnits(40_000);
-        assertThat(standbys.admit(40_000, 0)).isFalse();
-
-        standbys.addUnits(80_000);
-        assertThat(standbys.admit(5_000, 0)).isFalse();
-        assertThat(standbys.admit(40_000, 0)).isTrue();
-        assertThat(standbys.admit(40_000, 3_999)).isFalse();
-        assertThat(standbys.admit(40_000, 4_000)).isTrue();
-    }
-
-    private TickLength addUnitsToTheFollowersNode() {
-        List<Unit> units = IntStream.range(0, StandbyPolicy.LEAST_UNITS_OF_A_LOG)
-                .mapToObj(slot -> slot < Bench.UNITS.size()
-                        ? Bench.UNITS.get(slot)
-                        : Bench.UNITS.getLast().toBuilder()
-                                .setSlot(slot)
-                                .setName("u" + slot)
-                                .build())
-                .toList();
-        bench.nodes.forEach(node -> node.replica.define(2, Bench.POOL, units));
-        var tickLength = new TickLength();
-        tickLength.standbys().addUnits(10 * 40_000);
-        follower.replica.tickBy(tickLength);
-        return tickLength;
-    }
-
-    /** Gives the answers of the first 3 s. */
-    private List<Answer> offerToASuccessorThatNeedsOverThreeSeconds() {
+    /** It has kept 80 reports. Gives the answers of the first 3 s. */
+    private List<Answer> offerToASlowSuccessor(int millisForAReport) {
         offerAndRun(0);
         for (int i = 0; i < 200; i++) {
             link.send(Report.newBuilder().setSetpointW(SETPOINT_WATTS).setDeliveredW(SETPOINT_WATTS));
             bench.run(100);
         }
-        follower.planner.whileHearing = () -> bench.time.skip(45);
+        follower.planner.whileHearing = () -> bench.time.skip(millisForAReport);
         bench.elect(2);
         List<Answer> answers = follower.offer(2, SETPOINT_WATTS, 0);
         var inTime = new ArrayList<Answer>();
         bench.time.schedule(() -> inTime.addAll(answers), 3_000);
-        bench.run(500);
+        bench.run(3_000);
         return inTime;
     }
 

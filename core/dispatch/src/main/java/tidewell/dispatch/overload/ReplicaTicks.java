@@ -53,10 +53,6 @@ public final class ReplicaTicks {
         return tickLength.triage();
     }
 
-    public StandbyPolicy standbys() {
-        return tickLength.standbys();
-    }
-
     public CpuStrain strain() {
         return tickLength.strain();
     }

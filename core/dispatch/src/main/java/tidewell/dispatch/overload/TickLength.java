@@ -22,7 +22,6 @@ public final class TickLength {
 
     private final CpuStrain strain = new CpuStrain();
     private final PoolTriage triage = new PoolTriage(strain);
-    private final StandbyPolicy standbys = new StandbyPolicy(strain);
     private final int ticksPerSecond;
     private int replicas;
 
@@ -73,10 +72,6 @@ public final class TickLength {
 
     public PoolTriage triage() {
         return triage;
-    }
-
-    public StandbyPolicy standbys() {
-        return standbys;
     }
 
     public CpuStrain strain() {

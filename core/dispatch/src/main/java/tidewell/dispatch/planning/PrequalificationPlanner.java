@@ -71,18 +71,8 @@ public final class PrequalificationPlanner implements Planner {
         return poolHasPlanner && (run == null || run.planner.lead(untilMillis));
     }
 
-    /** See {@link ReplayingPlanner#standBy}. A prequalification test has few units. */
-    boolean standBy(long untilMillis) {
-        followPrequalification(clock.nowMillis());
-        return pool.standBy(untilMillis);
-    }
-
     void follow(long nowMillis) {
         pool.follow(nowMillis);
-        followPrequalification(nowMillis);
-    }
-
-    private void followPrequalification(long nowMillis) {
         poolHasPlanner = false;
         if (run != null) {
             run.planner.follow(nowMillis);

@@ -42,6 +42,10 @@ final class RecentReports {
         return newestSerials.length;
     }
 
+    int count() {
+        return older.count() + newer.count();
+    }
+
     /** Reports are numbered from 0, as they are added. */
     long nextNumber() {
         return added;
@@ -126,9 +130,18 @@ final class RecentReports {
 
     /** Leaves only those that a successor is to read. */
     void cut(long nowMillis) {
+        cut(nowMillis, MOST_WHOLE);
+    }
+
+    /** The same for a successor that is short of time. */
+    void cutToLastFew(long nowMillis) {
+        cut(nowMillis, 0);
+    }
+
+    private void cut(long nowMillis, int mostWhole) {
         dropAtOnce(nowMillis);
         dropOvertaken();
-        while (!newer.isEmpty() && newer.oldest().number() < added - MOST_WHOLE) {
+        while (!newer.isEmpty() && newer.oldest().number() < added - mostWhole) {
             thinOldest();
         }
     }

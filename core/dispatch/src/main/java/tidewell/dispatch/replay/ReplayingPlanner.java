@@ -26,7 +26,7 @@ import tidewell.protocol.log.UnreadUnit;
 
 /**
  * Stands in a planner's place. On a follower it only keeps what it is told, and answers no question. When its replica comes
- * to lead or stands by, it makes a planner of that and of the {@link PlannerCheckpoint}. See journal/decisions/leader-only.md.
+ * to lead, it makes a planner of that and of the {@link PlannerCheckpoint}. See journal/decisions/leader-only.md.
  */
 public final class ReplayingPlanner implements Planner {
     /** Far more than a pool has makers. Without TLS a client may give any name. */
@@ -34,9 +34,6 @@ public final class ReplayingPlanner implements Planner {
 
     /** Longer than any unit's period. */
     private static final int LINGERS_MILLIS = 12_000;
-
-    /** A planner learns of silence, and of the targets that were reached, only when it is asked. */
-    private static final int SURVEY_EVERY_MILLIS = 1_000;
 
     private final Supplier<Planner> planners;
     private final PlannerCheckpoint checkpoint;
@@ -50,7 +47,6 @@ public final class ReplayingPlanner implements Planner {
     private Map<Integer, UnreadUnit> unread = Map.of();
     private boolean leading;
     private long lingersUntilMillis = Long.MIN_VALUE;
-    private long surveyMillis = Long.MIN_VALUE;
     private @Nullable Replay replay;
 
     /** It has been told everything. */
@@ -72,30 +68,19 @@ public final class ReplayingPlanner implements Planner {
         return true;
     }
 
-    /** The same on a follower, in place of {@link #follow}. It goes on keeping all, so that it can give the planner up at once. */
-    public boolean standBy(long untilMillis) {
-        stepDown(clock.nowMillis());
-        if (!make(untilMillis)) {
-            return false;
-        }
-        long nowMillis = clock.nowMillis();
-        forgetOld(nowMillis);
-        if (nowMillis >= surveyMillis) {
-            surveyMillis = nowMillis + SURVEY_EVERY_MILLIS;
-            var _ = planner().figures(nowMillis);
-        }
-        return true;
-    }
-
     private boolean make(long untilMillis) {
         if (planner != null) {
             return true;
         }
         if (replay == null) {
-            replay = new Replay(planners.get(), checkpoint, inputLog, reports, clock.nowMillis());
+            replay = Replay.whole(planners.get(), checkpoint, inputLog, reports, clock.nowMillis());
         }
         while (replay.step()) {
-            if (clock.nowMillis() >= untilMillis) {
+            long nowMillis = clock.nowMillis();
+            if (replay.isBetterCutShort(nowMillis)) {
+                replay = Replay.ofLastFew(planners.get(), checkpoint, inputLog, reports, nowMillis);
+            }
+            if (nowMillis >= untilMillis) {
                 return false;
             }
         }
@@ -109,18 +94,10 @@ public final class ReplayingPlanner implements Planner {
 
     /** At each tick while another leads, or none. A former leader keeps its planner until it has enough reports for another. */
     public void follow(long nowMillis) {
-        stepDown(nowMillis);
-        replay = null;
-        planner = nowMillis < lingersUntilMillis ? planner : null;
-        forgetOld(nowMillis);
-    }
-
-    private void stepDown(long nowMillis) {
         lingersUntilMillis = leading ? nowMillis + LINGERS_MILLIS : lingersUntilMillis;
         leading = false;
-    }
-
-    private void forgetOld(long nowMillis) {
+        replay = null;
+        planner = nowMillis < lingersUntilMillis ? planner : null;
         inputLog.tick(nowMillis);
         reports.dropOld(nowMillis);
     }

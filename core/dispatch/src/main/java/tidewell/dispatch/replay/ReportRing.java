@@ -123,6 +123,11 @@ final class ReportRing {
     private @Nullable Block spares;
     private long spareBytes;
     private long heldBytes;
+    private int count;
+
+    int count() {
+        return count;
+    }
 
     long heldBytes() {
         return heldBytes;
@@ -162,6 +167,7 @@ final class ReportRing {
                 .putInt(at + NUMBER, (int) (number - newest.firstNumber));
         newest.usedBytes += HEADER_BYTES + size;
         heldBytes += HEADER_BYTES + size;
+        count++;
         return at;
     }
 
@@ -195,6 +201,7 @@ final class ReportRing {
 
     void removeOldest() {
         heldBytes -= HEADER_BYTES + oldest.size();
+        count--;
         oldest.advance();
     }
 
