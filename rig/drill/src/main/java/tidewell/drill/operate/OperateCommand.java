@@ -6,5 +6,5 @@ import tidewell.common.Subcommand;
 @Command(
         name = "operate",
         description = "The operator's steps of a drill whose nodes and simulators run on other machines.",
-        subcommands = {EnrolStep.class, RunStep.class, ExportStep.class, ClocksCommand.class})
+        subcommands = {EnrolStep.class, RunStep.class, ExportStep.class, ClocksCommand.class, ProfileCommand.class})
 public final class OperateCommand implements Subcommand {}

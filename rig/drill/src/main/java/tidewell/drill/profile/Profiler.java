@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import tidewell.common.InputException;
+import tidewell.common.TableWriter;
 import tidewell.drill.support.Timetable;
 
 /** Has async-profiler sample a drill's processes. Each writes in slices, so one that is killed loses only its last. */
@@ -63,6 +64,24 @@ public final class Profiler {
                         .map(stack -> stack.getKey() + " " + stack.getValue())
                         .toList());
         return new Stages(command, samples);
+    }
+
+    /** Writes the CPU time of each stage in each slice that a profiled node has left in this history. */
+    public static void writeStages(Path history, Path file) throws IOException {
+        try (var table = TableWriter.create(file, List.of("until_us", "stage", "cpu_ms"));
+                var slices = Files.newDirectoryStream(history.resolve(FOLDER), "node-*.slice")) {
+            for (Path slice : slices) {
+                long endMicros = Files.getLastModifiedTime(slice).to(TimeUnit.MICROSECONDS);
+                Map<String, Long> samples = new TreeMap<>();
+                add(Files.readString(slice), samples);
+                new Stages("node", samples)
+                        .samples()
+                        .forEach((stage, count) -> table.whole(endMicros)
+                                .text(stage)
+                                .whole(count * INTERVAL_MILLIS)
+                                .endRow());
+            }
+        }
     }
 
     /** A kill may have cut the last line short. */

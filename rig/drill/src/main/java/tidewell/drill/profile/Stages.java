@@ -63,6 +63,11 @@ public final class Stages {
                 .orElse("libraries");
     }
 
+    Map<String, Long> samples() {
+        return byStageAndClass.entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, stage -> sum(stage.getValue())));
+    }
+
     /** A line for each stage, dearest first, with its dearest classes. Samples give only shares, of this measured whole. */
     public String table(double nanosPerUnitSecond) {
         double each = nanosPerUnitSecond
