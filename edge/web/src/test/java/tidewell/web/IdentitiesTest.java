@@ -24,6 +24,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -189,6 +190,16 @@ class IdentitiesTest {
         for (Path identity : List.of(foreign, expired)) {
             assertThatThrownBy(() -> status(client(Credentials.load(identity)), "/anyone"))
                     .isInstanceOf(IOException.class);
+        }
+    }
+
+    @Test
+    void aCertificateThatEndsUnderAnOpenConnectionStopsWorkingAtOnce() throws Exception {
+        Credentials ending = Credentials.load(authority.issue(VIEWER, List.of(), Duration.ofSeconds(4)));
+        try (Socket socket = connect(ending)) {
+            assertThat(ask(socket)).contains("200");
+            Thread.sleep(Duration.between(Instant.now(), ending.expiry()).plusMillis(1));
+            assertThat(ask(socket)).contains("403");
         }
     }
 

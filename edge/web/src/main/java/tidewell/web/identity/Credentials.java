@@ -209,14 +209,23 @@ public final class Credentials {
 
     /** Who is at the other end. Empty once its certificate is revoked or expired, however old the connection. */
     public Optional<Identity> identify(SSLSession session) {
-        try {
-            var certificate = (X509Certificate) session.getPeerCertificates()[0];
+        return shownIn(session).flatMap(certificate -> {
             Optional<Identity> client = keys.trust().identify(certificate);
             client.ifPresent(who -> expiries.note(who, certificate, System.nanoTime()));
             return client;
+        });
+    }
+
+    static Optional<X509Certificate> shownIn(SSLSession session) {
+        try {
+            return Optional.of((X509Certificate) session.getPeerCertificates()[0]);
         } catch (SSLPeerUnverifiedException anonymous) {
             return Optional.empty();
         }
+    }
+
+    Trust trust() {
+        return keys.trust();
     }
 
     /** Why {@link #identify} may find nobody at the other end of a finished handshake. */

@@ -47,6 +47,15 @@ record Trust(X509Certificate own, Issuers issuers, Set<String> clusterKeys, Iden
                 && !revokes(certificate);
     }
 
+    /** When it stops being good, by its own end or by that of an authority above it. */
+    Instant endOf(X509Certificate certificate) {
+        Instant own = certificate.getNotAfter().toInstant();
+        Instant above = issuers.of(certificate)
+                .map(it -> new Chains(issuers, distrust).endOf(it).end())
+                .orElse(Instant.MIN);
+        return above.isBefore(own) ? above : own;
+    }
+
     /** Itself, or by the end of an authority above it. */
     boolean revokes(X509Certificate certificate) {
         return endedAuthorityOf(certificate).isPresent()
