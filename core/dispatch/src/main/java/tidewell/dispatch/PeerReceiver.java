@@ -60,9 +60,7 @@ final class PeerReceiver {
     void receive(RunningParts now, int node, ByteString bytes) {
         PeerMessage message =
                 ZeroCopyParser.parse(PeerMessage.parser(), bytes).orElse(PeerMessage.getDefaultInstance());
-        if (endsARest(message)) {
-            ticks.active();
-        }
+        wakeFor(message);
         now.plannerStarter().follow();
         switch (message.getKindCase()) {
             case SUMMARY -> summarized(now, node, message.getSummary());
@@ -76,13 +74,18 @@ final class PeerReceiver {
         }
     }
 
-    private static boolean endsARest(PeerMessage message) {
-        return switch (message.getKindCase()) {
-            case SUMMARY ->
-                message.getSummary().getRelayedCount() + message.getSummary().getOffersCount() > 0;
-            case LESSONS_FROM_SLOT, LESSONS -> false;
-            default -> true;
-        };
+    private void wakeFor(PeerMessage message) {
+        switch (message.getKindCase()) {
+            case SUMMARY -> {
+                if (message.getSummary().getRelayedCount()
+                                + message.getSummary().getOffersCount()
+                        > 0) {
+                    ticks.reported(environment.nowMillis());
+                }
+            }
+            case LESSONS_FROM_SLOT, LESSONS -> {}
+            default -> ticks.active();
+        }
     }
 
     private void teach(RunningParts now, int follower, int fromSlot) {

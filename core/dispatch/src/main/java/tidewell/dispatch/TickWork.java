@@ -36,6 +36,9 @@ import tidewell.protocol.log.PoolSettings;
 
 /** What a replica does at each tick: it reads reports, judges its pool, tells its peers, and revises if it leads. */
 final class TickWork {
+    /** Beyond what the leader has announced: a tick and a half late. */
+    private static final int OVERDUE_MILLIS = 250;
+
     private final ReplicaEnvironment environment;
     private final PoolState state;
     private final PoolPlanner planner;
@@ -123,7 +126,7 @@ final class TickWork {
         unitPlanner.hindered(
                 shedder.readUntilMillis(feed.takeOldestMillis(), nowMillis), shedder.revisionGapMillis(nowMillis));
         target.tick(nowMillis);
-        breaks.tick(nowMillis, now.peers().majorityInReach() && now.log().caughtUp());
+        breaks.tick(nowMillis, now.peers().majorityInReach() && now.log().caughtUp(), ticks.idleMillis());
         // A share is no promise to anyone. Its pool judges the target, by all the shards' sums.
         Optional<Assurance> word =
                 groups.isShard() ? Optional.empty() : watch(now, plannedMillis, nowMillis, stretchMillis);
@@ -147,6 +150,9 @@ final class TickWork {
     private int setNext(RunningParts now, boolean leading, long plannedMillis) {
         if (unitPlanner.tick(environment.nowMillis()) || target.isFollowed(environment.nowMillis())) {
             ticks.active();
+        }
+        if (!now.peers().heardWithin(now.log().leader(), OVERDUE_MILLIS)) {
+            ticks.leaderless();
         }
         int stretchMillis =
                 ticks.stretchMillis(plannedMillis, state, now.peers().leaderHoldsAll());

@@ -5,8 +5,9 @@ import tidewell.dispatch.host.ReplicaEnvironment;
 import tidewell.dispatch.state.PoolState;
 
 /**
- * A replica's timer. A pool with no target and no unit that reports has nothing to plan, relay or judge, so it only
- * ticks often enough to stay in reach of its other replicas. Whatever happens next ends that at once.
+ * A replica's timer. A pool with no target is idle, and on a crowded node it then ticks once a second. If no unit reports
+ * either, it rests: it has nothing to plan, relay or judge, and on any node ticks only often enough to stay in reach of its
+ * other replicas. Whatever happens next ends both at once. See journal/decisions/when-a-replica-works.md.
  */
 public final class ReplicaTicks {
     /** Longer than any hold, and than the deadline of the last target. */
@@ -19,12 +20,18 @@ public final class ReplicaTicks {
 
     private static final int SPARSE_TICKS_PER_DEADLINE = 4;
 
+    /** A successor has waited out the fence by then, and made its first revisions. */
+    private static final long FAILOVER_MILLIS = 3_000;
+
     private final ReplicaEnvironment environment;
     private final LongConsumer tick;
     private final Runnable signOfLife;
     private TickLength tickLength = new TickLength();
     private long activeMillis;
+    private long reportedMillis = Long.MIN_VALUE;
+    private long leaderlessMillis = Long.MIN_VALUE;
     private boolean resting;
+    private boolean idle;
     private boolean sparse;
     private boolean setAside;
     /** Such a tick is prompt on a full machine too, so it says nothing of the strain. */
@@ -62,18 +69,32 @@ public final class ReplicaTicks {
         tickLength.leave();
     }
 
+    /** Its log has no leader, or that one's summary is overdue. */
+    public void leaderless() {
+        leaderlessMillis = environment.nowMillis();
+    }
+
     /** Takes note of a tick, and says how much longer than usual the next is. */
     public int stretchMillis(long plannedMillis, PoolState pool, boolean leaderHoldsAll) {
+        long nowMillis = environment.nowMillis();
         boolean split = pool.settings().hasShard() || pool.settings().getShardsCount() > 0;
+        boolean failingOver = nowMillis < leaderlessMillis + FAILOVER_MILLIS;
         int units = pool.roster().size();
-        int millis = goesFirst
-                ? TickLength.LONGEST_MILLIS
-                : tickLength.ticked(plannedMillis, environment.nowMillis(), units, split);
-        sparse = leaderHoldsAll
+        // Small pools fail over by the hundred, just when the node has no processor to spare.
+        boolean urgent = units < TickLength.LARGE_POOL_UNITS ? split : failingOver;
+        int millis = goesFirst ? TickLength.LONGEST_MILLIS : tickLength.ticked(plannedMillis, nowMillis, units, urgent);
+        boolean mayBeSparse = leaderHoldsAll
                 && !split
-                && pool.settings().getDeadlineMs() >= SPARSE_TICKS_PER_DEADLINE * TickLength.STARVED_MILLIS
-                && tickLength.starves(units, environment.nowMillis());
-        return (sparse ? TickLength.STARVED_MILLIS : millis) - TickLength.USUAL_MILLIS;
+                && pool.settings().getDeadlineMs() >= SPARSE_TICKS_PER_DEADLINE * TickLength.SPARSE_MILLIS
+                && tickLength.isCrowdedFor(units);
+        idle = mayBeSparse && !failingOver && nowMillis - activeMillis >= REST_AFTER_MILLIS;
+        sparse = idle || (mayBeSparse && tickLength.starves(nowMillis));
+        return (sparse ? TickLength.SPARSE_MILLIS : millis) - TickLength.USUAL_MILLIS;
+    }
+
+    /** How much later than a resting replica's the next tick is, for want of work and not of processor. */
+    public int idleMillis() {
+        return idle ? TickLength.SPARSE_MILLIS - TickLength.LONGEST_MILLIS : 0;
     }
 
     /** All the work of a pool that is set aside waits for that of the others, and even for their ticks. */
@@ -82,13 +103,19 @@ public final class ReplicaTicks {
         environment.loop().giveWay(isSetAside);
     }
 
+    /** The pool has a target, an entry or other work. */
     public void active() {
-        activeAt(environment.nowMillis());
+        activeMillis = environment.nowMillis();
+        if (resting || idle) {
+            idle = false;
+            next(0);
+        }
     }
 
-    public void activeAt(long nowMillis) {
-        activeMillis = nowMillis;
-        if (resting) {
+    /** Units have reported, which they do in an idle pool too. */
+    public void reported(long nowMillis) {
+        reportedMillis = nowMillis;
+        if (resting && !idle) {
             next(0);
         }
     }
@@ -96,9 +123,10 @@ public final class ReplicaTicks {
     /** In place of any that was set before. */
     public void next(long activeGapMillis) {
         long nowMillis = environment.nowMillis();
-        resting = nowMillis - activeMillis >= REST_AFTER_MILLIS;
-        long gapMillis =
-                resting ? RESTING_TICK_MILLIS - Math.floorMod(nowMillis, RESTING_TICK_MILLIS) : activeGapMillis;
+        resting = nowMillis - Math.max(activeMillis, reportedMillis) >= REST_AFTER_MILLIS;
+        long gapMillis = resting && !idle
+                ? RESTING_TICK_MILLIS - Math.floorMod(nowMillis, RESTING_TICK_MILLIS)
+                : activeGapMillis;
         long timer = ++timersSet;
         Runnable ring = () -> {
             if (timer == timersSet) {

@@ -9,8 +9,8 @@ public final class TickLength {
     public static final int USUAL_MILLIS = 100;
     /** Half of the silence after which a replica is out of reach. */
     public static final int LONGEST_MILLIS = 400;
-    /** For a small pool on a crowded node that sheds all it can. Its ticks are most of what it has to shed. */
-    static final int STARVED_MILLIS = 1_000;
+    /** For a small pool on a crowded node, if it is idle or the node sheds all it can. */
+    static final int SPARSE_MILLIS = 1_000;
 
     /** From here on, a pool's reports cost more than its ticks. */
     static final int LARGE_POOL_UNITS = 2_000;
@@ -50,24 +50,27 @@ public final class TickLength {
      * Takes note of a replica's tick, and says how long its next is.
      *
      * @param units of its own log
-     * @param split its pool has shards, whose news and grants the ticks of a small log must not hold up
+     * @param urgent it has the shortest tick unless the node is strained, however many replicas that has
      */
-    synchronized int ticked(long plannedMillis, long nowMillis, int units, boolean split) {
+    synchronized int ticked(long plannedMillis, long nowMillis, int units, boolean urgent) {
         strain.ticked(plannedMillis, nowMillis, replicas);
         if (strain.sheds(CpuStrain.Work.REPORTS, nowMillis) || !triage.servesAll()) {
             return LONGEST_MILLIS;
         }
-        if (units >= LARGE_POOL_UNITS) {
-            return LARGE_POOL_MILLIS;
+        if (urgent) {
+            return USUAL_MILLIS;
         }
-        return split ? USUAL_MILLIS : smallPoolsMillis();
+        return units < LARGE_POOL_UNITS ? smallPoolsMillis() : LARGE_POOL_MILLIS;
     }
 
-    /** Whether such a pool should tick at {@link #STARVED_MILLIS}, if it can. */
-    synchronized boolean starves(int units, long nowMillis) {
-        return units < LARGE_POOL_UNITS
-                && smallPoolsMillis() > USUAL_MILLIS
-                && (strain.sheds(CpuStrain.Work.REVISIONS, nowMillis) || !triage.servesAll());
+    /** Whether a pool of so many units ticks less often for the sake of the node's many others. */
+    synchronized boolean isCrowdedFor(int units) {
+        return units < LARGE_POOL_UNITS && smallPoolsMillis() > USUAL_MILLIS;
+    }
+
+    /** Whether such a pool should tick at {@link #SPARSE_MILLIS} even while it has a target. */
+    boolean starves(long nowMillis) {
+        return strain.sheds(CpuStrain.Work.REVISIONS, nowMillis) || !triage.servesAll();
     }
 
     public PoolTriage triage() {

@@ -13,6 +13,7 @@ public final class ReportBreaks {
     private long wokeMillis;
     private long tickedMillis;
     private long lastMillis;
+    private int idleMillis;
 
     /** @param hadEpochBy whether the pool may have had an epoch by a time */
     public ReportBreaks(long startedMillis, LongPredicate hadEpochBy) {
@@ -20,11 +21,15 @@ public final class ReportBreaks {
         wokeMillis = tickedMillis = lastMillis = startedMillis;
     }
 
-    /** @param inTouch it hears a majority, and is not behind */
-    public void tick(long nowMillis, boolean inTouch) {
+    /**
+     * @param inTouch it hears a majority, and is not behind
+     * @param idleMillis the next tick is meant to be so much later than a resting replica's
+     */
+    public void tick(long nowMillis, boolean inTouch, int idleMillis) {
         lastMillis = inTouch ? lastMillis(nowMillis) : nowMillis;
         wokeMillis = wokeMillis(nowMillis);
         tickedMillis = nowMillis;
+        this.idleMillis = idleMillis;
     }
 
     /** Some units were unheard until this time, for another reason. */
@@ -44,6 +49,6 @@ public final class ReportBreaks {
     }
 
     public long lastMillis(long nowMillis) {
-        return nowMillis - tickedMillis >= STANDSTILL_MILLIS ? nowMillis : lastMillis;
+        return nowMillis - tickedMillis >= STANDSTILL_MILLIS + idleMillis ? nowMillis : lastMillis;
     }
 }

@@ -28,7 +28,7 @@ class TickLengthTest {
     void onlySmallPoolsTickLessOftenOnACrowdedNode(int replicas, int millis) {
         assertThat(of(replicas).ticked(0, 0, LARGE - 1, false)).isEqualTo(millis);
         assertThat(of(replicas).ticked(0, 0, LARGE, false)).isEqualTo(200);
-        assertThat(of(replicas).ticked(0, 0, LARGE, true)).isEqualTo(200);
+        assertThat(of(replicas).ticked(0, 0, LARGE, true)).isEqualTo(100);
         assertThat(of(replicas).ticked(0, 0, 0, true)).isEqualTo(100);
     }
 
