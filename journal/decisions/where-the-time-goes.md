@@ -5,3 +5,66 @@
 **When 1,500,000 units in 1,000 pools run on the nine machines that the manual prescribes, what makes targets late: busy machines, a few slow ones, or waiting?**
 One machine cannot say. The nodes alone need 40 to 60 cores, and the simulators 20 more.
 The smallest cluster that answers it has those nine nodes, eight simulators (one of six once starved) and the operator, with 8 vCPU each.
+
+Every run is `whole-target` by [`rig/machines`](../../rig/machines/README.md): real units, TLS, and 20 ms of round trip between the three sites and to the units.
+The machines are shared AMD EPYC hosts whose speed varies by up to twice, and their network is tunnelled, which takes about a core of each node. Nodes ran under the profiler.
+
+## The limit
+
+| | least possible | how it is counted |
+| --- | --- | --- |
+| A target, until its last command is at its unit | 57 ms | 10 ms to the node, 20 for the commit and 10 to the unit. All pools' targets come at once, and their million commands need 1.2 µs each, or 17 ms of all 72 cores. |
+| A takeover, until its first revision | 0.6 s | The fence must wait about 0.5 s for commands on their way. Detection and the election fit into that. |
+| Busy cores | 2.6 | Each unit-second has 0.66 reports and 0.33 commands at 1.2 µs, and 0.33 records at 0.5 µs. Each of 1,033 logs needs 0.6 ms. These are estimates from measured cache misses and system calls. |
+
+## Before the speed work: a405aadf
+
+92.2% of 95,000 targets were delivered, and 78% in the largest pool. All five promises held. Unasked power reached 19.9% in one pool, and 19% of sound targets had a false alarm.
+
+| | measured | limit | ratio |
+| --- | --- | --- | --- |
+| A target in calm: the median, and the slowest 1% | 299 and 1,475 ms | 57 ms | 5 and 26 |
+| A takeover: half of the logs, and the last | 3.0 and 22.6 s | 0.6 s | 5 and 38 |
+| Busy cores in calm | 30 | 2.6 | 12 |
+
+A target's phases, in ms from its due time: when half, 90% and 99% had got so far.
+
+| period | delivered, % | proposed | answered | last command at its unit |
+| --- | --- | --- | --- | --- |
+| calm, 10 to 60 s | 94.3 | 127, 340, 820 | 300, 645, 1,428 | 299, 673, 1,475 |
+| a maker is silent | 76.2 | 108, 253, 452 | 228, 447, 841 | 220, 483, 823 |
+| a site is paused | 83.4 | 251, 1,032, 1,691 | 478, 1,537, never | 502, 1,545, never |
+| 10 s after that | 82.7 | 215, 646, 1,078 | 440, 938, 1,483 | 439, 953, 1,484 |
+| calm, 122 to 160 s | 96.7 | 178, 357, 734 | 329, 557, 1,639 | 338, 632, 1,296 |
+| a site is dead | 94.3 | 321, 462, 1,481 | 471, 638, 1,740 | 530, 685, 1,771 |
+
+The takeovers of the six surviving machines, in s from the fault.
+
+| fault | logs that each took | half had finished | 90% of each one's logs | the last log |
+| --- | --- | --- | --- | --- |
+| pause | 26, 88, 117, 30, 48, 67 | 2.9 | 3.0 to 3.3 | 3.0 to 22.6 |
+| kill | 92, 111, 27, 61, **181, 0** | 3.0 | 1.5 to 4.1 | 3.1 to 7.6 |
+
+What a node's 8 cores did, from `/proc` once a second: the median machine, and the highest.
+
+| period | computing | tunnel and kernel | kept back by the host | idle | threads that wait for a core | disk busy, % | sent, Mbit/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| calm, 10 to 60 s | 3.8, 4.5 | 0.9 | 0.9, 2.9 | 2.2, 3.1 | 11, 23 | 8, 24 | 175, 207 |
+| a site is paused | 4.4, 6.0 | 1.1 | 0.4, 1.1 | 2.0, 7.1 | 13, 45 | 10, 13 | 130, 247 |
+| calm, 185 to 199 s | 5.8, 6.1 | 0.9 | 0.3, 1.3 | 0.9, 4.9 | 16, 23 | 9, 15 | 227, 354 |
+
+Of the 30 busy cores, planning took 5.1, HTTP 4.5, dispatch 3.6, the estimator 3.4, the compilers 3.4, collecting 1.4, and nothing else over 1.1.
+Sending took 2.1 cores, for sockets and peers, and the log with its disk 0.8. No simulator's process averaged over 4.2 cores, though the host kept back up to 4.7 of one. The worst fell 1.3 s behind.
+
+**The machines were busy, in bursts.** A quarter of a node was idle on average, yet eleven threads waited for a core. Disk and network were far from full.
+The commit takes 20 ms of travel, and took 170.
+
+**Why the last ones were last:**
+
+| tail | cause | what was done |
+| --- | --- | --- |
+| All targets | More work. Each request and each notice parsed the operator's certificate anew, which names 1,000 pools: a tenth of all CPU, on hundreds of threads, just as the targets came. Slow answers then made the operator send each target 2.6 times. | A connection remembers who it is, until its files change or a certificate ends. |
+| The large pools | More work on one thread. A shard of 40,000 units needs half a core, and a pool's answer waits for its slowest shard. | Less work for each unit. |
+| Takeovers | Waiting. Even the smallest logs needed 3.0 s, which is the longest fence window. | |
+| One node took all of its lost neighbour's logs | Waiting for others. The survivor that notices last wins every election. | [Heirs](heirs.md) |
+| Restarted nodes, not ready after 15 s | More work: replay 19%, compilers 20% and handshakes 11% of their CPU. | |

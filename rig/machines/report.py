@@ -16,6 +16,7 @@ from statistics import fmean
 AFTERMATH_S = 10
 SLICE_S = 5
 Row = dict[str, str]
+Due = tuple[str, float]  # A target, by its pool and its due time.
 
 
 @dataclass(frozen=True)
@@ -83,15 +84,19 @@ class Drill:
 
 
 def requests(drill: Drill) -> None:
-    due, sent, answered, proposed = {}, {}, {}, {}
+    due: dict[tuple[str, str], Due] = {}
+    sent: dict[Due, float] = {}
+    proposed: dict[Due, float] = {}
+    answered: dict[Due, float] = {}
     for attempt in rows(drill.folder / "operator.csv"):
         key = due[attempt["pool"], attempt["seq"]] = attempt["pool"], round(drill.at(attempt["due_us"]), 1)
         sent.setdefault(key, drill.at(attempt["sent_us"]))
         if attempt["answer"] == "accepted":
             answered[key] = min(answered.get(key, math.inf), drill.at(attempt["answered_us"]))
     for revision in rows(drill.folder / "epochs.csv"):
-        if revision["revision"] == "0" and revision["shard"] in ("", "-1"):
-            proposed.setdefault(due.get((revision["pool"], revision["seq"])), drill.proposed_at(revision))
+        target = due.get((revision["pool"], revision["seq"]))
+        if target and revision["revision"] == "0" and revision["shard"] in ("", "-1"):
+            proposed.setdefault(target, drill.proposed_at(revision))
 
     def line(period: Period) -> list[object]:
         targets = [target for target in drill.targets if target["at_s"] in period]
@@ -125,8 +130,8 @@ def machines(drill: Drill, kind: str) -> None:
 
     table(
         f"What each {kind}'s machine did: the median machine, and the highest.",
-        ["period", "its process, cores", "all work, cores", "kept back by the host", "idle", "threads that wait for a core",
-         "busiest thread", "disk busy, %", "sent, Mbit/s", "resident, GB"],
+        ["period", "its process, cores", "all work, cores", "kept back by the host", "idle",
+         "threads that wait for a core", "busiest thread", "disk busy, %", "sent, Mbit/s", "resident, GB"],
         map(line, drill.periods()),
     )
 
@@ -139,7 +144,8 @@ def stages(drill: Drill) -> None:
             end_s = drill.at(row["until_us"])
             for index, period in enumerate(periods):
                 shared_s = max(0.0, min(end_s, period.end_s) - max(end_s - SLICE_S, period.start_s))
-                cores[row["stage"]][index] += int(row["cpu_ms"]) / 1000 * shared_s / SLICE_S / (period.end_s - period.start_s)
+                used_s = int(row["cpu_ms"]) / 1000 * shared_s / SLICE_S
+                cores[row["stage"]][index] += used_s / (period.end_s - period.start_s)
     ranked = sorted(cores.items(), key=lambda stage: -sum(stage[1]))
     ranked.append(("all", [sum(column) for column in zip(*cores.values())]))
     body = ([stage, *(f"{share:.1f}" for share in shares)] for stage, shares in ranked)
@@ -159,7 +165,8 @@ def takeovers(drill: Drill) -> None:
             if before and after and max(before)[1] in lost:
                 at_s, heir = min(after)
                 by_heir[heir].append(at_s - fault.start_s)
-        body += [[fault, heir, len(times), quantiles(times, (0.5, 0.9, 1), 1)] for heir, times in sorted(by_heir.items())]
+        for heir, times in sorted(by_heir.items()):
+            body.append([fault, heir, len(times), quantiles(times, (0.5, 0.9, 1), 1)])
     table("Takeovers, in s from the fault to a first revision.", ["fault", "node", "logs", "half, 90%, the last"], body)
 
 
