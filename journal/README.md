@@ -80,6 +80,7 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [Old targets on starved nodes](decisions/no-old-target.md)
 - [How the catalog knows that a log may have a record](decisions/log-ids.md)
 - [Nothing that a leader planned outlives its term](decisions/nothing-outlives-a-term.md)
+- [Who succeeds a lost leader](decisions/heirs.md)
 - [A handover ends without the catalog](decisions/unaided-handover.md)
 
 ## Shards and scale
@@ -118,6 +119,7 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [Rehearsing before a node starts](decisions/rehearsal.md)
 - [A survey that follows what changed](decisions/running-survey.md)
 - [Full size](decisions/full-size.md)
+- [Where the time goes at full size](decisions/where-the-time-goes.md)
 - [One bucket for a small pool, and what a starved node spends](decisions/one-bucket.md)
 - [Under overload, some pools are served in full](decisions/triage.md)
 

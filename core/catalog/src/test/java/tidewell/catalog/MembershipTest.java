@@ -3,10 +3,12 @@ package tidewell.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -238,6 +240,19 @@ class MembershipTest {
         var spread = Map.copyOf(cluster.coordinators);
         cluster.run(120_000);
         assertThat(cluster.coordinators).isEqualTo(spread);
+    }
+
+    @Test
+    void aNodeGetsBackItsShareOfManySmallPools() {
+        var cluster = cluster(3);
+        cluster.insist(0, Edits.pools(LongStream.generate(() -> 400).limit(120).toArray()));
+        cluster.run(10_000);
+        cluster.insist(0, Edits.state(2, State.RESTING));
+        cluster.await(() -> !cluster.coordinators.containsValue(2), 10_000);
+        cluster.insist(0, Edits.state(2, State.ACTIVE));
+
+        cluster.run(2 * CoordinatorBalancer.CALM_MILLIS);
+        assertThat(Collections.frequency(cluster.coordinators.values(), 2)).isBetween(36, 40);
     }
 
     @Test

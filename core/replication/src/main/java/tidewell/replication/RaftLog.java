@@ -75,6 +75,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private final LogLineage lineage;
     private final RestartRollCall rollCall;
     private final PendingReads reads;
+    private int heir = NOBODY;
     private Optional<IntConsumer> onDiskLag = Optional.empty();
     private final QuorumDeadlock deadlock;
     private final SettledRoster settled;
@@ -133,7 +134,17 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         applier = new Applier(machine);
         lineage = new LogLineage(group, store, found.ballot(), random);
         var parts = new RaftEngine.Parts(
-                group, store, applier, time, roundTrip, presence, ties, steps, this::send, this::handsOverLater);
+                group,
+                store,
+                applier,
+                time,
+                roundTrip,
+                presence,
+                ties,
+                steps,
+                this::send,
+                this::handsOverLater,
+                () -> heir);
         rollCall = new RestartRollCall(parts, found, lineage, random);
         deadlock = new QuorumDeadlock(group.self(), presence, lineage, time, roundTrip, ~rollCall.nonce());
         settled = new SettledRoster(store, rollCall.standing().getCommitted());
@@ -440,6 +451,11 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private boolean handsOverLater(int node) {
         onDiskLag.ifPresent(handOver -> handOver.accept(node));
         return onDiskLag.isPresent();
+    }
+
+    /** The replica that should lead if the leader is lost. It is a wish, on which no safety rests. */
+    public void nameHeir(int node) {
+        heir = node;
     }
 
     @Override

@@ -179,6 +179,11 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     }
 
     @Override
+    public void nameHeirs(Map<String, Integer> heirs) {
+        heirs.forEach((pool, heir) -> find(pool).flatMap(HostedPool::life).ifPresent(life -> life.nameHeir(heir)));
+    }
+
+    @Override
     public void kindsStored(Findings findings) {
         services.kinds().stored(findings);
     }

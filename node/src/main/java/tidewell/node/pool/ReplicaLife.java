@@ -16,6 +16,7 @@ import tidewell.node.runtime.OwnedLoop;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Loop;
 import tidewell.protocol.log.PoolSettings;
+import tidewell.replication.RaftLog;
 
 /** A {@link Replica} and its thread, from their start until they stop or fail. Any thread may use it. */
 final class ReplicaLife {
@@ -31,6 +32,7 @@ final class ReplicaLife {
     private final Inbox inbox;
     private final AtomicReference<@Nullable CompletableFuture<Void>> nextSighting = new AtomicReference<>();
     private @Nullable Replica replica;
+    private int heir = RaftLog.NOBODY;
     private volatile @Nullable ReplicaSighting sighting;
     private volatile @Nullable PoolReplica dispatch;
 
@@ -57,6 +59,14 @@ final class ReplicaLife {
     /** False if it was dropped. */
     boolean receive(int from, Message message) {
         return loop.offer(message.payload().size(), () -> use(running -> running.receive(from, message)));
+    }
+
+    /** It wakes the replica only for a change. For one thread to call. */
+    void nameHeir(int node) {
+        if (heir != node) {
+            heir = node;
+            run(running -> running.log().nameHeir(node));
+        }
     }
 
     Inbox inbox() {

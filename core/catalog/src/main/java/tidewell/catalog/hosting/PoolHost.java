@@ -2,6 +2,7 @@ package tidewell.catalog.hosting;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import tidewell.catalog.directory.NodeAddress;
@@ -46,6 +47,9 @@ public interface PoolHost {
 
     /** Asks this node, if it coordinates the pool, to hand that over. */
     void handOver(String pool, int node);
+
+    /** By log, the node that should lead it if its leader is lost. A log that is not named keeps its heir. */
+    default void nameHeirs(Map<String, Integer> heirs) {}
 
     /** The pools and shards whose logs were on the disk at the start, and have been neither hosted nor dropped since. */
     Collection<String> idleLogs();

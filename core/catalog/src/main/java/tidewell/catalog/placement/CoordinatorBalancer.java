@@ -14,7 +14,7 @@ import tidewell.catalog.wire.PoolRow;
 
 /** Takes coordinators off nodes that are about to go, and in calm times spreads them by load. */
 public final class CoordinatorBalancer {
-    /** A handover costs a fence wait, so none is made for balance until all has been well for this long. */
+    /** A handover costs a fence wait, so none is made for balance until its log has been well for this long. */
     public static final long CALM_MILLIS = 60_000;
 
     private static final long SPREAD_GAP_MILLIS = 10_000;
@@ -22,14 +22,25 @@ public final class CoordinatorBalancer {
     /** A handover waits for the pool's next target, so it is given this long before it is asked for again. */
     private static final long RETRY_MILLIS = 5_000;
 
-    private static final double MIN_GAIN = 0.05;
+    /** Loads that are closer than this share of the heavier are even. It is also about what a node gives up at a time. */
+    private static final double EVEN_WITHIN = 0.1;
+
     private static final double CALM_ANSWERING_SHARE = 0.9;
 
     public record Order(String pool, int from, int to) {}
 
-    private record Lead(PoolRow pool, int node) {}
+    private record Lead(PoolRow pool, int node) {
+        String name() {
+            return pool.getSettings().getName();
+        }
+
+        long weight() {
+            return NodeLoads.weight(pool);
+        }
+    }
 
     private final Map<String, Long> orderedAtMillis = new HashMap<>();
+    private final Map<String, Long> calmSinceMillis = new HashMap<>();
     private long nextSpreadMillis;
 
     public CoordinatorBalancer(long nowMillis) {
@@ -42,48 +53,64 @@ public final class CoordinatorBalancer {
                         census.coordinator(pool).map(report -> new Lead(pool, report.getCoordinator())).stream())
                 .toList();
         var loads = new HashMap<Integer, Long>();
-        leads.forEach(lead -> loads.merge(lead.node(), NodeLoads.weight(lead.pool()), Long::sum));
+        leads.forEach(lead -> loads.merge(lead.node(), lead.weight(), Long::sum));
         orderedAtMillis.values().removeIf(at -> census.nowMillis() - at >= RETRY_MILLIS);
 
         var orders = new ArrayList<Order>();
         for (var lead : leads) {
-            if (!fit(directory, lead.pool(), lead.node())
-                    && !orderedAtMillis.containsKey(lead.pool().getSettings().getName())) {
+            if (!fit(directory, lead.pool(), lead.node()) && !orderedAtMillis.containsKey(lead.name())) {
                 successor(lead, directory, census, loads)
                         .or(() -> stopgap(lead, census))
                         .ifPresent(to -> orders.add(order(lead, to, census, loads)));
             }
         }
-        if (!orders.isEmpty() || !directory.poolRows().stream().allMatch(pool -> calm(pool, census))) {
+        calmSinceMillis
+                .keySet()
+                .removeIf(name -> directory
+                        .poolRow(name)
+                        .filter(pool -> calm(pool, census))
+                        .isEmpty());
+        leads.stream()
+                .filter(lead -> calm(lead.pool(), census))
+                .forEach(lead -> calmSinceMillis.putIfAbsent(lead.name(), census.nowMillis()));
+        if (!orders.isEmpty()) {
             nextSpreadMillis = census.nowMillis() + CALM_MILLIS;
         } else if (census.nowMillis() >= nextSpreadMillis) {
             nextSpreadMillis = census.nowMillis() + SPREAD_GAP_MILLIS;
-            spread(leads, directory, census, loads).ifPresent(orders::add);
+            orders.addAll(spread(leads, directory, census, loads));
         }
         return orders;
     }
 
-    private Optional<Order> spread(List<Lead> leads, Directory directory, NodeCensus census, Map<Integer, Long> loads) {
-        record Choice(Lead lead, int to, long gain) {}
-        return leads.stream()
-                .flatMap(lead -> successor(lead, directory, census, loads).stream()
-                        .map(to -> new Choice(
-                                lead,
-                                to,
-                                NodeLoads.gain(
-                                        NodeLoads.weight(lead.pool()),
-                                        loads.getOrDefault(lead.node(), 0L),
-                                        loads.getOrDefault(to, 0L)))))
-                .filter(choice -> choice.gain()
-                        > MIN_GAIN * loads.getOrDefault(choice.lead().node(), 0L))
-                .max(Comparator.comparingLong(Choice::gain))
-                .map(choice -> order(choice.lead(), choice.to(), census, loads));
+    /** Heavy logs go first, since each handover costs the same. Each lowers the sum of squared loads, so this ends. */
+    private List<Order> spread(List<Lead> leads, Directory directory, NodeCensus census, Map<Integer, Long> loads) {
+        var before = Map.copyOf(loads);
+        var orders = new ArrayList<Order>();
+        var settled = leads.stream()
+                .filter(lead -> census.nowMillis() - calmSinceMillis.getOrDefault(lead.name(), census.nowMillis())
+                        >= CALM_MILLIS)
+                .sorted(Comparator.comparingLong(Lead::weight).reversed())
+                .toList();
+        for (Lead lead : settled) {
+            long load = loads.getOrDefault(lead.node(), 0L);
+            if (load > (1 - EVEN_WITHIN) * before.getOrDefault(lead.node(), 0L)) {
+                successor(lead, directory, census, loads)
+                        .filter(to -> isWorthIt(lead.weight(), load, loads.getOrDefault(to, 0L)))
+                        .ifPresent(to -> orders.add(order(lead, to, census, loads)));
+            }
+        }
+        return orders;
+    }
+
+    private static boolean isWorthIt(long weight, long fromLoad, long toLoad) {
+        return toLoad < (1 - EVEN_WITHIN) * fromLoad
+                && NodeLoads.gain(weight, fromLoad, toLoad) >= Math.min(weight, EVEN_WITHIN / 2 * fromLoad);
     }
 
     private Order order(Lead lead, int to, NodeCensus census, Map<Integer, Long> loads) {
-        String pool = lead.pool().getSettings().getName();
-        loads.merge(lead.node(), -NodeLoads.weight(lead.pool()), Long::sum);
-        loads.merge(to, NodeLoads.weight(lead.pool()), Long::sum);
+        String pool = lead.name();
+        loads.merge(lead.node(), -lead.weight(), Long::sum);
+        loads.merge(to, lead.weight(), Long::sum);
         orderedAtMillis.put(pool, census.nowMillis());
         return new Order(pool, lead.node(), to);
     }

@@ -2,7 +2,9 @@ package tidewell.replication.raft;
 
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.task.HeartbeatTask;
 import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
 import tidewell.protocol.Loop;
 import tidewell.replication.format.Envelope;
 import tidewell.replication.liveness.RaftTime;
@@ -28,6 +30,9 @@ public final class Elections {
     /** After giving way to a rival, it leaves that one this long to ask for votes. */
     private static final long GIVING_WAY_MILLIS = 150;
 
+    /** An heir turns a rival down once in an election. */
+    private static final long GOING_FIRST_EVERY_MILLIS = 3_000;
+
     /** A candidate's patience doubles with each failure, up to this many times, so that slow disks can still vote. */
     private static final int MAX_DOUBLINGS = 4;
 
@@ -43,12 +48,14 @@ public final class Elections {
     private final Loop loop;
     private final EnvelopeSender sender;
     private final RaftGroup group;
+    private final IntSupplier heir;
     private boolean damaged;
     private Position floor;
     private boolean halfDamaged;
     private boolean mostDamaged;
     private long quietUntilMillis;
     private long mayGiveWayMillis;
+    private long mayGoFirstMillis;
     private int failures;
     private int termOfComingVote;
 
@@ -60,6 +67,7 @@ public final class Elections {
         this.loop = parts.loop();
         this.sender = parts.sender();
         this.group = parts.group();
+        this.heir = parts.heir();
         floor = outcome.floor();
         halfDamaged = outcome.halfDamaged();
         mostDamaged = outcome.mostDamaged();
@@ -149,13 +157,46 @@ public final class Elections {
                 && node.state().preCandidateState() != null
                 && !Envelopes.position(incoming).reaches(last())
                 && mayCanvass()) {
-            sender.send(
-                    from,
-                    Envelopes.at(last().term(), last().index())
-                            .setTerm(node.state().term() + 1)
-                            .setPreVote(Envelopes.EMPTY)
-                            .build());
+            canvass(from);
         }
+    }
+
+    /**
+     * Of two survivors, the first to give up on the leader is refused, and the second is backed. So the slower node would
+     * win every log. The heir therefore answers a rival with a request of its own, but not each time: the rival may hear nothing.
+     */
+    boolean goesFirst(int from, Envelope incoming) {
+        long nowMillis = time.runMillis();
+        if (!incoming.hasPreVote()
+                || heir.getAsInt() != group.self()
+                || nowMillis < mayGoFirstMillis
+                || !isLeaderless()
+                || incoming.getTerm() != node.state().term() + 1
+                || !last().reaches(Envelopes.position(incoming))
+                || !mayCanvass()) {
+            return false;
+        }
+        mayGoFirstMillis = nowMillis + GOING_FIRST_EVERY_MILLIS + 6L * roundTrip.millis();
+        if (node.state().preCandidateState() == null) {
+            new HeartbeatTask(node).run();
+        } else {
+            canvass(from);
+        }
+        return true;
+    }
+
+    private boolean isLeaderless() {
+        return node.state().role() == RaftRole.FOLLOWER
+                && (node.state().leader() == null || node.isLeaderHeartbeatTimeoutElapsed());
+    }
+
+    private void canvass(int member) {
+        sender.send(
+                member,
+                Envelopes.at(last().term(), last().index())
+                        .setTerm(node.state().term() + 1)
+                        .setPreVote(Envelopes.EMPTY)
+                        .build());
     }
 
     void sent(int to, Envelope outgoing) {
@@ -177,9 +218,11 @@ public final class Elections {
         }
     }
 
-    /** It differs from group to group, so that a dead node's groups are shared among the others. */
+    /** The heir comes first. The others' order differs from group to group. */
     private long rank(int member) {
-        return new SplittableRandom((long) group.name().hashCode() << Integer.SIZE | member).nextLong();
+        return member == heir.getAsInt()
+                ? Long.MAX_VALUE
+                : new SplittableRandom((long) group.name().hashCode() << Integer.SIZE | member).nextLong();
     }
 
     /** A candidate that gave up on a slow disk would only wait for it again, in the next term. */

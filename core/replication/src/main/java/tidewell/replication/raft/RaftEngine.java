@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -87,7 +88,8 @@ public final class RaftEngine implements RaftNodeExecutor, Transport {
             PeerTies ties,
             Loop loop,
             EnvelopeSender sender,
-            IntPredicate handsOverLater) {}
+            IntPredicate handsOverLater,
+            IntSupplier heir) {}
 
     private final RaftGroup group;
     private final LogStore store;
@@ -171,7 +173,7 @@ public final class RaftEngine implements RaftNodeExecutor, Transport {
             elections.voteIsComing(envelope.getTerm());
             return;
         }
-        if (!elections.admits(envelope) || !watchdog.admits(from, envelope)) {
+        if (!elections.admits(envelope) || !watchdog.admits(from, envelope) || elections.goesFirst(from, envelope)) {
             return;
         }
         if (envelope.hasAppended() && envelope.getLogIndex() > last().index()) {

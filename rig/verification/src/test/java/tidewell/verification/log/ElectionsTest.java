@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.verification.world.Weather;
 
@@ -65,6 +66,35 @@ class ElectionsTest {
 
         System.out.printf("failover after a pause: median %d, worst %d ms%n", millis[24], millis[49]);
         assertThat(millis[49]).isLessThan(460);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, crash", "2, crash", "1, pause", "2, pause"})
+    void theHeirSucceedsAndNoLater(int heir, String fault) {
+        for (int seed = 0; seed < 50; seed++) {
+            var stage = new Stage(3, seed);
+            stage.cluster.running().forEach(replica -> replica.log.nameHeir(heir));
+            stage.time.run(10_000 + 13 * seed);
+            if (fault.equals("crash")) {
+                stage.cluster.crash(0);
+            } else {
+                stage.cluster.replica(0).life.pause(6_000);
+            }
+            stage.await(() -> stage.log(1).leads() || stage.log(2).leads(), fault.equals("crash") ? 50 : 460);
+
+            assertThat(stage.log(heir).leads()).as("seed %d", seed).isTrue();
+        }
+    }
+
+    @Test
+    void anHeirThatIsDeadHoldsUpNobody() {
+        long[] millis = failovers(5, 0, stage -> {
+            stage.cluster.running().forEach(replica -> replica.log.nameHeir(1));
+            stage.cluster.crash(1);
+            stage.cluster.crash(0);
+        });
+
+        assertThat(millis[49]).isLessThan(400);
     }
 
     @Test

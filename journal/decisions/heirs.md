@@ -1,0 +1,27 @@
+# Who succeeds a lost leader
+
+**Problem.** [At full size](where-the-time-goes.md) the two survivors of a dead node took 181 and 0 of its logs, and in the other five cases shares of up to 117 to 30.
+At the end one node led all its 345 logs, and a neighbour none. Nothing would ever have moved them back.
+
+**Why.** A pre-vote needs both survivors to have given up on the leader. The first to do so is refused, and the second is backed. So the node that notices *last* wins, which is the busier one, and it does so in all logs at once.
+The rank that was meant to share logs out counted only when two requests crossed.
+
+| option | verdict |
+| --- | --- |
+| The lower rank waits before it canvasses | The wait must exceed the gap between two busy nodes' detections, which is over 100 ms, and every failover in which the other cannot win pays it. |
+| A rank by hash | It knows no weights. Three large shards all go to one node a quarter of the time, and a node that leads nothing gets only half. |
+| The catalog's leader names heirs | It needs a message, and is stale just when the catalog's own leader is lost. |
+| **Each node works out the same heirs, and the heir answers a rival's request with its own** | Chosen. It costs one message's way, and only if the heir noticed first. |
+
+Logs with the same voters are shared out among themselves, heaviest first, each to the lighter survivor. All those voters see the same logs, so they agree with no message. If they do not, the election is as it was.
+An heir turns a rival down once in 3 s, so one that is heard but hears nothing holds up nobody.
+
+In `ElectionsTest` the heir wins all 200 elections, and failovers keep their limits of 50 ms after a crash and 460 ms after a pause.
+
+**A wrong guess.** The heir first objected only while it was canvassing itself. After a pause it has often run out of patience but not yet of its jitter, and it lost.
+
+## Spreading them again
+
+The balancer moved one log every 10 s, only if that took 5% off its node, and only after a minute in which *every* pool was calm. No small pool passes the first test, and a thousand pools never pass the second.
+Calm is now judged for each log. A node gives up about a tenth of its load each round, heavy logs first, until loads are within a tenth.
+With 120 equal pools, a node that led none leads its third within two minutes (`MembershipTest`).
