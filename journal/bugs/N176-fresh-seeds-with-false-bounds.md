@@ -1,14 +1,29 @@
-# N176: A `short` can still have false bounds behind late meters (open)
+# N176: A `short` had false bounds behind late meters
 
-Found by: fresh seeds of the node world. About one in 100 showed one of these. Any change gives a seed another course, so each replays only on its commit, where that is named.
+Found by: fresh seeds of the node world, whose fleet table leaves the meters' lag out. Any change gives a seed another course, so each replays only on its commit.
+
+| seed | what showed | cause |
+| --- | --- | --- |
+| 1720003, on a405aadf | A `short` said at least 2.5 kW, and 1.0 lacked. | One unit's load went up and down within each second. Where a reading was unsure, the time before it was bounded by its two ends alone. |
+| 2001400031, on a405aadf | A `short` said at most 7.3 kW, and 9.1 lacked. | A grid limit took 3.7 kW off a unit 0.3 s before the target was due. Its meter was 1.04 s late, which the planner had learned as a dead time of 0.68 s. So the proof had the fall 0.4 s after the due time. |
+| 1410123 | A `short` said at least 7.4 kW, and 6.4 lacked. | The same at the other end: a rise 0.2 s before the deadline was dated after it. |
+
+Seed 2001520006, on 439d766c, had false bounds under grid limits too. Neither it nor 1410123 replays on a405aadf.
+
+**Rules.**
+
+- The time before an unsure reading counts as anything that the unit was told in it. A learned ceiling bounds only the setpoint that the reading is of. With the ceiling on all, a peak in the interval after a short reading stayed hidden.
+- A verdict's bounds allow for power that moved up to a second before the proof has it.
+
+**Not taken.** The proof itself could allow each late unit to have followed an order at once. That takes the most settled ticks from the target before, and so would cost `met` for every fleet with such meters. The rule that was taken changes no verdict's kind.
+
+**Cost.** Wider bounds where power moves within a second of a target's due time or deadline. No command changes.
+
+**Tests.** `LoadBeforeAnUnsureReadingTest`, and `ShortfallSizesTest`.
+
+## Seen once, and not replayed
 
 | seed | what showed | what is known |
 | --- | --- | --- |
-| 1720003, on 13bdd416 | A `short` said at least 2.5 kW, and 1.0 lacked. | One unit's load went up and down within each second. Where a reading is unsure, `Delivery.judge` bounds the time before it by the two ends alone, and not by what the unit was told in between. Adding its orders mends this seed. The cost of that is not measured. |
-| 1410123 | A `short` said at least 7.4 kW, and 6.4 lacked. | A unit rose by 4 kW, 0.2 s before the deadline. Its meter showed that a refresh later than its response had it, and the proof dated the rise by the reading. |
-| 2001400031 | Under grid limits a `short` said at most 15.4 kW, and 17.9 lacked. | Not traced. |
-| 2001520006, on 439d766c | Under grid limits an `unconfirmed` had false bounds. | Not traced. |
-| 1410150 | A target's first verdict came 1.4 s after its deadline. | Two of its three replicas stood still at that deadline, and the third had woken 1.3 s before. Not traced further. |
-| 1410138 | One alarm had two ids, 6 ms apart. | It began 0.7 s into a partition. Not traced further. |
-
-The same searches found [N173](N173-a-short-without-stray-power.md), [N174](N174-an-early-last-call.md) and [N175](N175-a-load-between-two-readings.md), which are mended.
+| 1410150 | A target's first verdict came 1.4 s after its deadline. | Two of its three replicas stood still at that deadline, and the third had woken 1.3 s before. |
+| 1410138 | One alarm had two ids, 6 ms apart. | It began 0.7 s into a partition. That fits a deposed coordinator and its successor, each with a follower. [Another way to two ids](N179-a-spent-alarm-id.md) is mended. |

@@ -223,6 +223,19 @@ public final class Trajectory {
         return wayWatts;
     }
 
+    /**
+     * The furthest goal of the span in the direction of the sign, which is negative if all lie the other way. No reading
+     * shows that a limit held under a setpoint which has ended.
+     */
+    double furthestGoalWatts(int sign, double deadSeconds, double gain) {
+        int last = schedule.stepAt(toSeconds);
+        double furthestWatts = sign * goalWatts(last, gain);
+        for (int step = schedule.stepAt(fromSeconds - deadSeconds); step < last; step++) {
+            furthestWatts = Math.max(furthestWatts, sign * gain * schedule.watts(step));
+        }
+        return furthestWatts;
+    }
+
     double limited(double watts) {
         return watts > upWatts ? upWatts : watts < -downWatts ? -downWatts : watts;
     }

@@ -11,6 +11,9 @@ final class ShortfallSizes {
     /** Bounds that end longer ago than this say nothing of the present. */
     private static final int STALE_MILLIS = 2_000;
 
+    /** A meter's lag that is not enrolled passes for a slow response, so power may have moved this long before the proof has it. */
+    private static final int UNLISTED_LAG_MILLIS = 1_000;
+
     private ShortfallSizes() {}
 
     /** Of what the target lacks at the newest instant that has bounds. */
@@ -40,17 +43,19 @@ final class ShortfallSizes {
             TargetSupply supply,
             boolean limitsLast) {
         long readMillis = Math.min(approach.deadlineMillis, proof.endMillis());
-        Proof.Extremes proved = proof.extremes(approach.dueMillis, readMillis);
-        // Power may be lost between the last tick and the due time, so the next tick counts too, once there is one.
+        Proof.Extremes proved =
+                proof.extremes(approach.dueMillis + UNLISTED_LAG_MILLIS - Proof.BLUR_MILLIS, readMillis);
+        // Power may be lost between the last tick and the due time, so the next ticks count too, once there are any.
         // A proof that ends before that last tick lacks what happened since, and says nothing of the start.
         long startMillis = proof.endMillis() > approach.dueMillis - Proof.TICK_MILLIS
                 ? Math.min(approach.dueMillis, proof.endMillis())
                 : approach.dueMillis;
         Proof.Extremes start = proof.possible(
                 startMillis - Proof.TICK_MILLIS,
-                Math.clamp(proof.endMillis(), startMillis, startMillis + Proof.TICK_MILLIS));
+                Math.clamp(proof.endMillis(), startMillis, startMillis + Proof.TICK_MILLIS + UNLISTED_LAG_MILLIS));
         // It may likewise come between the last tick and the deadline.
-        long endMillis = Math.min(approach.deadlineMillis + Proof.TICK_MILLIS - 1, proof.endMillis());
+        long endMillis =
+                Math.min(approach.deadlineMillis + Proof.TICK_MILLIS - 1 + UNLISTED_LAG_MILLIS, proof.endMillis());
         Proof.Extremes possible = proof.possible(approach.dueMillis - Proof.TICK_MILLIS, endMillis);
         double hiddenWatts = SHAPE_ERROR * Math.max(0, proved.highWatts() - proved.lowWatts());
         double highWatts = possible.highWatts() + hiddenWatts;
