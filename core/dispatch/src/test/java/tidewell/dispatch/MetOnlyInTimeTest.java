@@ -8,6 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.dispatch.notices.RepeatNumbers;
 import tidewell.planner.model.Outlook;
+import tidewell.planner.model.ShortfallSize;
 import tidewell.protocol.log.Notice;
 
 /** A replica that cannot date a target closely takes no power for proof that may have come after its deadline. */
@@ -24,6 +25,21 @@ class MetOnlyInTimeTest {
         bench.run(15_000);
 
         assertThat(kinds()).contains(Notice.Kind.UNCONFIRMED).doesNotContain(Notice.Kind.MET, Notice.Kind.RESTORED);
+    }
+
+    @Test
+    void norDoesSuchPowerRuleItOutOrBoundItsLack() {
+        Bench.Node late = catchUpOnAnOldTargetAfter(16_000);
+        bench.node(1).paused = false;
+        var lack = new ShortfallSize(30_000, 20_000, 40_000, late.nowMillis());
+        late.planner.outlook = new Outlook.Shortfall(lack, "the units do not get there by the deadline");
+        bench.elect(2);
+        bench.run(8_000);
+
+        assertThat(late.notices)
+                .filteredOn(RepeatNumbers::isVerdict)
+                .isNotEmpty()
+                .noneMatch(notice -> notice.getKind() == Notice.Kind.SHORT || notice.hasLeastW());
     }
 
     @Test
@@ -81,8 +97,12 @@ class MetOnlyInTimeTest {
         bench.run(10_000);
     }
 
-    /** It is then left alone. */
     private Bench.Node catchUpOnATargetOfSixSecondsAgo() {
+        return catchUpOnAnOldTargetAfter(500);
+    }
+
+    /** It is then left alone. */
+    private Bench.Node catchUpOnAnOldTargetAfter(int millisSinceItsStart) {
         bench.node(2).cutOff = true;
         bench.nodes.forEach(node -> node.planner.outlook = node.planner.lapse = DOUBT);
         bench.answer(0, 1, 0);
@@ -91,7 +111,7 @@ class MetOnlyInTimeTest {
         Bench.Node late = bench.restartBehind(2);
         late.planner.outlook = late.planner.lapse = DOUBT;
         late.logHeldUp = true;
-        bench.run(500);
+        bench.run(millisSinceItsStart);
         late.logHeldUp = false;
         bench.run(10);
         bench.node(1).paused = true;

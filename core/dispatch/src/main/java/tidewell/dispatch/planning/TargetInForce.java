@@ -22,9 +22,6 @@ public final class TargetInForce {
     /** More than the targets that the settings allow within one deadline. */
     private static final int MAX_DATED = 2_048;
 
-    /** Sound replicas date one target within this of each other. */
-    private static final int DATED_WITHIN_MILLIS = 500;
-
     private final PoolState state;
     private final PoolPlanner planner;
     private final PeerTimeConverter peerTimes;
@@ -202,7 +199,7 @@ public final class TargetInForce {
         return due != null
                 && planner.aimed().epoch() == newest.getEpoch()
                 && atMillis < planner.aimed().dueMillis() + deadlineMillis
-                && atMillis > due.earliestMillis() + deadlineMillis + DATED_WITHIN_MILLIS;
+                && atMillis > due.earliestMillis() + deadlineMillis + DueTime.CLOSE_MILLIS;
     }
 
     /** Says whether the aim changed. */

@@ -143,7 +143,7 @@ final class TargetVerdicts {
         Outlook outlook = planner.outlook(target.epoch(), sitting.nowMillis(), lastCall);
         long deadlineMillis = target.due.earliestMillis() + target.first.getDeadlineMs();
         if (!(outlook instanceof Outlook.Met)) {
-            return sitting.temper(outlook);
+            return sitting.temper(target.due.isClose() ? outlook : ofAnotherTime(outlook));
         }
         LongPredicate wasMetBy = millis -> planner.wasMetBy(target.epoch(), millis, sitting.nowMillis());
         if (wasMetBy.test(deadlineMillis - target.doubtMillis)) {
@@ -152,6 +152,17 @@ final class TargetVerdicts {
         // That it may have been held up is no alarm.
         return new Outlook.Unconfirmed(
                 0, "the meters show the target, but not that it was reached in time", wasMetBy.test(deadlineMillis));
+    }
+
+    /** Power may have been anywhere before the time that the planner has judged, so nothing is ruled out or bounded. */
+    private static Outlook ofAnotherTime(Outlook outlook) {
+        return switch (outlook) {
+            case Outlook.Shortfall lack -> new Outlook.Unconfirmed(lack.missingWatts(), lack.cause());
+            case Outlook.ReadOff read -> ofAnotherTime(read.asDoubt());
+            case Outlook.Unconfirmed doubt ->
+                new Outlook.Unconfirmed(doubt.doubtfulWatts(), doubt.cause(), doubt.onTrack());
+            case Outlook.Open _, Outlook.Met _ -> outlook;
+        };
     }
 
     static boolean isOnTrack(Outlook outlook) {
