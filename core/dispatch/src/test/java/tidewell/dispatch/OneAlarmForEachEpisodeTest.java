@@ -185,6 +185,23 @@ class OneAlarmForEachEpisodeTest {
                 .returns(id, Alarm::getId);
     }
 
+    /** After a clock that was ahead, ids are no times, and each only follows the last. */
+    @Test
+    void theAlarmOfANodeThatWasCutOffDoesNotSpendTheIdOfTheNextEpisode() {
+        var ahead = Alarm.newBuilder().setId(bench.time.wallMicros() / 1_000 + 3_600_000);
+        bench.node(0).replica.watchdog().episode().raise(ahead.setCause(Alarm.Cause.AT_RISK));
+        bench.run(8_000);
+        bench.node(2).cutOff = true;
+        bench.run(6_000);
+        assertThat(alarm(2)).isPresent();
+        bench.node(2).cutOff = false;
+        bench.run(2_000);
+
+        lapse(OFF_TRACK, 1_000);
+
+        assertThat(streamed(2)).isPresent().isEqualTo(streamed(0));
+    }
+
     @Test
     void norDoesItStreamAnEnd() {
         lapse(OFF_TRACK, 1_000);

@@ -62,6 +62,7 @@ public final class AlarmEpisode {
             }
             return;
         }
+        boolean goesOn = unjudged && proposedOpen().isPresent();
         if (unjudged) {
             // Followers may stream the proposed one already, though no majority is known to have had it.
             proposedOpen().ifPresent(proposed -> reason.setId(proposed.getId()));
@@ -70,8 +71,7 @@ public final class AlarmEpisode {
         Optional<Alarm> before = proposedOpen();
         if (before.isEmpty()) {
             turnedMillis = raisedMillis;
-            // Ids rise, however the clocks that they come from differ.
-            reason.setId(Math.max(reason.getId(), newest == null ? 0 : newest.getId() + 1))
+            reason.setId(goesOn ? reason.getId() : nextId(reason.getId(), unjudged))
                     .setStartUs(clock.wallMicros());
         } else if (unjudged && !abandoned && before.get().getCause() != reason.getCause()) {
             // The coordinator may still have this alarm, and knows more of it.
@@ -90,6 +90,16 @@ public final class AlarmEpisode {
         if (unjudged || known) {
             settle();
         }
+    }
+
+    /** Ids rise, however the clocks that they come from differ. A coordinator's are even, so none is spent by a node's own alarm. */
+    private long nextId(long wantedId, boolean ofThisNodeAlone) {
+        long leastId = newest == null ? 0 : newest.getId() + 1;
+        return ofThisNodeAlone ? odd(Math.max(wantedId - 1, leastId)) : odd(Math.max(wantedId, leastId) - 1) + 1;
+    }
+
+    private static long odd(long leastId) {
+        return leastId | 1;
     }
 
     /** The coordinator finds nothing wrong. */
@@ -156,7 +166,7 @@ public final class AlarmEpisode {
             if (!back) {
                 shownId = newest.getId();
             } else if (settled == null || settled.hasEndUs()) {
-                shownId = Collections.max(shownIds) + 1;
+                shownId = odd(Collections.max(shownIds) + 1);
             }
             shownIds.addLast(shownId);
         }

@@ -1,0 +1,11 @@
+# N179: A node's own alarm spent the id of the next episode
+
+Found by: node seed 3001420060, on a405aadf.
+
+**Showed.** Two nodes streamed one episode under ids that differed by 1.
+
+**Cause.** A clock had been ahead, so each id was only the last plus one. A node that was cut off gave that id to its own `no_coordinator`. The coordinator later gave the same to a new episode. An alarm that has ended never stands again, so that node showed it under yet another.
+
+**Rule.** A coordinator's ids are even, and those that a node makes by itself are odd.
+
+**Test.** `OneAlarmForEachEpisodeTest.theAlarmOfANodeThatWasCutOffDoesNotSpendTheIdOfTheNextEpisode`.
