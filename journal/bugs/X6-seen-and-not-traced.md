@@ -82,10 +82,10 @@ None of these has a fix or a test.
 
 ## Fresh seeds that fail
 
-The seeds of 0.8.0 whose verdicts are wrong are in [N176](N176-fresh-seeds-with-false-bounds.md): 1720003 on 13bdd416, 2001520006 on 439d766c, and 1410123, 1410138, 1410150 and 2001400031 on earlier commits. On 13bdd416, seed 1730014 also breaks `RECORDED`: a second that is marked `time_in_doubt` has a target that never stood. That is not traced.
+Seeds 1410138 and 1410150 are in [N176](N176-fresh-seeds-with-false-bounds.md#seen-once-and-not-replayed).
 
 Two seeds of 0.8.0 break `PAID` and have no fix: 2001520107 on 439d766c, and 4000000105 on a commit of the same hour. Both are [an owner's lone turn](M19-reversals-with-no-ramp.md#an-owners-lone-turn-open).
-Seed 1410114 broke `RECORDED` by [M143](M143-live-figures-wait-for-a-revision.md). Seed 1420020 showed the same and is not traced. Nor are 2001410001, 3001420060 and 4000000080, which broke `TRUE_NOTICES`. Their commits were not noted.
+Seeds 2001410001 and 4000000080 broke `TRUE_NOTICES`. Their commits were not noted, and they pass on a405aadf.
 
 Before this release's last fixes, 5 of 300 node seeds failed, from 600000 on. That is one in 60. After most of those fixes only 35 were run, from 700000 on, and one failed. A search of the market's world was ended before it had a result.
 

@@ -98,6 +98,22 @@ class SeriesTest {
     }
 
     @Test
+    void itEndsWithItsLastRevisionIfTheTimeThenLeaps() throws IOException {
+        books.revise(Books.epoch(1, 0).setTargetW(5_000).setTimeInDoubt(true));
+        books.revise(Books.epoch(2, 2_000).setTargetW(6_000).setTimeInDoubt(true));
+        books.revise(Books.epoch(3, 420_000).setTargetW(7_000));
+        books.replicas.sealAll();
+
+        assertThat(books.rows(Document.SERIES, Question.EVERYTHING, Edition.CURRENT))
+                .map(row -> row.get("target_kw"))
+                .contains("5", "7")
+                .doesNotContain("6");
+        assertThat(books.rows(Document.SERIES, Question.EVERYTHING, Edition.EIGHTH))
+                .map(row -> row.get("target_kw"))
+                .contains("6");
+    }
+
+    @Test
     void soIsOneThatIsFilledIntoASealedPage() throws IOException {
         books.enrol(Books.POOL.toBuilder().setKeepTargetMs(3_600_000).build());
         books.revise(Books.epoch(1, 0).setTargetW(5_000).setTimeInDoubt(true));

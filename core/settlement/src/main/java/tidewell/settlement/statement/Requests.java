@@ -50,6 +50,14 @@ final class Requests {
     /** The place of the last target's first request. New settings and the pool's own epochs made those after it. */
     private int targetsFirst;
 
+    private final Edition edition;
+    /** When the newest revision was made, if a disputed clock dated it and its target stood. */
+    private OptionalLong disputedMicros = OptionalLong.empty();
+
+    Requests(Edition edition) {
+        this.edition = edition;
+    }
+
     /** Takes the revisions of the pool's own log, in order. The first of a standing target need not be among them. */
     void add(Allocation logged, PoolSettings settings) {
         // Each is read by itself, since the one before it may not be among them.
@@ -64,6 +72,7 @@ final class Requests {
         untilMicros = revision.getPhase().getUntilUs();
         if (revision.getEpoch() > epoch) {
             epoch = revision.getEpoch();
+            endBeforeALeap(revision.getDueUs());
             boolean isNewTarget = revision.getKeptMs() == 0;
             long fromMicros = endFrom(isNewTarget ? targetsFirst : all.size() - 1, revision.getDueUs(), settings);
             targetsFirst = isNewTarget ? all.size() : targetsFirst;
@@ -76,6 +85,17 @@ final class Requests {
                         ? OptionalLong.empty()
                         : OptionalLong.of(revision.getDueUs() - Timeline.keptMicros(revision));
         byEpoch.put(epoch, new Latest(revision.getProposedUs(), all.size() - 1, since));
+        disputedMicros = logged.getTimeInDoubt() && since.isPresent() && edition.includes(Edition.NINTH)
+                ? OptionalLong.of(revision.getProposedUs())
+                : OptionalLong.empty();
+    }
+
+    /** A target seems to have run out before the next, but no revision says so. If its clock was disputed, the time may have leapt. */
+    private void endBeforeALeap(long nextDueMicros) {
+        if (disputedMicros.isPresent() && nextDueMicros > all.getLast().toMicros()) {
+            Request last = all.getLast();
+            all.set(all.size() - 1, last.endedBy(Math.max(last.fromMicros(), disputedMicros.getAsLong())));
+        }
     }
 
     /** A day can have thousands of settings, and their grid limits would fill the memory. */
