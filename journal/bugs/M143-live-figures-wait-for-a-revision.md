@@ -1,9 +1,13 @@
-# M143: Live figures that waited long for a revision were lost in a planned move (open)
+# M143: Live figures that waited long for a revision were lost
 
-Found by: node seed 1410114, which has since taken another course.
+Found by: node seeds 1410114, and 1420020 on a405aadf.
 
-**Showed.** Two seconds of the series were `unknown` under a standing target, with no fault. Nothing in them was false.
+**Showed.** Two seconds of the series were `unknown` under a standing target, far from any fault. Nothing in them was false.
 
-**Cause.** Live figures ride on the next revision. The pool had one new unit and was being split, and made none for 18 s. Its coordinator then moved, and the figures that had waited were lost.
+**Cause.** Live figures ride on the next revision. A pool that has no unit to load made none for 18 s. Its coordinator then moved or died, and the figures that had waited were lost.
 
-**Not tried.** A revision whenever figures have waited for 4 s. It would wake every pool that has a standing target and nothing to command.
+**Rule.** A pool that has allocated nothing of its target makes a revision once four seconds of figures wait. That grows to a quarter of the target's age, and at most half a minute.
+
+**Cost.** Under 20 revisions in 200 s, in such a pool alone. A target of zero gets none: that is how a pool idles, and its seconds may be unknown as those of a pool at rest are.
+
+**Test.** `LiveFiguresReachTheLogTest`.

@@ -21,6 +21,7 @@ import tidewell.protocol.Loop;
 import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.Pools;
 import tidewell.protocol.ReplicatedLog;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Notice;
@@ -181,7 +182,7 @@ public final class Bench {
         boolean logHeldUp;
 
         public boolean caughtUp = true;
-        private final long originMillis = (++processes % 2 == 0 ? 1 : -1) * processes * 1_000_003;
+        final long originMillis = (++processes % 2 == 0 ? 1 : -1) * processes * 1_000_003;
         private final Queue<Runnable> overdue = new ArrayDeque<>();
         private int appended;
         private int applied;
@@ -191,7 +192,9 @@ public final class Bench {
             replica = new PoolReplica(
                     new ReplicaEnvironment(id, originMillis, this, this, this::send, this::tell),
                     planner::anew,
-                    new NoLedger(() -> tokenBase));
+                    new NoLedger(() -> tokenBase),
+                    pool.hasShard() ? pool.getShard().getNumber() : Shards.NONE,
+                    (_, _, _) -> {});
         }
 
         void start() {

@@ -10,8 +10,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.dispatch.host.Answer;
 import tidewell.dispatch.overload.CpuStrain;
 import tidewell.dispatch.overload.TickLength;
+import tidewell.dispatch.wire.GroupMessage;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.Shard;
 import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
 
@@ -167,6 +169,40 @@ class SheddingTest {
         bench.run(1_500);
         accept(2);
         assertThat(bench.allocations().getLast().getSetpoints().getSlotsList()).isNotEmpty();
+    }
+
+    @Test
+    void norDoesAShardCommandAnyUnitOnOne() {
+        bench = new Bench(Bench.POOL.toBuilder()
+                .setShard(Shard.newBuilder().setModulus(2).setParent(-1))
+                .build());
+        leader = bench.node(0);
+        strain(0, STARVED_MILLIS);
+        leader.paused = true;
+        bench.run(3_500);
+        leader.paused = false;
+        bench.run(1);
+
+        assertThat(grant(1).getSetpoints().getSlotsList()).isEmpty();
+        assertThat(bench.allocations().getLast().getShortW()).isEqualTo(5_000);
+
+        bench.run(1_500);
+        assertThat(grant(2).getSetpoints().getSlotsList()).isNotEmpty();
+    }
+
+    /** Gives the shard's revision for it. */
+    private Allocation grant(long epoch) {
+        var message = GroupMessage.newBuilder();
+        var grant = message.getGrantBuilder().setToken(1).setShareW(5_000).setGrantMs(1_500);
+        grant.getEchoBuilder().setProcessId(leader.originMillis).setClockMs(leader.nowMillis());
+        grant.getRevisionBuilder()
+                .setEpoch(epoch)
+                .setSeq(epoch)
+                .setTargetW(10_000)
+                .setDeadlineMs(4_000);
+        leader.replica.receiveFromGroup(1, message.build().toByteString());
+        bench.run(10);
+        return bench.allocations().getLast();
     }
 
     @ParameterizedTest

@@ -38,7 +38,6 @@ import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Order;
 import tidewell.protocol.log.PoolSettings;
-import tidewell.protocol.log.Setpoints;
 
 /**
  * Turns targets into epochs and plans into revisions, for one term. The target and all its setpoints go into one entry,
@@ -311,16 +310,12 @@ public final class Coordinator implements Leader {
                 .setOutdated(outdated);
         limitToAward(allocation);
         Aim aim = advance(allocation, 0);
-        Plan plan = nothingOf(attempt.targetWatts() + aim.scheduledWatts());
+        Plan plan = Plan.nothingOf(attempt.targetWatts() + aim.scheduledWatts());
         if (!outdated) {
             target.aim(allocation.getEpoch(), aim, attempt.latestDueMillis());
             plan = planner.plan(environment.nowMillis());
         }
         await(attempt, propose(allocation, plan, attempt.dueMillis(), allocation.getBeyondAwardW()));
-    }
-
-    private static Plan nothingOf(long watts) {
-        return new Plan(Setpoints.getDefaultInstance(), 0, 0, watts);
     }
 
     private boolean obey(Order order, long nowMillis) {
@@ -329,7 +324,7 @@ public final class Coordinator implements Leader {
         Aim aim = advance(first, first.getKeptMs());
         target.aim(first.getEpoch(), aim, nowMillis);
         boolean blind = order.getKind() != Order.Kind.STOP && shedder.isPictureStale(nowMillis);
-        Plan plan = blind ? nothingOf(aim.watts()) : planner.plan(nowMillis);
+        Plan plan = blind ? Plan.nothingOf(aim.watts()) : planner.plan(nowMillis);
         return propose(first, plan, nowMillis, first.getTargetW() - aim.targetWatts());
     }
 
@@ -422,17 +417,18 @@ public final class Coordinator implements Leader {
                 atRest && Timeline.settingsFor(state.settings(), revision).getShardsCount() == 0;
         Optional<Plan> plan = Optional.empty();
         if (blind) {
-            plan = Optional.of(nothingOf(aim.watts()));
+            plan = Optional.of(Plan.nothingOf(aim.watts()));
         } else if (shedder.replacement().isPresumed(nowMillis)
                 && revision.getRevision() > 0
                 && state.prequalificationStage(environment.clock(), ledger) == Prequalifications.Stage.OVER) {
             // No unit is commanded, but the log and the operator still learn that the target has run out.
-            plan = ranOut ? Optional.of(nothingOf(aimWatts)) : plan;
+            plan = ranOut ? Optional.of(Plan.nothingOf(aimWatts)) : plan;
         } else if (givesLastZeros && reviser.fullPlanDue() && last.hasRunOut() && !planner.isLoaded(nowMillis)) {
             plan = Optional.of(lastZeros.takeOrNothing(state.roster()));
         } else if (newAim
                 || reviser.fullPlanDue()
                 || ranOut
+                || (kept && aimWatts != 0 && last.getAllocatedW() == 0 && reviser.owesFigures(ageMillis))
                 || (kept && !revision.getPhase().equals(last.getPhase()))) {
             plan = Optional.of(planner.plan(nowMillis));
         } else if (!atRest && !reviser.hushed(nowMillis) && !isPutOff(dueMillis, nowMillis)) {

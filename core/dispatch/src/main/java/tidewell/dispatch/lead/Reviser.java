@@ -150,6 +150,10 @@ public final class Reviser {
         return Math.clamp(millis, 0, WHOLE_FENCE_MILLIS);
     }
 
+    boolean owesFigures(long targetAgeMillis) {
+        return seconds.areOverdue(targetAgeMillis);
+    }
+
     boolean fullPlanDue() {
         return fullPlanDue;
     }

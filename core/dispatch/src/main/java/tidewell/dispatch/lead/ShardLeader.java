@@ -23,6 +23,7 @@ import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.Timeline;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Order;
 import tidewell.protocol.log.PoolSettings;
 
 /**
@@ -243,7 +244,10 @@ public final class ShardLeader implements Leader {
         }
         Optional<Plan> plan = Optional.empty();
         boolean rests = !newEpoch && comesToRest(share, nowMillis) && !planner.isLoaded(nowMillis);
-        if (rests && reviser.fullPlanDue()) {
+        if (isBlind(share, nowMillis)) {
+            // Its pool has accepted the target, and must learn that this share is short.
+            plan = newEpoch || newAim ? Optional.of(Plan.nothingOf(aim.watts())) : plan;
+        } else if (rests && reviser.fullPlanDue()) {
             plan = Optional.of(lastZeros.takeOrNothing(state.roster()));
         } else if (newEpoch || newAim || reviser.fullPlanDue()) {
             plan = Optional.of(planner.plan(nowMillis));
@@ -260,6 +264,12 @@ public final class ShardLeader implements Leader {
                     0,
                     new Reviser.Leave(share.endMillis(), share.grant().getGrantMs()));
         });
+    }
+
+    /** A stop needs no picture of the units. */
+    private boolean isBlind(Held share, long nowMillis) {
+        return shedder.isPictureStale(nowMillis)
+                && share.grant().getRevision().getOrder().getKind() != Order.Kind.STOP;
     }
 
     /** A pool at rest grants nothing, so a shard gives them just before. */

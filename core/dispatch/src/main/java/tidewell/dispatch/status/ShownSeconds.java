@@ -10,11 +10,13 @@ import tidewell.protocol.log.Prequalification;
 import tidewell.protocol.log.Second;
 
 /**
- * Notes once a second what a coordinator shows of its pool. The notes ride on its next revision, so they need no entry and
- * no wake-up of their own, and a pool at rest has none.
+ * Notes once a second what a coordinator shows of its pool. The notes ride on its next revision, so they need no entry of
+ * their own while any unit is commanded, and a pool at rest has none.
  */
 public final class ShownSeconds {
     private static final double UNSEEN_SHARE_OF_PREQUALIFICATION = 0.02;
+
+    private static final int SHORTEST_PATIENCE_SECONDS = 3;
 
     private final Deque<Second> waiting = new ArrayDeque<>();
     private final SumWholeness ofPrequalification = new SumWholeness();
@@ -59,6 +61,12 @@ public final class ShownSeconds {
                             case LACKS_UNITS, LACKS_POWER, UNKNOWN -> Second.Answering.SOME;
                             case SILENT -> Second.Answering.NONE;
                         });
+    }
+
+    /** Notes that wait are lost with their coordinator. Those of a target that has stood for long are seldom news. */
+    public boolean areOverdue(long targetAgeMillis) {
+        long patienceSeconds = Math.clamp(targetAgeMillis / 4_000, SHORTEST_PATIENCE_SECONDS, Seconds.LONGEST_WAIT / 2);
+        return waiting.size() > patienceSeconds;
     }
 
     /** A revision is made from the one before it, whose notes it must not repeat. */

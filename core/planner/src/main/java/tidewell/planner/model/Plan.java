@@ -33,4 +33,9 @@ public record Plan(
     public Plan withUnknown(long watts) {
         return new Plan(setpoints, allocatedWatts, heldWatts, shortWatts, ifHeardWatts, watts);
     }
+
+    /** Commands no unit, so all of this power is short. */
+    public static Plan nothingOf(long watts) {
+        return new Plan(Setpoints.getDefaultInstance(), 0, 0, watts);
+    }
 }
