@@ -17,7 +17,7 @@
     <module>core/replication</module>
     <module>core/dispatch</module>
     <module>edge/web</module>
-    <module>site/sunspec</module>
+    <module>site/modbus</module>
     <module>core/settlement</module>
     <module>core/catalog</module>
     <module>edge/desk</module>

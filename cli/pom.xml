@@ -32,7 +32,7 @@
     </dependency>
     <dependency>
       <groupId>tidewell</groupId>
-      <artifactId>tidewell-sunspec</artifactId>
+      <artifactId>tidewell-modbus</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

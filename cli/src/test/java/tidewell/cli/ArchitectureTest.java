@@ -71,7 +71,7 @@ class ArchitectureTest {
                     "node",
                     "protocol common web planner dispatch replication settlement catalog desk mqtt iec104 dashboard"),
             // What runs beside a stock inverter.
-            entry("sunspec", "protocol common web agent"),
+            entry("modbus", "protocol common web agent"),
             // The proving ground.
             entry("scenario", "common"),
             entry("simulator", "protocol common web agent mqtt scenario"),
@@ -88,6 +88,7 @@ class ArchitectureTest {
                     "notices host state fence overload peers shares replay planning records links reports "
                             + "verdict status lead"),
             entry("catalog", "directory change placement edit sync hosting lead"),
+            entry("modbus", "driver sunspec profile probe"),
             entry("replication", "model storage liveness raft"),
             entry("planner", "estimate model survey proof steer split control verdict figures"),
             entry("settlement", "segment ledger query proof statement series export prequalify"));

@@ -40,7 +40,7 @@ abstract class RealAgents {
 
     /** With an inverter that runs. */
     String[] sunSpecAgent() throws IOException {
-        String port = start("sh", "-c", "exec " + PYTHON + " ../site/sunspec/src/test/python/inverter.py")
+        String port = start("sh", "-c", "exec " + PYTHON + " ../site/modbus/src/test/python/inverter.py")
                 .inputReader()
                 .readLine();
         assumeTrue(port != null, "needs Debian's python3-pymodbus and python3-serial-asyncio");

@@ -20,7 +20,7 @@ class SunSpecAgentTest {
     void itKeepsEveryRuleOnAModbusServer(String kind, @TempDir Path folder) throws Exception {
         Path trip = folder.resolve("tripped");
         var server = new ProcessBuilder(
-                        "sh", "-c", "exec /usr/bin/python3 ../site/sunspec/src/test/python/inverter.py " + kind)
+                        "sh", "-c", "exec /usr/bin/python3 ../site/modbus/src/test/python/inverter.py " + kind)
                 .redirectError(ProcessBuilder.Redirect.DISCARD);
         server.environment().put("TRIP", trip.toString());
         server.environment().put("POWER", folder.resolve("power").toString());

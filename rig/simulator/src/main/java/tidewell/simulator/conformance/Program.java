@@ -10,8 +10,8 @@ import tidewell.common.InputException;
 
 /** An agent that is a program on this machine. A power cut is a SIGKILL. */
 final class Program implements Subject, AutoCloseable {
-    /** `tidewell sunspec` may watch a battery that stands still for half a minute first. */
-    private static final long BOOT_MILLIS = 60_000;
+    /** `tidewell agent` may wait for an inverter's timer, and watch a battery that stands still for half a minute. */
+    private static final long BOOT_MILLIS = 150_000;
 
     private final List<String> command;
     private final Path folder;

@@ -1,0 +1,2 @@
+/** What a driver gives the agent, and the Modbus connection that it uses. */
+package tidewell.modbus.driver;

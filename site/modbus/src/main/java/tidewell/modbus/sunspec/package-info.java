@@ -1,0 +1,2 @@
+/** The driver for SunSpec's models. */
+package tidewell.modbus.sunspec;

@@ -1,2 +1,0 @@
-/** The site agent for a stock battery inverter that speaks SunSpec over Modbus TCP. */
-package tidewell.sunspec;
