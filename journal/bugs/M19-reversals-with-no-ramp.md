@@ -1,4 +1,4 @@
-# M19: A few batteries that reverse in an instant delivered more than a statement's high bound (partly open)
+# M19: A few batteries that reverse in an instant delivered more than a statement's high bound
 
 Found by: the node world's first check of statements.
 
@@ -15,12 +15,29 @@ of a meter. They allowed a share of the energy in its place, which is too little
 **A lone unit.** In seed 52 a load of 421 ms turned within one count, and its pool lay 86 J above `_high`. The bounds of a turn come from the curve, which lacked what had cancelled.
 They now reach at least to the root of the summed squares of what each unit's jump can cancel. Pools of 120 units are as wide as before (`BoundsTest.soDoThoseOfAPoolThatOneUnitTurns`).
 
-## An owner's lone turn (open)
+## An owner's lone turn
 
-An owner with few turns can lie just above `_high`. No test on main shows it.
+Found by: seeds 2001520107 and 4000000105 of the node world, at a405aadf. An owner with few turns lay 65 J and 378 J above `_high`.
 
-- In seed 2001520107 it was by 65 J. The unit's few records fitted a slower turn than it had. The margin of a jump for each unit's first turn mends that, but takes owners' bounds to as much as 1.14%, and `CountedEnergyTest` allows 1%. One jump in each five minutes gave 1.10%.
-- In seed 4000000105 a turn had no margin, since its record was not tied to the one before. `UnitPower` has to tell `UnitDoubt` of that change too. That mended the seed, but came too late for a run of the worlds.
+**Causes.** The margin of a turn shrinks as the unit's fitted turn gets slower, and the first unit's few records fitted a slower turn than it had. The second unit's turn had no margin, since its record was not tied to the one before.
+By reading, neither had a turn with another command between its two directions.
+
+**Fix.** The margin is that of the sharpest response which the records do not rule out, at three sigma. And a turn begins at any power that the unit may have had in the last half second, whatever lay between (`Turns`). No paid figure changes.
+
+**Tried.** The margin of a jump for each unit's first turn took owners' bounds to 1.14%, and one jump in each five minutes to 1.10%. `CountedEnergyTest` allows 1%.
+
+**Cost.** Owners' bounds in the two widest runs of `CountedEnergyTest`. The flat least margin of a turn had stood in for a poor fit, and is halved.
+
+| | behind late meters | under overload |
+| --- | --- | --- |
+| before | 0.975% | 0.955% |
+| turns across commands and records, alone | 0.976% | 0.957% |
+| the sharpest response, alone | 1.023% | 1.069% |
+| both, with a least margin of 50 ms in place of 100 | 0.856% | 0.968% |
+
+On eight fresh seeds of 120 units, the meters as the test samples them lay above `_high` in 483 of 1,920 directions before and in 477 after, by 0.13 Wh at most in both. That is within the sampled noise that the test allows.
+
+**Test.** `LoneTurnTest`, with a case for each of the three.
 
 ## A modelled fall that went past zero
 

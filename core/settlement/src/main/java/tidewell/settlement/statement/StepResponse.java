@@ -19,6 +19,11 @@ record StepResponse(double gain, double lagMillis, double deadShare, double ramp
         return deadShare * lagMillis;
     }
 
+    /** From the first part of a change to its last. */
+    double turnMillis(double changeWatts) {
+        return delayMillis(PARTS - 1, changeWatts) - delayMillis(0, changeWatts);
+    }
+
     double delayMillis(int part, double changeWatts) {
         return (deadShare + (1 - deadShare) * SETTLING[part]) * lagMillis
                 + (2 * part + 1.0) / PARTS * rampMillisPerWatt * Math.abs(changeWatts);

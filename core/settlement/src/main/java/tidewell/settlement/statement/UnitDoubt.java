@@ -20,14 +20,6 @@ final class UnitDoubt {
     /** A modelled fall is in doubt as a whole, and by this long of the power that it began with at least. */
     private static final int LEAST_FALL_MILLIS = 300;
 
-    /** Counters are split by sign only every 500 ms, so at a reversal about this long of the smaller setpoint cancels. */
-    private static final int CANCELLED_MILLIS = 100;
-
-    private static final double UNCOUNTED_MILLIS = 500;
-
-    /** What cancels for a unit that swings past zero, as a time of the setpoint before. */
-    private static final int RUNG_MILLIS = 5;
-
     /** Less is the usual jitter of commits and links. */
     private static final int LEAST_LATE_MILLIS = 300;
     /** Doubts add up, though steps up and down mostly cancel. So this share of each is enough. */
@@ -46,6 +38,7 @@ final class UnitDoubt {
 
     private final UnitPower.Sink sink;
     private final SlowFall slow = new SlowFall();
+    private final Turns turns;
     private LeftOver leftOver = new LeftOver();
     private final LaterDoubts later;
     private final List<Possible> possible = new ArrayList<>();
@@ -71,6 +64,7 @@ final class UnitDoubt {
     UnitDoubt(UnitPower.Sink sink, LaterDoubts later) {
         this.later = later;
         this.sink = sink;
+        turns = new Turns(sink);
     }
 
     /**
@@ -87,6 +81,7 @@ final class UnitDoubt {
         slow.endAt(startMillis, sink);
         slow.recorded(command);
         possible.clear();
+        turns.knownFrom(startMillis);
         settledMillis = endMillis;
         payee = command.payee();
         Counted counted = command.counted();
@@ -125,7 +120,7 @@ final class UnitDoubt {
         long gapMillis = startMillis - lastEndMillis;
         boolean unasked = command.setpointWatts() == 0
                 && (lastSetpointWatts == 0 || gapMillis > FALL_MILLIS)
-                && command.inForceMillis() >= UNCOUNTED_MILLIS
+                && command.inForceMillis() >= Turns.UNCOUNTED_MILLIS
                 && Math.abs((long) command.deliveredWatts())
                         > NOISE_SHARE * RecordLimits.ratedWatts(command.spanWatts());
         int watts = unasked ? command.deliveredWatts() : 0;
@@ -179,30 +174,8 @@ final class UnitDoubt {
     }
 
     /** The setpoint changed, and what the unit gave both ways may have cancelled within its record. */
-    void changed(Command command, long atMillis, int fromWatts, int toWatts, StepResponse response) {
-        if ((long) fromWatts * toWatts > 0 || fromWatts == 0) {
-            return;
-        }
-        long smallerWatts = Math.min(Math.abs((long) fromWatts), Math.abs((long) toWatts));
-        long wattMillis = command.hasSoundCounters()
-                ? Math.max(smallerWatts * CANCELLED_MILLIS, cancelledInAJump(fromWatts, toWatts, response))
-                        + Math.abs((long) fromWatts) * RUNG_MILLIS
-                : Math.round(Math.abs((double) fromWatts) * response.lagMillis());
-        command.payee().mayBeMore(wattMillis);
-        command.payee().mayBeMore(-wattMillis);
-        sink.cancelled(
-                atMillis - Math.round(UNCOUNTED_MILLIS),
-                atMillis + Math.round(response.lagMillis() + UNCOUNTED_MILLIS),
-                (double) cancelledInAJump(fromWatts, toWatts, response) / UNCOUNTED_MILLIS);
-    }
-
-    /** A jump can come just where both sides cancel between two counts. The longer a unit takes to turn, the less can. */
-    private static long cancelledInAJump(double fromWatts, double toWatts, StepResponse response) {
-        double stepWatts = Math.abs(toWatts - fromWatts);
-        double turnMillis =
-                response.delayMillis(StepResponse.PARTS - 1, stepWatts) - response.delayMillis(0, stepWatts);
-        double millis = UNCOUNTED_MILLIS * Math.min(1, UNCOUNTED_MILLIS / (2 * turnMillis));
-        return Math.round(Math.abs(fromWatts * toWatts) / stepWatts * millis);
+    void changed(Command command, long atMillis, int fromWatts, int toWatts, ResponseFit.Result fit) {
+        turns.changed(command, atMillis, fromWatts, toWatts, fit);
     }
 
     /**
@@ -261,6 +234,7 @@ final class UnitDoubt {
     /** Late readings would have shown it for that much longer. */
     private void mayHaveGiven(long watts, long untilMillis) {
         possible.add(new Possible(watts, untilMillis + readLateMillis));
+        turns.mayHaveGiven(watts, untilMillis + readLateMillis);
     }
 
     /** No record follows soon. */

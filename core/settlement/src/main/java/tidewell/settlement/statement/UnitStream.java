@@ -76,7 +76,7 @@ final class UnitStream {
         boolean foundPrompt = isFoundPrompt();
         waiting.subList(0, count).clear();
         fit.learn(window);
-        window.forEach(dated -> power.add(dated, fit.response(), foundPrompt));
+        window.forEach(dated -> power.add(dated, fit.result(), foundPrompt));
     }
 
     /** An agent learns its counter's lead only from its first loads, and that then holds for them too. */
