@@ -13,4 +13,11 @@ Which replica named the first slot was not traced. The protocol allows it.
 
 **Cost.** Such a unit's records wait until it is told its slot, which takes up to 5 s.
 
-**Left.** If all later slots are in other shards, the log cannot tell the unit from one that has left for good. It still takes the record, which is then listed as unmatched and not paid. No seed has shown that.
+## A later slot in another shard
+
+**Showed.** By reading, and then in `RecordsOfAFormerSlotTest.alsoAfterARestore`. If all later slots were in other shards, the log could not tell the unit from one that has left for good. It took the record, which was then listed as unmatched and not paid.
+So did a retired slot that had a former slot itself, or that a split had passed to an heir: the first fix left those out.
+
+**Fix.** The catalog marks a slot `has_later_slot` as it enrols the next, and a restore marks those of earlier releases. A marked slot takes no report with records of restored epochs, wherever the later slot is.
+
+**Not chosen.** Asking the restored segments whether the slot had that command. A "no" also fits a command that the restore lost, whose record must be stored and get its receipt.

@@ -289,6 +289,8 @@ class MembershipTest {
         var units = cluster.node(0).units;
         assertThat(units.get("p0")).map(MembershipTest::formerSlot).containsExactly(-1, -1, 0, 2);
         assertThat(units.get("p1")).map(MembershipTest::formerSlot).containsExactly(-1, -1, -1, 2);
+        assertThat(units.get("p0")).map(Unit::getHasLaterSlot).containsExactly(true, false, true, false);
+        assertThat(units.get("p1")).map(Unit::getHasLaterSlot).containsExactly(false, false, true, false);
     }
 
     private static int formerSlot(Unit unit) {

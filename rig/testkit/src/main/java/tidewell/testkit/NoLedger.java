@@ -3,12 +3,22 @@ package tidewell.testkit;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongBiFunction;
 import tidewell.protocol.Ledger;
 import tidewell.protocol.log.Entry;
 
-/** A ledger that keeps nothing, for tests that read the log itself. */
-public record NoLedger(LongSupplier leap) implements Ledger {
+/**
+ * A ledger that keeps nothing, for tests that read the log itself.
+ *
+ * @param restored answers {@link #restoredCommand}
+ */
+public record NoLedger(LongSupplier leap, ToLongBiFunction<Integer, Long> restored) implements Ledger {
+    public NoLedger(LongSupplier leap) {
+        this(leap, (_, _) -> Long.MAX_VALUE);
+    }
+
     public NoLedger() {
         this(() -> 0);
     }
@@ -21,6 +31,11 @@ public record NoLedger(LongSupplier leap) implements Ledger {
     @Override
     public long epochBase() {
         return leap.getAsLong();
+    }
+
+    @Override
+    public OptionalLong restoredCommand(int slot, long stamp) {
+        return OptionalLong.of(restored.applyAsLong(slot, stamp));
     }
 
     @Override

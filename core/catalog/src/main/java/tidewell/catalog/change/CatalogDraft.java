@@ -119,6 +119,18 @@ public final class CatalogDraft {
                 .build();
         pageOf(name, slot).add(row.toByteString());
         written(pool, row);
+        markFormerSlot(name, row.getUnit());
+    }
+
+    /** The log that has the slot before this one may not have this one, and must not take its records. */
+    public void markFormerSlot(String name, Unit unit) {
+        if (unit.hasFormerSlot() && unit.getFormerSlot() < unit.getSlot()) {
+            UnitRow.Builder former = unit(name, unit.getFormerSlot()).toBuilder();
+            if (!former.getUnit().getHasLaterSlot()) {
+                former.getUnitBuilder().setHasLaterSlot(true);
+                rewrite(name, former.build());
+            }
+        }
     }
 
     public void rewrite(String name, UnitRow row) {

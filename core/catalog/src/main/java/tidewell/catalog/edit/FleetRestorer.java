@@ -104,6 +104,11 @@ final class FleetRestorer {
         enrol(filled);
         for (SavedPool pool : taken) {
             PoolSettings saved = pool.getSettings();
+            // Releases up to 0.7.0 made no such marks, and only a restored log needs them.
+            before.poolRow(name(pool)).stream()
+                    .flatMap(kept -> draft.base().units(kept, 0))
+                    .forEach(found ->
+                            draft.markFormerSlot(name(pool), found.getRow().getUnit()));
             saved.getRecordedLogsList().forEach(log -> LogMarks.mark(draft, name(pool), log));
             if (saved.getRecordedLogsList().contains(Shards.NONE) || filled.contains(pool)) {
                 endPrequalification(name(pool), pool.getOrigin().getSavedUs() / 1_000_000);

@@ -268,14 +268,16 @@ public final class PoolState {
         int slot = report.getSlot();
         if (!retirements.has(slot)
                 || report.getRecordsCount() == 0
-                || Stamp.epoch(report.oldestRecordStamp()) > restoredEpoch
-                || isNotKnownToRetiredSlot(slot, Stamp.epoch(report.newestRecordStamp()))) {
+                || Stamp.epoch(report.oldestRecordStamp()) > restoredEpoch) {
             return false;
         }
         var unit = roster.unit(slot);
-        return roster.named(unit.getName())
-                .filter(later -> later.getSlot() > slot && later.getMaker().equals(unit.getMaker()))
-                .isPresent();
+        // A catalog of 0.4.0 tied no slot to another.
+        return unit.getHasLaterSlot()
+                || roster.named(unit.getName())
+                        .filter(later ->
+                                later.getSlot() > slot && later.getMaker().equals(unit.getMaker()))
+                        .isPresent();
     }
 
     /**

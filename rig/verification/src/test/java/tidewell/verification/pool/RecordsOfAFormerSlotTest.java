@@ -69,6 +69,7 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
             .split(2);
     private long version;
     private long seq;
+    private long leap;
     private int slot;
     private int watts;
     private boolean speaks = true;
@@ -112,6 +113,32 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
         assertAllAreStoredInTheEnd(newSlot);
         assertThat(reminded).isTrue();
         assertThat(replica(0).status().orElseThrow().unstoredUnits()).isZero();
+    }
+
+    /** The restored log does not know when the former slot ended, and only the catalog tells it of a later one. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void alsoAfterARestore(int newSlot) {
+        enrolAgain(newSlot, false);
+        speaks = false;
+        pass(2_000, true);
+        pass(20_000, false);
+        assertThat(stored.size()).as("stored before the restore").isLessThan(applied.size());
+        replicas.values().forEach(PoolReplica::stop);
+        time.pass(1_000);
+        leap = 1_000;
+        List.copyOf(replicas.keySet()).forEach(this::start);
+        pass(10_000, true);
+        slot = 0;
+        speaks = true;
+        pass(4_000, true);
+        slot = newSlot;
+        pass(10_000, true);
+        pass(200_000, false);
+
+        // A restored log stores a record again whose receipt had not reached the unit.
+        assertThat(stored.stream().distinct()).containsExactlyElementsOf(applied);
+        assertThat(agent.drained()).isTrue();
     }
 
     /** It has missed the new slot's first command, and so takes all records for the former slot's. */
@@ -368,6 +395,7 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
         IntStream.range(1, newSlot)
                 .forEach(other -> units.add(unit(other, "other").build()));
         units.add(unit(newSlot, "u0").setFormerSlot(0).build());
+        units.set(0, units.getFirst().toBuilder().setHasLaterSlot(true).build());
         define();
         pass(2_000, !targetStands);
         slot = newSlot;
@@ -397,13 +425,21 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
         var replica = new PoolReplica(
                 new ReplicaEnvironment(0, shard + 2, time, time, (_, _) -> {}, _ -> {}),
                 Planner::create,
-                new NoLedger(),
+                new NoLedger(() -> leap, (local, _) -> firstCommand(2 * local + shard)),
                 shard,
                 (_, to, message) -> time.schedule(() -> replica(to).receiveFromGroup(0, message), to == 0 ? 200 : 1));
         replicas.put(shard, replica);
         replica.layout(shape.layoutOf(shard, 1, _ -> HOLDERS));
         define();
         replica.start(new SteadyLog(0, List.of(0), entry -> commit(shard, entry)));
+    }
+
+    private long firstCommand(int poolSlot) {
+        return applied.stream()
+                .filter(each -> each.poolSlot() == poolSlot)
+                .mapToLong(Delivery::stamp)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private PoolReplica replica(int shard) {
@@ -456,7 +492,10 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
             agent.expire(time.nowMillis());
             if (speaks && passed % 500 == 0) {
                 int log = shape.ownerOf(slot).map(Shard::getNumber).orElse(Shards.NONE);
-                var reports = Reports.newBuilder().setShard(log).addReports(agent.report(slot, time.nowMillis()));
+                var reports = Reports.newBuilder()
+                        .setShard(log)
+                        .setSlotsVersion(leap)
+                        .addReports(agent.report(slot, time.nowMillis()));
                 if (lacksCounters) {
                     reports.getReportsBuilder(0)
                             .setMeterErrorPermille(50)
