@@ -79,8 +79,13 @@ public record Question(Map<String, String> parameters, Optional<UnitKeys> labell
         if (parameters.containsKey("after") && !Collections.disjoint(parameters.keySet(), names(OF_ROWS + " links"))) {
             throw new InputException("after gives all later segments whole, so it goes with no selection and no links");
         }
-        if (text("links").filter(form -> !form.equals("packed")).isPresent()) {
-            throw new InputException("links can only be packed");
+        if (parameters.containsKey("through") && !parameters.containsKey("after")) {
+            throw new InputException("through goes only with after");
+        }
+        if (text("links")
+                .filter(form -> !List.of("packed", "only").contains(form))
+                .isPresent()) {
+            throw new InputException("links can only be packed, or only");
         }
         return this;
     }

@@ -5,6 +5,8 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.StandardCopyOption;
 import java.util.SortedSet;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -84,6 +86,17 @@ public final class SegmentBundle {
             }
         }
         checked.finish();
+    }
+
+    /** For a scratch folder: nothing is synced, and a reader compares each file with its link. */
+    public static void unpack(InputStream in, long first, long last, SegmentFolder folder) throws IOException {
+        var zip = new ZipInputStream(new BufferedInputStream(in));
+        for (long number = first; number <= last; number++) {
+            if (zip.getNextEntry() == null) {
+                throw new DamageException(number, "is missing from the node's answer");
+            }
+            Files.copy(zip, folder.file(number), StandardCopyOption.REPLACE_EXISTING);
+        }
     }
 
     /** Reads no further than the first segment, which has this number. */

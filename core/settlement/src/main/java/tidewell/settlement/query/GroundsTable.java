@@ -33,23 +33,28 @@ public final class GroundsTable {
         }
     }
 
-    private GroundsTable(TableWriter table) {
-        this.table = table;
+    public GroundsTable(OutputStream out) {
+        table = TableWriter.to(out, "epoch,revision,proposed_us,digest,unit_without_record");
     }
 
     public static void write(Scan scan, OutputStream out) throws IOException {
-        var grounds = new GroundsTable(TableWriter.to(out, "epoch,revision,proposed_us,digest,unit_without_record"));
+        var grounds = new GroundsTable(out);
         scan.slices(grounds::begin);
-        grounds.writeDigests();
-        scan.poolRevisions(revision -> grounds.writeRequest(revision.getAllocation()));
+        grounds.finish(scan);
+    }
+
+    /** Once each part of this period has been {@link #begin begun}, and its slices visited. */
+    public void finish(Scan scan) throws IOException {
+        writeDigests();
+        scan.poolRevisions(revision -> writeRequest(revision.getAllocation()));
         // A record that has this one has every order and trade that stood while the pool made none.
-        new RevisionFinder(scan.own()).firstFrom(scan.selection().toMicros()).ifPresent(grounds::writeRequest);
+        new RevisionFinder(scan.own()).firstFrom(scan.selection().toMicros()).ifPresent(this::writeRequest);
         scan.rowsThatBearOnOtherTimes((_, _, _) -> {}, (slice, unit, row, _) -> {
             if (slice.proposedMicros(row) >= scan.selection().fromMicros()) {
-                grounds.writeDoubt(slice, unit, row);
+                writeDoubt(slice, unit, row);
             }
         });
-        grounds.table.flush();
+        table.flush();
     }
 
     /** It may be of the next day. A record that only stands in for its unit's own may yet be replaced. */
@@ -75,7 +80,7 @@ public final class GroundsTable {
         beginRow(revision).text(HexFormat.of().toHexDigits(digest)).empty().endRow();
     }
 
-    private Scan.Visitor<Slice> begin(Part part) throws IOException {
+    public Scan.Visitor<Slice> begin(Part part) throws IOException {
         var digests = new Digests(part.segment().revisions().all());
         return slice -> {
             if (!digests.equals(open)) {

@@ -22,16 +22,25 @@ public final class Parallel {
 
     /** In the order of the items. The first failure in that order is thrown, and ends the rest. */
     public static <T, R> List<R> map(List<T> items, Task<T, R> task) throws IOException {
-        return map(items, task, Thread.ofVirtual().factory());
+        return map(items, task, MAX_AT_ONCE, Thread.ofVirtual().factory());
     }
 
     /** The same for a few tasks that keep a core busy, and would hold up the virtual threads that answer requests. */
     public static <T, R> List<R> compute(List<T> items, Task<T, R> task) throws IOException {
-        return map(items, task, Thread.ofPlatform().name("settler-", 0).daemon().factory());
+        return compute(items, MAX_AT_ONCE, task);
     }
 
-    private static <T, R> List<R> map(List<T> items, Task<T, R> task, ThreadFactory factory) throws IOException {
-        var threads = Executors.newFixedThreadPool(MAX_AT_ONCE, factory);
+    public static <T, R> List<R> compute(List<T> items, int atOnce, Task<T, R> task) throws IOException {
+        return map(
+                items,
+                task,
+                atOnce,
+                Thread.ofPlatform().name("settler-", 0).daemon().factory());
+    }
+
+    private static <T, R> List<R> map(List<T> items, Task<T, R> task, int atOnce, ThreadFactory factory)
+            throws IOException {
+        var threads = Executors.newFixedThreadPool(atOnce, factory);
         try {
             List<Future<R>> futures = items.stream()
                     .map(item -> threads.submit(() -> task.run(item)))

@@ -23,7 +23,7 @@ public final class Scan {
     private static final long LONGEST_KEEP_MICROS = 86_400 * Times.SECOND_MICROS;
 
     /** The protocol lets a doubt come so late. */
-    private static final long LATEST_DOUBT_MICROS = 86_400 * Times.SECOND_MICROS;
+    public static final long LATEST_DOUBT_MICROS = 86_400 * Times.SECOND_MICROS;
 
     /** Takes one thing after another. */
     public interface Visitor<T> {

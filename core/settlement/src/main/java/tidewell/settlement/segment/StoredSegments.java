@@ -12,7 +12,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The segments of a folder. An export lists its links in one file, so that those without rows need none of their own. */
 public final class StoredSegments {
@@ -22,6 +24,9 @@ public final class StoredSegments {
     private final SegmentFolder folder;
     private final BitSet files;
     private final List<Link> listed = new ArrayList<>();
+
+    /** A day is read in some hundred scans, and each goes through the links of all later segments. */
+    private final Map<Long, Link> linksOfFiles = new ConcurrentHashMap<>();
 
     public StoredSegments(SegmentFolder folder) throws IOException {
         this.folder = folder;
@@ -80,7 +85,15 @@ public final class StoredSegments {
 
     public Link link(long number) throws IOException {
         Optional<Link> link = listedLink(number);
-        return link.isPresent() ? link.get() : folder.open(number).link();
+        if (link.isPresent()) {
+            return link.get();
+        }
+        Link known = linksOfFiles.get(number);
+        if (known == null) {
+            known = folder.open(number).link();
+            linksOfFiles.put(number, known);
+        }
+        return known;
     }
 
     /** A file goes before the list. */

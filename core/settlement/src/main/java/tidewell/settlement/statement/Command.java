@@ -1,6 +1,5 @@
 package tidewell.settlement.statement;
 
-import java.io.IOException;
 import java.util.OptionalLong;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.Counted;
@@ -54,8 +53,7 @@ record Command(
     /** Few leases are shorter. Unless all are late, a shorter record mostly shows that late commands have caught up. */
     private static final int SHORT_LEASE_MILLIS = 1_000;
 
-    static Command of(Slice slice, int unit, int row, Outcome outcome, int commonDelayMillis, Payee payee)
-            throws IOException {
+    static Command of(Slice slice, int unit, int row, Outcome outcome, int commonDelayMillis, Payee payee) {
         Block block = slice.block();
         boolean metered = outcome == Outcome.APPLIED && slice.impossible(row).isEmpty();
         return new Command(

@@ -2,7 +2,6 @@ package tidewell.settlement.statement;
 
 import static tidewell.protocol.Commanding.CLOCK_DRIFT;
 
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,7 +10,6 @@ import java.util.stream.LongStream;
 import tidewell.protocol.Counted;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
-import tidewell.settlement.query.Scan;
 import tidewell.settlement.query.Slice;
 import tidewell.settlement.segment.Block;
 
@@ -80,23 +78,17 @@ final class CommonDelays {
     /** Of the log that is being read, by each segment's first stamp, since its other blocks may come in a later pass. */
     private final Map<Long, int[]> bySegment = new HashMap<>();
 
-    /** Of the segment that is being read. */
-    private int[] byRevision = {};
-
-    /** Takes each log's slices in order, and passes their rows on once their delays are known. */
-    Scan.Visitor<Slice> visiting(boolean[] selected, Slice.RowVisitor rows) {
-        return slice -> {
-            long stamp = selected.length == 0 ? Stamp.NONE : slice.revisions().stamps()[0];
-            if (slice.slot(0) == 0) {
-                read(slice, selected);
-                bySegment.put(stamp, byRevision);
-            }
-            byRevision = Objects.requireNonNull(bySegment.get(stamp));
-            slice.visit(selected, rows);
-        };
+    /** Takes each log's slices in order. */
+    int[] byRevision(Slice slice, boolean[] selected) {
+        long stamp = selected.length == 0 ? Stamp.NONE : slice.revisions().stamps()[0];
+        if (slice.slot(0) == 0) {
+            int[] millis = read(slice, selected);
+            bySegment.put(stamp, millis);
+        }
+        return Objects.requireNonNull(bySegment.get(stamp));
     }
 
-    private void read(Slice slice, boolean[] selected) {
+    private int[] read(Slice slice, boolean[] selected) {
         if (!logs.containsKey(slice.shard())) {
             bySegment.clear();
         }
@@ -111,7 +103,7 @@ final class CommonDelays {
             }
         }
         long[] sorted = keys.build().sorted().toArray();
-        byRevision = new int[selected.length];
+        int[] byRevision = new int[selected.length];
         int place = 0;
         for (int revision = 0; revision < selected.length; revision++) {
             long atMillis = slice.revisions().proposedMicros()[revision] / 1_000;
@@ -122,24 +114,21 @@ final class CommonDelays {
                     log.see(block, unit, row, atMillis);
                 }
             }
-            byRevision[revision] = log.shownMillis(atMillis);
+            int shownMillis = log.shownMillis(atMillis);
+            byRevision[revision] = shownMillis > 0 ? shownMillis : byFenceMillis(slice, revision);
         }
-    }
-
-    int millis(Slice slice, int row) throws IOException {
-        int shownMillis = byRevision[slice.block().revision()[row]];
-        return shownMillis > 0 ? shownMillis : byFenceMillis(slice, row);
+        return byRevision;
     }
 
     /** A pool widens its fence window only while nearly all commands need the whole of the usual one, or more. */
-    private static int byFenceMillis(Slice slice, int row) throws IOException {
-        Allocation revision =
-                slice.revisions().all().get(slice.block().revision()[row]).getAllocation();
+    private static int byFenceMillis(Slice slice, int index) {
+        Allocation revision = slice.revisions().all().get(index).getAllocation();
         int windowMillis = revision.getFenceMs() - revision.getCommitAllowanceMs() - revision.getWithheldFenceMs();
         if (windowMillis <= LEAST_USUAL_FENCE_MILLIS) {
             return 0;
         }
-        int usualMillis = Math.max(LEAST_USUAL_FENCE_MILLIS, slice.settings(row).getFenceMs());
+        int usualMillis =
+                Math.max(LEAST_USUAL_FENCE_MILLIS, slice.settingsAt(index).getFenceMs());
         return windowMillis > usualMillis ? usualMillis : 0;
     }
 }

@@ -28,6 +28,13 @@ final class Energy {
         downWattMillis += other.downWattMillis;
     }
 
+    /** Leaves the other empty. */
+    void takeIn(Energy other) {
+        add(other);
+        other.upWattMillis = 0;
+        other.downWattMillis = 0;
+    }
+
     /** Up less down. */
     long netWattMillis() {
         return upWattMillis - downWattMillis;

@@ -68,7 +68,7 @@ public final class EnergyTable {
         // A segment that is past its retention must fail the query before its first row.
         whole.revisions(_ -> {});
         var uncounted = new UncountedByAccount(day, stepMinutes * 60_000L);
-        fleet.readDoubts(whole, true, this::keyOf, uncounted::add);
+        fleet.readDoubts(whole, true, this::keyOf, uncounted::add, _ -> {});
         String pool = whole.pool();
         int margin = Quarters.SECONDS / 60 / stepMinutes;
         var open = new ArrayDeque<Map<String, Account>>();
@@ -111,20 +111,26 @@ public final class EnergyTable {
         long stepMicros = stepMinutes * 60_000_000L;
         long fromMicros = day.fromMicros() + step * stepMicros;
         var accounts = new HashMap<String, Account>();
-        scanner.scan(Selection.period(fromMicros, fromMicros + stepMicros))
-                .slices(part -> delays.visiting(part.selected(), (slice, unit, row, outcome) -> {
-                    Account account =
-                            accounts.computeIfAbsent(keyOf(slice, unit, slice.proposedMicros(row)), _ -> new Account());
-                    Command command = Command.of(slice, unit, row, outcome, delays.millis(slice, row), account);
-                    account.commands++;
-                    account.timeInDoubt +=
-                            slice.revisions().timeInDoubt(slice.block().revision()[row]) ? 1 : 0;
-                    account.withoutRecord += command.hasRecord() ? 0 : 1;
-                    if (outcome != Outcome.REFUSED) {
-                        fleet.add(slice, unit, command);
-                    }
-                }));
+        scanner.scan(Selection.period(fromMicros, fromMicros + stepMicros)).slices(part -> {
+            boolean[] selected = part.selected();
+            return slice -> slice.visit(selected, rowsInto(accounts, delays.byRevision(slice, selected)));
+        });
         fleet.advanceTo(fromMicros + stepMicros);
         return accounts;
+    }
+
+    private Slice.RowVisitor rowsInto(Map<String, Account> accounts, int[] delayMillis) {
+        return (slice, unit, row, outcome) -> {
+            Account account =
+                    accounts.computeIfAbsent(keyOf(slice, unit, slice.proposedMicros(row)), _ -> new Account());
+            Command command = Command.of(
+                    slice, unit, row, outcome, delayMillis[slice.block().revision()[row]], account);
+            account.commands++;
+            account.timeInDoubt += command.timeInDoubt() ? 1 : 0;
+            account.withoutRecord += command.hasRecord() ? 0 : 1;
+            if (outcome != Outcome.REFUSED) {
+                fleet.add(slice, unit, command);
+            }
+        };
     }
 }

@@ -3,6 +3,7 @@ package tidewell.settlement.statement;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.unit.Counters.Flag;
 import tidewell.settlement.segment.OpenLoads;
@@ -14,6 +15,7 @@ final class Gaps {
     private static final double OVER_SETPOINT = 1.1;
 
     private final BiConsumer<String, Uncounted> taker;
+    private final Consumer<Uncounted> once;
 
     /** Since the last record. The unit may have changed hands at any time of that. */
     private final Set<String> accounts = new LinkedHashSet<>(2);
@@ -23,8 +25,9 @@ final class Gaps {
 
     private @Nullable OpenLoad open;
 
-    Gaps(BiConsumer<String, Uncounted> taker) {
+    Gaps(BiConsumer<String, Uncounted> taker, Consumer<Uncounted> once) {
         this.taker = taker;
+        this.once = once;
     }
 
     void add(Command command, String account) {
@@ -92,6 +95,7 @@ final class Gaps {
     }
 
     private void pass(Uncounted energy) {
+        once.accept(energy);
         accounts.forEach(account -> taker.accept(account, energy));
     }
 }

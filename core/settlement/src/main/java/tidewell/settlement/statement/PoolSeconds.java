@@ -50,7 +50,7 @@ public final class PoolSeconds {
                 ? List.of(read(fromMicros, quarters, rows, false))
                 : Parallel.compute(shares, share -> read(fromMicros, quarters, share, false));
         PoolDay day = days.getFirst();
-        days.stream().skip(1).forEach(day::addPowerOf);
+        days.stream().skip(1).forEach(day::takeIn);
         day.readTargets(revisions);
         return new PoolSeconds(day);
     }

@@ -31,6 +31,7 @@ public final class PoolStatement {
             + Bounds.header("off_schedule_kwh") + ",stopped_s,manual_s" + UnmatchedEnergy.HEADER;
 
     private final String pool;
+    private final Quarters quarters;
     private final PoolDay day;
     private final PowerCurve power;
     private final Envelope envelope;
@@ -51,11 +52,14 @@ public final class PoolStatement {
     /** A schedule ran and no target did, so whatever power was off it is no delivery. */
     private final BitSet scheduleAlone = new BitSet();
 
-    PoolStatement(Scanner scanner, Quarters quarters) throws IOException {
+    /** @param day has its rows */
+    PoolStatement(Scanner scanner, Quarters quarters, PoolDay day) throws IOException {
         Scan scan = scanner.scan(PoolDay.selection(quarters));
         pool = scan.pool();
-        day = new PoolDay(quarters);
-        PowerCurve.Parts parts = day.read(scan);
+        this.quarters = quarters;
+        this.day = day;
+        day.readTargets(scan.withStandingTarget());
+        PowerCurve.Parts parts = day.curves();
         overrides = new Overrides(scan);
         power = parts.delivered();
         requested = Stream.generate(Energy::new).limit(day.quarters).toList();
@@ -77,8 +81,11 @@ public final class PoolStatement {
     }
 
     public static void write(Scanner scanner, Quarters quarters, OutputStream out) throws IOException {
-        new PoolStatement(scanner, quarters)
-                .write(quarters, new UnmatchedEnergy(scanner, quarters), TableWriter.to(out, HEADER));
+        read(scanner, quarters).write(new UnmatchedEnergy(scanner, quarters), out);
+    }
+
+    static PoolStatement read(Scanner scanner, Quarters quarters) throws IOException {
+        return new PoolStatement(scanner, quarters, new DayReading(scanner, quarters, Lanes.onThisThread()).read());
     }
 
     /** Quarters count as in {@link PoolDay}. */
@@ -128,7 +135,8 @@ public final class PoolStatement {
         });
     }
 
-    private void write(Quarters quarters, UnmatchedEnergy unmatched, TableWriter table) {
+    void write(UnmatchedEnergy unmatched, OutputStream out) {
+        TableWriter table = TableWriter.to(out, HEADER);
         var scores = new MarketScores(quarters, targetWatts, envelope);
         for (int ofDay = 0; ofDay < quarters.count(); ofDay++) {
             int quarter = ofDay + PoolDay.MARGIN_QUARTERS;

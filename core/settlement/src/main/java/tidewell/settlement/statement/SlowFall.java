@@ -100,7 +100,9 @@ final class SlowFall {
         }
         // What is left of the power after the counted time: the root of (1 - left) / -ln(left) = share.
         double left = 0;
-        for (int step = 0; step < ROOT_STEPS; step++) {
+        double before = -1;
+        for (int step = 0; step < ROOT_STEPS && left != before; step++) {
+            before = left;
             left = StrictMath.exp((left - 1) / share);
         }
         return (double) wattMillis * left / (1 - left);

@@ -11,6 +11,7 @@ import java.util.zip.GZIPOutputStream;
 import tidewell.common.InputException;
 import tidewell.common.TextFiles;
 import tidewell.settlement.Document;
+import tidewell.settlement.proof.FileAudit.Source;
 
 /** The commands and records that an issue rests on, as its folder keeps them. See {@code GroundsTable}. */
 record IssuedGrounds(Path issue) {
@@ -23,10 +24,10 @@ record IssuedGrounds(Path issue) {
         return Files.exists(file());
     }
 
-    void write(Issues.Tables tables, long asOf) throws IOException {
+    void write(Source table) throws IOException {
         Outputs.file(file(), out -> {
             var packed = new GZIPOutputStream(out);
-            tables.write(Document.GROUNDS, asOf, packed);
+            table.writeTo(packed);
             packed.finish();
         });
     }

@@ -3,7 +3,6 @@ package tidewell.desk.record.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
@@ -22,7 +21,8 @@ record Issues(Path folder) {
     private static final String UNFINISHED = "unfinished.txt";
 
     interface Tables {
-        void write(Document table, long asOf, OutputStream out) throws IOException;
+        /** Into a new folder. */
+        void writeAll(long asOf, Path folder) throws IOException;
     }
 
     enum Result {
@@ -50,39 +50,32 @@ record Issues(Path folder) {
         }
     }
 
-    /**
-     * @param unfinished why the period is not over, if it is not
-     * @param ofADay false for sums of other issues
-     */
-    Result issue(long asOf, Optional<String> unfinished, boolean ofADay, Tables tables) throws IOException {
+    /** @param unfinished why the period is not over, if it is not */
+    Result issue(long asOf, Optional<String> unfinished, Tables tables) throws IOException {
         Path latest = latest();
         boolean first = count() == 0;
         var lacking = new AtomicBoolean();
         boolean issued = Outputs.newFolder(numbered(count()), next -> {
             boolean changed = first || (Files.exists(latest.resolve(UNFINISHED)) && unfinished.isEmpty());
+            tables.writeAll(asOf, next);
             for (Document table : TABLES) {
-                Path file = next.resolve(table.path());
-                Outputs.file(file, out -> tables.write(table, asOf, out));
-                changed = changed || !sameFigures(latest.resolve(table.path()), file);
+                changed = changed || !sameFigures(latest.resolve(table.path()), next.resolve(table.path()));
             }
             changed = changed
                     || statesAnew(next, latest, Document.STATEMENT, "unmatched_up_kwh", "unmatched_down_kwh")
                     || statesAnew(next, latest, Document.OWNERS, MonthTotals.UNFOLLOWED);
-            if (ofADay && changed) {
-                new IssuedGrounds(next).write(tables, asOf);
-            }
             Outputs.file(next.resolve(BASIS), out -> out.write((asOf + "\n").getBytes(UTF_8)));
             if (unfinished.isPresent()) {
                 Outputs.file(next.resolve(UNFINISHED), out -> out.write((unfinished.get() + "\n").getBytes(UTF_8)));
             }
-            lacking.set(changed && !first && ofADay && !hasAllOf(latest, next, asOf, tables));
+            lacking.set(changed && !first && tables instanceof DayTables day && !hasAllOf(latest, next, asOf, day));
             return changed && !lacking.get();
         });
         return issued ? Result.ISSUED : lacking.get() ? Result.LACKING : Result.UNCHANGED;
     }
 
     /** An issue of 0.5.0 or before has only counts, which can hide a loss. So only its own chain corrects it. */
-    private static boolean hasAllOf(Path issued, Path fresh, long asOf, Tables tables) throws IOException {
+    private static boolean hasAllOf(Path issued, Path fresh, long asOf, DayTables tables) throws IOException {
         if (emptiesASchedule(issued, fresh)) {
             return false;
         }
@@ -114,7 +107,7 @@ record Issues(Path folder) {
 
     /** So it was until 0.6.0, whose statements are known by their columns. */
     private static boolean mayHaveZeroForUnknown(IssuedRow row) {
-        return !row.header().contains("unmatched_up_kwh")
+        return !row.has("unmatched_up_kwh")
                 && row.figure("scheduled_up_kwh").signum() == 0
                 && row.figure("scheduled_down_kwh").signum() == 0;
     }
@@ -137,9 +130,9 @@ record Issues(Path folder) {
     }
 
     /** If so, the chain that it was issued from has only grown. */
-    private static boolean canBeMadeAgain(Path issued, long basis, Path scratch, Tables tables) throws IOException {
+    private static boolean canBeMadeAgain(Path issued, long basis, Path scratch, DayTables tables) throws IOException {
         try {
-            Outputs.file(scratch, out -> tables.write(Document.OWNERS, basis, out));
+            Outputs.file(scratch, out -> tables.writeOwners(basis, out));
             return Grounds.areAlike(issued, scratch);
         } catch (InputException | IOException shardWentBack) {
             return false;

@@ -13,7 +13,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -21,7 +23,7 @@ import java.util.stream.Stream;
 import tidewell.settlement.Document;
 
 /** Sums the tables that were issued for a month's days: into a row for each day, and into one for each owner. */
-final class MonthTotals {
+final class MonthTotals implements Issues.Tables {
     private static final List<String> SUMMED = List.of(
             "requested_up_kwh",
             "requested_down_kwh",
@@ -51,27 +53,74 @@ final class MonthTotals {
 
     private static final int SHARE_DECIMALS = 9;
 
-    private final String pool;
-    private final SortedMap<LocalDate, Path> days;
+    /** In the pool's table only. A day has none of them if one of its quarter-hours leaves that open. */
+    private static final List<String> OF_ORDERS = List.of("stopped_s", "manual_s");
 
-    /** {@code days} has the folder of each day's latest issue. */
-    MonthTotals(String pool, SortedMap<LocalDate, Path> days) {
+    private static final List<String> AWARDS = List.of("sold_up_kw", "sold_down_kw");
+    private static final BigDecimal HOUR_SECONDS = BigDecimal.valueOf(3_600);
+    private static final int DECIMALS = 6;
+
+    /** By owner, or by day. */
+    private static final class Sums {
+        final SortedMap<String, BigDecimal[]> totals = new TreeMap<>();
+        final Map<String, BitSet> unknown = new HashMap<>();
+        final Map<String, BigDecimal> unfollowed = new HashMap<>();
+
+        void add(String key, IssuedRow row) {
+            MonthTotals.add(
+                    row, totals.computeIfAbsent(key, _ -> zeros()), unknown.computeIfAbsent(key, _ -> new BitSet()));
+            unfollowed.merge(key, row.figure(UNFOLLOWED), BigDecimal::add);
+        }
+    }
+
+    private final String pool;
+    private final SortedMap<LocalDate, Issues> days;
+
+    MonthTotals(String pool, SortedMap<LocalDate, Issues> days) {
         this.pool = pool;
         this.days = days;
     }
 
-    void write(Document table, OutputStream out) throws IOException {
-        boolean byOwner = table == Document.OWNERS;
-        var totals = new TreeMap<String, BigDecimal[]>();
-        var unknown = new HashMap<String, BitSet>();
-        var unfollowed = new HashMap<String, BigDecimal>();
-        for (var day : days.entrySet()) {
-            IssuedRow.forEachIn(day.getValue().resolve(table.path()), row -> {
-                String key = byOwner ? row.owner() : day.getKey().toString();
-                add(row, totals.computeIfAbsent(key, _ -> zeros()), unknown.computeIfAbsent(key, _ -> new BitSet()));
-                unfollowed.merge(key, row.figure(UNFOLLOWED), BigDecimal::add);
-            });
+    /** Sums a day's table into one that reads like it, with a row for each owner. */
+    static void writeOwnersOfADay(Path table, OutputStream out) throws IOException {
+        var sums = new Sums();
+        IssuedRow.forEachIn(table, row -> sums.add(row.owner(), row));
+        var text = new OutputStreamWriter(out, UTF_8);
+        text.write("pool,quarter,start,owner," + String.join(",", SUMMED) + "," + UNFOLLOWED + "\n");
+        for (var row : sums.totals.entrySet()) {
+            BitSet empty = sums.unknown.getOrDefault(row.getKey(), new BitSet());
+            text.write(",,," + row.getKey());
+            for (int i = 0; i < SUMMED.size(); i++) {
+                text.write("," + (empty.get(i) ? "" : text(row.getValue()[i])));
+            }
+            text.write("," + text(sums.unfollowed.getOrDefault(row.getKey(), BigDecimal.ZERO)) + "\n");
         }
+        text.flush();
+    }
+
+    @Override
+    public void writeAll(long asOf, Path folder) throws IOException {
+        for (Document table : Issues.TABLES) {
+            Outputs.file(folder.resolve(table.path()), out -> write(table, out));
+        }
+    }
+
+    private void write(Document table, OutputStream out) throws IOException {
+        boolean byOwner = table == Document.OWNERS;
+        var all = new Sums();
+        var awardsAndOrders = new HashMap<String, String>();
+        for (var day : days.entrySet()) {
+            if (byOwner) {
+                IssuedRow.forEachIn(new KeptWork(day.getValue()).ownerTotals(), row -> all.add(row.owner(), row));
+            } else {
+                Path file = day.getValue().latest().resolve(table.path());
+                IssuedRow.forEachIn(file, row -> all.add(day.getKey().toString(), row));
+                awardsAndOrders.put(day.getKey().toString(), awardsAndOrders(file));
+            }
+        }
+        var totals = all.totals;
+        var unknown = all.unknown;
+        var unfollowed = all.unfollowed;
         BigDecimal allKwh = totals.values().stream().map(MonthTotals::energy).reduce(BigDecimal.ZERO, BigDecimal::add);
         var credited = new HashMap<String, BigDecimal>();
         totals.forEach((key, sums) -> credited.put(key, sums[AVAILABLE].subtract(unfollowed.get(key))));
@@ -80,7 +129,8 @@ final class MonthTotals {
         var text = new OutputStreamWriter(out, UTF_8);
         text.write("pool," + (byOwner ? "owner," : "day,") + String.join(",", SUMMED.subList(0, columns))
                 + (byOwner ? ",capacity_share" : "") + ",energy_share,"
-                + String.join(",", SUMMED.subList(AVAILABLE + 1, SUMMED.size())) + (byOwner ? "," + UNFOLLOWED : "")
+                + String.join(",", SUMMED.subList(AVAILABLE + 1, SUMMED.size())) + ","
+                + (byOwner ? UNFOLLOWED : "sold_up_kw_h,sold_down_kw_h," + String.join(",", OF_ORDERS))
                 + "\n");
         for (var row : totals.entrySet()) {
             BitSet empty = unknown.getOrDefault(row.getKey(), new BitSet());
@@ -96,9 +146,40 @@ final class MonthTotals {
             for (int i = AVAILABLE + 1; i < SUMMED.size(); i++) {
                 text.write("," + (empty.get(i) ? "" : text(row.getValue()[i])));
             }
-            text.write((byOwner ? "," + text(unfollowed.getOrDefault(row.getKey(), BigDecimal.ZERO)) : "") + "\n");
+            text.write(","
+                    + (byOwner
+                            ? text(unfollowed.getOrDefault(row.getKey(), BigDecimal.ZERO))
+                            : awardsAndOrders.get(row.getKey()))
+                    + "\n");
         }
         text.flush();
+    }
+
+    /** A day's cells. An award counts for as long as a target was in force. */
+    private static String awardsAndOrders(Path table) throws IOException {
+        var sums = new HashMap<String, BigDecimal>();
+        var unknown = new HashSet<String>();
+        IssuedRow.forEachIn(table, row -> {
+            for (String column : AWARDS) {
+                if (!row.has(column)) {
+                    unknown.add(column);
+                } else if (!row.isUnknown(column)) {
+                    sums.merge(column, row.figure(column).multiply(row.figure("requested_s")), BigDecimal::add);
+                }
+            }
+            for (String column : OF_ORDERS) {
+                if (!row.has(column) || row.isUnknown(column)) {
+                    unknown.add(column);
+                } else {
+                    sums.merge(column, row.figure(column), BigDecimal::add);
+                }
+            }
+        });
+        AWARDS.forEach(column ->
+                sums.computeIfPresent(column, (_, sum) -> sum.divide(HOUR_SECONDS, DECIMALS, RoundingMode.HALF_EVEN)));
+        return Stream.concat(AWARDS.stream(), OF_ORDERS.stream())
+                .map(column -> unknown.contains(column) ? "" : text(sums.getOrDefault(column, BigDecimal.ZERO)))
+                .collect(Collectors.joining(","));
     }
 
     private static String text(BigDecimal value) {
@@ -109,8 +190,7 @@ final class MonthTotals {
     private static void add(IssuedRow row, BigDecimal[] sums, BitSet unknown) {
         for (int i = 0; i < sums.length; i++) {
             String column = SUMMED.get(i);
-            if ((i > AVAILABLE && row.isUnknown(column))
-                    || (i >= FIRST_BOUND && !row.header().contains(column))) {
+            if ((i > AVAILABLE && row.isUnknown(column)) || (i >= FIRST_BOUND && !row.has(column))) {
                 unknown.set(i);
             } else {
                 sums[i] = sums[i].add(row.figure(column));

@@ -71,7 +71,7 @@ final class Outputs {
     }
 
     /** Not named after the process: in a container, one that was killed had the same number. */
-    private static Path partial(Path path) throws IOException {
+    static Path partial(Path path) throws IOException {
         Path parent = Durable.createFolder(
                 Objects.requireNonNull(path.toAbsolutePath().getParent()));
         return parent.resolve(path.getFileName() + "."

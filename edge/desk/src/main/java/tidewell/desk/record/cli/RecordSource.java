@@ -1,5 +1,6 @@
 package tidewell.desk.record.cli;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -12,6 +13,8 @@ import java.util.TreeSet;
 import tidewell.common.InputException;
 import tidewell.settlement.Document;
 import tidewell.settlement.Question;
+import tidewell.settlement.proof.Checkpoint;
+import tidewell.settlement.query.PoolRecord;
 import tidewell.settlement.query.Times;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.DamageException;
@@ -31,8 +34,28 @@ sealed interface RecordSource extends AutoCloseable {
 
     List<String> pools() throws IOException;
 
-    /** A node first seals all that it has. */
-    Basis seal(String pool) throws IOException;
+    /** One pool's record, which this machine reads. */
+    interface Sealed extends Closeable {
+        Basis basis();
+
+        PoolRecord asOf(long segments) throws IOException;
+
+        /** What is older is unlikely to be read again. */
+        default void doneBefore(long micros) throws IOException {}
+
+        @Override
+        default void close() throws IOException {}
+    }
+
+    /**
+     * A node first seals all that it has.
+     *
+     * @param scratch may be made, as a folder, until the record is closed
+     */
+    Sealed seal(String pool, Path scratch) throws IOException;
+
+    /** Names the pool's record in a message. */
+    String describe(String pool);
 
     void write(String pool, Document document, Question question, OutputStream out) throws IOException;
 
@@ -48,9 +71,16 @@ sealed interface RecordSource extends AutoCloseable {
         }
 
         @Override
-        public Basis seal(String pool) throws IOException {
+        public Sealed seal(String pool, Path scratch) throws IOException {
             Instant asked = Instant.now();
-            return new Basis(new RemotePool(client, pool).seal().segments(), asked, true);
+            var remote = new RemotePool(client, pool);
+            Checkpoint checkpoint = remote.seal();
+            return new FetchedRecord(remote, checkpoint, new Basis(checkpoint.segments(), asked, true), scratch);
+        }
+
+        @Override
+        public String describe(String pool) {
+            return "the node's record of " + pool;
         }
 
         @Override
@@ -84,9 +114,21 @@ sealed interface RecordSource extends AutoCloseable {
         }
 
         @Override
-        public Basis seal(String pool) throws IOException {
-            Link head = chain(pool).head();
-            return new Basis(head.number(), Times.instant(head.lastMicros()), false);
+        public Sealed seal(String pool, Path scratch) throws IOException {
+            record Stored(SegmentFolder folder, Chain chain, Basis basis) implements Sealed {
+                @Override
+                public PoolRecord asOf(long segments) throws IOException {
+                    return StoredRecord.open(folder, chain, Question.EVERYTHING.with("as_of", segments));
+                }
+            }
+            Chain chain = chain(pool);
+            Link head = chain.head();
+            return new Stored(folder(pool), chain, new Basis(head.number(), Times.instant(head.lastMicros()), false));
+        }
+
+        @Override
+        public String describe(String pool) {
+            return root.resolve(pool).toString();
         }
 
         @Override

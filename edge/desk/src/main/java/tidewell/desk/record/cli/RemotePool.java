@@ -70,7 +70,7 @@ record RemotePool(NodeClient client, String name) {
         Question question = Question.EVERYTHING
                 .with("after", number - 1)
                 .with("shard", Shards.isShard(log) ? Shards.numberOf(log) : null);
-        try (InputStream in = open("segments.zip", question)) {
+        try (InputStream in = segments(question)) {
             return SegmentBundle.firstLink(in, number);
         }
     }
@@ -124,9 +124,13 @@ record RemotePool(NodeClient client, String name) {
             throws IOException {
         Durable.createFolder(folder.path());
         long held = folder.highest();
-        try (InputStream in = open("segments.zip", asking.apply(held).with("as_of", checkpoint.segments()))) {
+        try (InputStream in = segments(asking.apply(held).with("as_of", checkpoint.segments()))) {
             SegmentBundle.read(in, folder, received);
         }
+    }
+
+    InputStream segments(Question question) {
+        return open("segments.zip", question);
     }
 
     private InputStream open(String below, Question question) {

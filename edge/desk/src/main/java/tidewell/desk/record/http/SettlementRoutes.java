@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import tidewell.catalog.edit.LabelHistory;
 import tidewell.common.InputException;
 import tidewell.common.Labels;
@@ -97,7 +98,7 @@ public final class SettlementRoutes {
                 SEGMENTS,
                 Access.READ,
                 "application/zip",
-                Question.OF_ROWS + " as_of after shard links",
+                Question.OF_ROWS + " as_of after through shard links",
                 SettlementRoutes::segments);
         routes.get("roster.csv", Access.READ_OWNERS, Response.CSV, "", (asked, out) -> {
             CsvExport.units(
@@ -268,7 +269,13 @@ public final class SettlementRoutes {
         Optional<Long> after = question.number("after", 0, chain.head().number());
         if (after.isPresent()) {
             Access.READ_ACCOUNTS.require(asked.reader(), "copy whole segments, which name owners");
-            SegmentBundle.write(chain, after.get() + 1, _ -> true, copier, out);
+            long through = question.number("through", after.get(), chain.head().number())
+                    .orElse(chain.head().number());
+            SegmentBundle.write(chain.asOf(through), after.get() + 1, _ -> true, copier, out);
+            return;
+        }
+        if (question.text("links").filter("only"::equals).isPresent()) {
+            SegmentBundle.writePacked(chain, 1, new TreeSet<>(), copier, out);
             return;
         }
         var needed = new ExportEvidence(chain, question.selection());
