@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -70,6 +71,19 @@ public final class TableWriter implements AutoCloseable {
     public TableWriter number(double value) {
         cell().append(Double.isNaN(value) ? "" : Numbers.plain(value));
         return this;
+    }
+
+    /** With all its decimals, as money is written. */
+    public TableWriter decimal(BigDecimal value) {
+        cell().append(value.toPlainString());
+        return this;
+    }
+
+    /** The name that {@link #text} wrote as this cell. */
+    public static String textOf(String cell) {
+        return cell.startsWith("\"")
+                ? Formulas.asWritten(cell.substring(1, cell.length() - 1).replace("\"\"", "\""))
+                : cell;
     }
 
     public TableWriter empty() {

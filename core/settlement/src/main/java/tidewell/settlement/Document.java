@@ -19,10 +19,10 @@ import tidewell.web.Response;
 
 /** What can be read from a pool's record. A node and a folder of segments give the same bytes. */
 public enum Document {
-    COMMANDS("settlement.csv", Response.CSV, Question.OF_ROWS + Question.AND_LABELS),
-    PARQUET("settlement.parquet", "application/vnd.apache.parquet", Question.OF_ROWS + Question.AND_LABELS),
-    UNREPORTED("unreported.csv", Response.CSV, Question.OF_ROWS + Question.AND_LABELS),
-    IMPOSSIBLE("impossible.csv", Response.CSV, Question.OF_ROWS + Question.AND_LABELS),
+    COMMANDS("settlement.csv", Response.CSV, Question.OF_ROWS + " owner" + Question.AND_LABELS),
+    PARQUET("settlement.parquet", "application/vnd.apache.parquet", Question.OF_ROWS + " owner" + Question.AND_LABELS),
+    UNREPORTED("unreported.csv", Response.CSV, Question.OF_ROWS + " owner" + Question.AND_LABELS),
+    IMPOSSIBLE("impossible.csv", Response.CSV, Question.OF_ROWS + " owner" + Question.AND_LABELS),
     REVISIONS("revisions.csv", Response.CSV, "from to day zone epoch"),
     NOTICES("notices.csv", Response.CSV, "from to day zone epoch"),
     CHANGES("changes.csv", Response.CSV, "from to day zone unit"),

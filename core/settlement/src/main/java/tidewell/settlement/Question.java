@@ -114,7 +114,8 @@ public record Question(Map<String, String> parameters, Optional<UnitKeys> labell
         Selection epochs =
                 number("epoch", 1, Selection.MAX_EPOCH).map(period::inEpoch).orElse(period);
         Selection units = needsLabels() ? epochs.ofUnits(labelledUnits()) : epochs;
-        return text("unit").map(units::ofUnit).orElse(units);
+        Selection owned = text("owner").map(units::ofOwner).orElse(units);
+        return text("unit").map(owned::ofUnit).orElse(owned);
     }
 
     public boolean selectsAllOfAPeriod() {

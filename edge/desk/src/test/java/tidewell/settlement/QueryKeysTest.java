@@ -17,7 +17,7 @@ import tidewell.web.NodeClient;
 class QueryKeysTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            commands --owner Ada                          | --owner does not go with `query commands`
+            availability --owner Ada                      | --owner does not go with `query availability`
             availability --epoch 1                        | --epoch does not go with
             statement --day 2027-01-01 --unit u1          | which takes: --day, --zone, --as-of
             notices --unit u1                             | --unit does not go with
@@ -32,13 +32,14 @@ class QueryKeysTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            settlement.csv?owner=Ada                      | unknown key "owner"
+            availability.csv?owner=Ada                    | unknown key "owner"
             proof.json?unit=u1&owner=Ada                  | unknown key "owner"
             statement.csv?day=2027-01-01&from=2027-01-01  | unknown key "from"
             roster.csv?as_of=1                            | unknown key "as_of"
             settlement.csv?unit=u1&unit=u2                | unit twice
             settlement.csv?zone=UTC                       | zone goes only with day
             segments.zip?after=0&unit=u1                  | no selection
+            segments.zip?through=1                        | only with after
             epochs/1?epoch=2                              | another epoch
             """)
     void overHttp(String query, String cause, @TempDir Path root) throws IOException {

@@ -159,6 +159,21 @@ class StatementTest {
                         "select sold_up_kw::int, sold_down_kw::int from '%s' where sold_up_kw is not null order by quarter"
                                 .formatted(root.resolve("p01/2027-01-15_UTC/statement/statement.csv"))))
                 .containsExactly("100 100 ", "40 0 ");
+
+        Desk.offline(
+                "statement",
+                "--pool=p01",
+                "--month=2027-01",
+                "--archive",
+                replicas.folder(0).path().resolve(".."),
+                "--out",
+                root);
+        assertThat(sql(
+                        "select sold_up_kw_h::decimal(9, 6), sold_down_kw_h::decimal(9, 6), stopped_s, manual_s from '%s' where day = '2027-01-15'"
+                                .formatted(root.resolve("p01/2027-01_UTC/statement/statement.csv"))))
+                .isEqualTo(sql(
+                        "select sum(sold_up_kw * requested_s / 3600)::decimal(9, 6), sum(sold_down_kw * requested_s / 3600)::decimal(9, 6), 0, 0 from '%s'"
+                                .formatted(root.resolve("p01/2027-01-15_UTC/statement/statement.csv"))));
     }
 
     @Test

@@ -10,8 +10,6 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tidewell.common.Markup;
 import tidewell.settlement.prequalify.Profile.Tolerances;
@@ -19,7 +17,6 @@ import tidewell.settlement.prequalify.Verdict.Judged;
 
 /** A verdict as one HTML page, which needs no other file and runs no script. */
 public record Report(Verdict verdict, Trace trace, String subject) {
-    private static final Pattern GAP = Pattern.compile("\\{\\{(\\w+)}}");
     private static final double POWER_RANGE = 1.25;
     private static final double LEAST_ERROR_STEP_PCT = 10;
 
@@ -35,8 +32,7 @@ public record Report(Verdict verdict, Trace trace, String subject) {
                 "rules", rules(),
                 "notes", Markup.escape(notes()));
         try (InputStream page = Objects.requireNonNull(Report.class.getResourceAsStream("report.html"))) {
-            return GAP.matcher(new String(page.readAllBytes(), UTF_8))
-                    .replaceAll(gap -> Matcher.quoteReplacement(Objects.requireNonNull(parts.get(gap.group(1)))));
+            return Markup.fill(new String(page.readAllBytes(), UTF_8), parts);
         }
     }
 

@@ -33,6 +33,7 @@ import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.Revisions;
 import tidewell.settlement.segment.Segment;
 import tidewell.settlement.segment.SegmentFile;
+import tidewell.settlement.wire.Names;
 import tidewell.settlement.wire.Revision;
 import tidewell.settlement.wire.Terms;
 
@@ -228,15 +229,24 @@ public final class ChainScan {
 
     /** By segment, within it by slot, and then by stamp. */
     void rows(Slice.RowVisitor visitor) throws IOException {
-        Slice.RowVisitor labelled = selection.among().isEmpty()
-                ? visitor
-                : (slice, unit, row, outcome) -> {
-                    if (selection.containsUnit(slice.name(unit), slice.proposedMicros(row))) {
-                        visitor.visit(slice, unit, row, outcome);
-                    }
-                };
+        Slice.RowVisitor labelled =
+                selection.among().isEmpty() && selection.owner().isEmpty()
+                        ? visitor
+                        : (slice, unit, row, outcome) -> {
+                            if (selection.containsUnit(slice.name(unit), slice.proposedMicros(row))
+                                    && selection
+                                            .owner()
+                                            .map(slice.owner(unit, row)::equals)
+                                            .orElse(true)) {
+                                visitor.visit(slice, unit, row, outcome);
+                            }
+                        };
         if (selection.unit().isPresent()) {
             rowsOf(new UnitFinder(selection.unit().get()), labelled);
+            return;
+        }
+        if (selection.owner().isPresent()) {
+            rowsOfBlocksThatName(selection.owner().get(), labelled);
             return;
         }
         slices(
@@ -246,6 +256,23 @@ public final class ChainScan {
                 },
                 0,
                 Integer.MAX_VALUE);
+    }
+
+    /** Most owners have units in one block, and the others need not be decoded. */
+    private void rowsOfBlocksThatName(String owner, Slice.RowVisitor visitor) throws IOException {
+        var ahead = new ReadAhead<Slice>();
+        parts(part -> {
+            boolean[] selected = part.selected();
+            for (int block : IntStream.range(0, part.segment().blocks()).toArray()) {
+                Names names = part.segment().names(block);
+                if (names.getHandoversCount() > 0
+                        || names.getOwnersList().contains(owner)
+                        || names.getUnitsList().contains(owner)) {
+                    ahead.add(() -> part.slice(block), slice -> slice.visit(selected, visitor));
+                }
+            }
+        });
+        ahead.finish();
     }
 
     private void rowsOf(UnitFinder finder, Slice.RowVisitor visitor) throws IOException {

@@ -2,6 +2,7 @@ package tidewell.settlement.query;
 
 import java.util.Optional;
 import tidewell.protocol.Stamp;
+import tidewell.web.HttpException;
 
 /**
  * The commands that a query is about. Time is that of a revision's proposal; {@code toMicros} is left out.
@@ -14,6 +15,7 @@ public record Selection(
         long fromMicros,
         long toMicros,
         Optional<String> unit,
+        Optional<String> owner,
         Optional<UnitKeys> among,
         boolean withOwners,
         boolean heedsLeaps) {
@@ -21,22 +23,29 @@ public record Selection(
     public static final Selection ALL = period(Long.MIN_VALUE, Long.MAX_VALUE);
 
     public static Selection period(long fromMicros, long toMicros) {
-        return new Selection(0, MAX_EPOCH, fromMicros, toMicros, Optional.empty(), Optional.empty(), true, true);
+        return new Selection(
+                0, MAX_EPOCH, fromMicros, toMicros, Optional.empty(), Optional.empty(), Optional.empty(), true, true);
     }
 
     public Selection inEpoch(long epoch) {
-        return new Selection(epoch, epoch, fromMicros, toMicros, unit, among, withOwners, heedsLeaps);
+        return new Selection(epoch, epoch, fromMicros, toMicros, unit, owner, among, withOwners, heedsLeaps);
     }
 
     public Selection ofUnit(String name) {
         return new Selection(
-                fromEpoch, throughEpoch, fromMicros, toMicros, Optional.of(name), among, withOwners, heedsLeaps);
+                fromEpoch, throughEpoch, fromMicros, toMicros, Optional.of(name), owner, among, withOwners, heedsLeaps);
+    }
+
+    /** Only the commands that this owner is paid for. */
+    public Selection ofOwner(String name) {
+        return new Selection(
+                fromEpoch, throughEpoch, fromMicros, toMicros, unit, Optional.of(name), among, withOwners, heedsLeaps);
     }
 
     /** Only the rows of units that have a key at the row's time. */
     public Selection ofUnits(UnitKeys keys) {
         return new Selection(
-                fromEpoch, throughEpoch, fromMicros, toMicros, unit, Optional.of(keys), withOwners, heedsLeaps);
+                fromEpoch, throughEpoch, fromMicros, toMicros, unit, owner, Optional.of(keys), withOwners, heedsLeaps);
     }
 
     boolean containsUnit(String name, long micros) {
@@ -46,12 +55,15 @@ public record Selection(
 
     /** For a reader who may not know who is paid. */
     public Selection withoutOwners() {
-        return new Selection(fromEpoch, throughEpoch, fromMicros, toMicros, unit, among, false, heedsLeaps);
+        if (owner.isPresent()) {
+            throw new HttpException(403, "this identity may not know owners, so it cannot ask for one's rows");
+        }
+        return new Selection(fromEpoch, throughEpoch, fromMicros, toMicros, unit, owner, among, false, heedsLeaps);
     }
 
     /** As exports before the fifth edition judged commands. */
     public Selection ignoringLeaps() {
-        return new Selection(fromEpoch, throughEpoch, fromMicros, toMicros, unit, among, withOwners, false);
+        return new Selection(fromEpoch, throughEpoch, fromMicros, toMicros, unit, owner, among, withOwners, false);
     }
 
     public boolean contains(long stamp, long micros) {

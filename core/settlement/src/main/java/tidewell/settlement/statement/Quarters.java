@@ -20,14 +20,14 @@ public record Quarters(LocalDate day, ZoneId zone) {
         return fromMicros() + count() * MICROS;
     }
 
-    int count() {
+    public int count() {
         return (int) (Duration.between(day.atStartOfDay(zone), day.plusDays(1).atStartOfDay(zone))
                         .toSeconds()
                 / SECONDS);
     }
 
     /** Quarter 0 is the day's first. */
-    ZonedDateTime start(int quarter) {
+    public ZonedDateTime start(int quarter) {
         return day.atStartOfDay(zone).plusSeconds((long) quarter * SECONDS);
     }
 

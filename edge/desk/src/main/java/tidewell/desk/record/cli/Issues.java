@@ -141,6 +141,10 @@ record Issues(Path folder) {
         }
     }
 
+    boolean isUnfinished() {
+        return Files.exists(latest().resolve(UNFINISHED));
+    }
+
     boolean exist() {
         return count() > 0;
     }

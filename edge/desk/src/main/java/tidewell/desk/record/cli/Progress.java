@@ -18,7 +18,7 @@ final class Progress implements DoubleConsumer {
     }
 
     @Override
-    public void accept(double share) {
+    public synchronized void accept(double share) {
         if (System.nanoTime() - lastNanos >= GAP.toNanos()) {
             lastNanos = System.nanoTime();
             err.println(task + ": " + (int) (100 * share) + "%");

@@ -40,7 +40,7 @@ public final class QueryCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--unit", paramLabel = "NAME", description = "Only this unit's rows.")
     private @Nullable String unit;
 
-    @Option(names = "--owner", paramLabel = "NAME", description = "For owners: only this one's statement.")
+    @Option(names = "--owner", paramLabel = "NAME", description = "For owners and commands: only this owner's rows.")
     private @Nullable String owner;
 
     @Option(

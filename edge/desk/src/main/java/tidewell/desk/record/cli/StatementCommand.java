@@ -5,8 +5,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.YearMonth;
-import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,21 +118,10 @@ public final class StatementCommand implements Subcommand, Callable<Integer> {
         if ((day == null) == (month == null)) {
             throw new InputException("give either --day, such as 2027-03-28, or --month, such as 2027-03");
         }
-        if (month == null) {
-            return List.of(question(day).day());
-        }
-        try {
-            LocalDate first = YearMonth.parse(month).atDay(1);
-            return first.datesUntil(first.plusMonths(1))
-                    .map(date -> question(date).day())
-                    .toList();
-        } catch (DateTimeParseException problem) {
-            throw new InputException("month is '" + month + "': give one such as 2027-03", problem);
-        }
-    }
-
-    private Question question(@Nullable Object date) {
-        return Question.EVERYTHING.with("day", date).with("zone", zone);
+        return month == null
+                ? List.of(
+                        Question.EVERYTHING.with("day", day).with("zone", zone).day())
+                : MonthOption.days(month, zone);
     }
 
     private void issue(String pool, String source, RecordSource.Sealed record, List<Quarters> days) throws IOException {
