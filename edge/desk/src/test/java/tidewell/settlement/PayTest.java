@@ -230,7 +230,8 @@ class PayTest {
                 north;30.09.2027 08:00;30.09.2027 09:00;Energy;7;eur;\r
                 """);
 
-        Desk.Run run = month.pay("german");
+        expect(2, month.pay("german"), "add --ignore bid");
+        Desk.Run run = month.pay("german", "--ignore=bid");
 
         expect(0, run, "other months are left out: 1");
         assertThat(run.text()).contains("north: 1231.50 EUR of revenue");

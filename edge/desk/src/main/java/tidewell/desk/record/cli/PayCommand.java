@@ -83,6 +83,13 @@ public final class PayCommand implements Subcommand, Callable<Integer> {
                     "The folder that keeps all runs. Always give the same: it is how a run knows what has been paid.")
     private Path out;
 
+    @Option(
+            names = "--ignore",
+            split = ",",
+            paramLabel = "COLUMN",
+            description = "Columns of the revenue that are to have no effect. Any other that is not read is refused.")
+    private List<String> ignored = new ArrayList<>();
+
     @Option(names = "--interim", description = "Pay from unfinished days too. A later run pays the difference.")
     private boolean interim;
 
@@ -105,6 +112,7 @@ public final class PayCommand implements Subcommand, Callable<Integer> {
         var revenue = new Revenue(
                 revenueFile.toString(),
                 text(revenueText),
+                ignored,
                 YearMonth.parse(month),
                 days.getFirst().zone());
         SortedMap<String, List<DayOnFile>> issued = issuedDays(revenue, days);

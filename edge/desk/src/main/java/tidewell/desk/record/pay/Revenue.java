@@ -15,7 +15,9 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tidewell.common.Headings;
 import tidewell.common.InputException;
 import tidewell.common.Moments;
 import tidewell.common.Names;
@@ -33,6 +35,10 @@ public final class Revenue {
     /** In cents. A spreadsheet's arithmetic leaves less. */
     private static final double DUST = 1e-3;
 
+    private static final Map<String, Currency> CURRENCIES = Currency.getAvailableCurrencies().stream()
+            .filter(known -> known.getDefaultFractionDigits() >= 0)
+            .collect(Collectors.toMap(Currency::getCurrencyCode, known -> known));
+
     private static final Pattern MAY_BE_THOUSANDS = Pattern.compile("\\D?[1-9]\\d{0,2}[.,]\\d{3}");
 
     /** @param place its file and line */
@@ -46,12 +52,20 @@ public final class Revenue {
     private @Nullable Currency currency;
     private int rowsOfOtherMonths;
 
-    /** @param source names the text in messages */
-    public Revenue(String source, Reader text, YearMonth month, ZoneId zone) {
+    /**
+     * @param source names the text in messages
+     * @param ignored columns that are to have no effect
+     */
+    public Revenue(String source, Reader text, List<String> ignored, YearMonth month, ZoneId zone) {
         this.source = source;
         this.month = month;
         this.zone = zone;
-        Table.readStrictly(source, text, COLUMNS, this::add);
+        Table.readStrictly(source, text, COLUMNS, row -> {
+            if (byPool.isEmpty() && rowsOfOtherMonths == 0) {
+                Headings.refuseUnread(row, COLUMNS, ignored, names -> "To pay without it, add --ignore " + names);
+            }
+            add(row);
+        });
         if (byPool.isEmpty()) {
             throw new InputException(
                     source + " has no row of " + month + ". Check --month, or give that month's file.");
@@ -123,9 +137,7 @@ public final class Revenue {
 
     private static Currency currencyOf(Table row) {
         String code = row.text("currency").toUpperCase(Locale.ROOT);
-        return Currency.getAvailableCurrencies().stream()
-                .filter(known -> known.getCurrencyCode().equals(code) && known.getDefaultFractionDigits() >= 0)
-                .findAny()
+        return Optional.ofNullable(CURRENCIES.get(code))
                 .orElseThrow(() ->
                         row.error("currency", TextFiles.quote(code) + " is no currency. Give its code, such as EUR."));
     }
@@ -163,7 +175,7 @@ public final class Revenue {
         Long earlier = lineOfCells.putIfAbsent(cells, row.line());
         if (earlier != null) {
             throw row.error("the row repeats line " + earlier
-                    + ". Remove it, or if both are owed, tell them apart in a further column.");
+                    + ". Remove it, or if both are owed, tell them apart in a column `note`.");
         }
     }
 }
