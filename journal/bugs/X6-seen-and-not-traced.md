@@ -84,7 +84,7 @@ None of these has a fix or a test.
 
 Seeds 1410138 and 1410150 are in [N176](N176-fresh-seeds-with-false-bounds.md#seen-once-and-not-replayed).
 
-Two seeds of 0.8.0 break `PAID` and have no fix: 2001520107 on 439d766c, and 4000000105 on a commit of the same hour. Both are [an owner's lone turn](M19-reversals-with-no-ramp.md#an-owners-lone-turn-open).
+Two seeds of 0.8.0 broke `PAID`: 2001520107 and 4000000105. Both were [an owner's lone turn](M19-reversals-with-no-ramp.md#an-owners-lone-turn), and pass with its fix.
 Seeds 2001410001 and 4000000080 broke `TRUE_NOTICES`. Their commits were not noted, and they pass on a405aadf.
 
 Before this release's last fixes, 5 of 300 node seeds failed, from 600000 on. That is one in 60. After most of those fixes only 35 were run, from 700000 on, and one failed. A search of the market's world was ended before it had a result.
