@@ -41,6 +41,27 @@ public final class UnitPrefetch {
         }
     }
 
+    /** The same for all units, of which only the commands are fetched. */
+    public void forAllCommands(Consumer<TrackedUnit> action) {
+        for (int from = 0; from < units.size(); from += MOST) {
+            int to = Math.min(units.size(), from + MOST);
+            double sum = 0;
+            for (int slot = from; slot < to; slot++) {
+                sum += units.get(slot).slot;
+            }
+            for (int slot = from; slot < to; slot++) {
+                sum += units.get(slot).commands.touch();
+            }
+            for (int slot = from; slot < to; slot++) {
+                sum += units.get(slot).commands.touchRows();
+            }
+            touched += sum;
+            for (int slot = from; slot < to; slot++) {
+                action.accept(units.get(slot));
+            }
+        }
+    }
+
     public void clear() {
         count = 0;
     }

@@ -32,6 +32,12 @@ public final class LastRevisionRestraint {
     private final BitSet steered = new BitSet();
     private double changeWatts;
 
+    // What the passes of a bound read, by slot. Each would otherwise wait for every unit's row and commands again.
+    private float[] gains = {};
+    private float[] standingWatts = {};
+    private double[] formerUpWatts = {};
+    private double[] formerDownWatts = {};
+
     public LastRevisionRestraint(Survey survey, Commands commands, Holds holds) {
         this.survey = survey;
         table = survey.table;
@@ -45,7 +51,7 @@ public final class LastRevisionRestraint {
         findSteered();
         double roomWatts = sign * target.watts;
         for (int slot = steered.nextClearBit(0); slot < table.rows(); slot = steered.nextClearBit(slot + 1)) {
-            roomWatts -= formerLoadWatts(slot, sign);
+            roomWatts -= formerLoadWatts(table.unit(slot), sign);
         }
         double levelWatts = Tier.sum(survey.usedTiers(), tier -> tier.levelWatts);
         return (sign * Math.max(0, roomWatts) - levelWatts) / target.bandWatts + sign * STEERED_BAND_SHARE;
@@ -54,6 +60,7 @@ public final class LastRevisionRestraint {
     /** Cuts a revision's commands, whatever made them. Returns the change in the sum of the steered units' setpoints. */
     public double bound(RecentTargets.Target target) {
         findSteered();
+        gather();
         changeWatts = 0;
         // Such commands may carry the rises that made up for a cut which was lost.
         boolean trustsNoCut = isStarved() && commands.next(0) >= 0;
@@ -79,13 +86,28 @@ public final class LastRevisionRestraint {
         survey.usedTiers().forEach(tier -> steered.or(tier.slots));
     }
 
+    private void gather() {
+        if (gains.length < table.rows()) {
+            gains = new float[table.room()];
+            standingWatts = new float[table.room()];
+            formerUpWatts = new double[table.room()];
+            formerDownWatts = new double[table.room()];
+        }
+        table.readAllCommands(unit -> {
+            gains[unit.slot] = table.value(unit.slot, UnitTable.GAIN);
+            standingWatts[unit.slot] = table.value(unit.slot, UnitTable.SETPOINT_WATTS);
+            formerUpWatts[unit.slot] = formerLoadWatts(unit, 1);
+            formerDownWatts[unit.slot] = formerLoadWatts(unit, -1);
+        });
+    }
+
     /** A command that lowered a load may never have left its holder. No plan counts on it, unless it is sent again. */
     private void repeatUnconfirmedCuts(int sign, double afterSeconds) {
         for (int slot = steered.nextSetBit(0); slot >= 0; slot = steered.nextSetBit(slot + 1)) {
             if (!commands.has(slot)
+                    && formerLoadWatts(slot, sign) > loadOf(slot, sign, setpointWatts(slot)) + 1
                     && mayCommand(slot)
-                    && survey.nowSeconds() >= table.unit(slot).link.sentSeconds() + afterSeconds
-                    && formerLoadWatts(slot, sign) > loadOf(slot, sign, setpointWatts(slot)) + 1) {
+                    && survey.nowSeconds() >= table.unit(slot).link.sentSeconds() + afterSeconds) {
                 command(slot, (int) setpointWatts(slot));
             }
         }
@@ -129,7 +151,7 @@ public final class LastRevisionRestraint {
             return 0;
         }
         int[] slots = steered.stream()
-                .filter(slot -> mayCommand(slot) && !table.is(slot, UnitTable.LOCKED) && loadWatts(slot, sign) > 0)
+                .filter(slot -> loadWatts(slot, sign) > 0 && mayCommand(slot) && !table.is(slot, UnitTable.LOCKED))
                 .toArray();
         double loadsWatts = 0;
         for (int slot : slots) {
@@ -159,7 +181,7 @@ public final class LastRevisionRestraint {
         if (keptWatts >= loadWatts) {
             return 0;
         }
-        command(slot, (int) (sign * keptWatts / table.value(slot, UnitTable.GAIN)));
+        command(slot, (int) (sign * keptWatts / gains[slot]));
         return loadWatts - loadWatts(slot, sign);
     }
 
@@ -176,7 +198,7 @@ public final class LastRevisionRestraint {
     }
 
     private double setpointWatts(int slot) {
-        return commands.wattsOr(slot, table.value(slot, UnitTable.SETPOINT_WATTS));
+        return commands.wattsOr(slot, standingWatts[slot]);
     }
 
     /** The most that a unit may give in the direction of the sign, if this revision is the last. */
@@ -188,9 +210,13 @@ public final class LastRevisionRestraint {
 
     /** What a unit that this revision lowers still gives of its former load, once the quickest have risen. */
     private double fallingWatts(int slot, int sign) {
+        double loweredWatts = commands.has(slot) ? formerLoadWatts(slot, sign) - loadWatts(slot, sign) : 0;
+        if (loweredWatts <= 0) {
+            return 0;
+        }
         UnitResponse response = table.unit(slot).response;
         double share = Math.max(0, 1 - QUICKEST_SECONDS / (response.deadSeconds() + response.tauSeconds()));
-        return commands.has(slot) ? share * Math.max(0, formerLoadWatts(slot, sign) - loadWatts(slot, sign)) : 0;
+        return share * loweredWatts;
     }
 
     /** The most that a unit may give, if earlier commands were lost too. */
@@ -200,13 +226,16 @@ public final class LastRevisionRestraint {
 
     /** The same without this revision. A command has replaced another only if a report says so. */
     private double formerLoadWatts(int slot, int sign) {
-        TrackedUnit unit = table.unit(slot);
-        return Math.max(
-                loadOf(slot, sign, sign * unit.commands.furthestWatts(sign, survey.nowSeconds())),
-                loadOf(slot, sign, survey.unseen.watts(unit, survey.nowSeconds())));
+        return sign > 0 ? formerUpWatts[slot] : formerDownWatts[slot];
+    }
+
+    private double formerLoadWatts(TrackedUnit unit, int sign) {
+        double toldWatts = unit.commands.furthestWatts(sign, survey.nowSeconds());
+        double unseenWatts = sign * survey.unseen.watts(unit, survey.nowSeconds());
+        return (unseenWatts > toldWatts ? unseenWatts : toldWatts) * table.value(unit.slot, UnitTable.GAIN);
     }
 
     private double loadOf(int slot, int sign, double setpointWatts) {
-        return Math.max(0, sign * setpointWatts * table.value(slot, UnitTable.GAIN));
+        return Math.max(0, sign * setpointWatts * gains[slot]);
     }
 }

@@ -389,6 +389,11 @@ public final class UnitTable {
         fetch.forEach(slots, action);
     }
 
+    /** Passes on all units, to an action that reads only their commands. */
+    public void readAllCommands(Consumer<TrackedUnit> action) {
+        fetch.forAllCommands(action);
+    }
+
     /** Brings a row up to this time, and to the unit's commands. */
     void follow(TrackedUnit unit, double nowSeconds) {
         totals.takeOut(unit.slot);
