@@ -440,7 +440,7 @@ public final class LinkedClients {
             }
         }
         clocks.fetch(ahead);
-        due.fetch(ahead);
+        due.fetchForCommands(ahead);
         return count;
     }
 

@@ -38,6 +38,12 @@ public final class DueReceipts {
         units.fetch(rows, COLUMNS);
     }
 
+    /** The same before commands, which carry receipts. */
+    public void fetchForCommands(RowPrefetch units) {
+        fetch(units);
+        state.records().fetch(units);
+    }
+
     public void heard(ReportRow report) {
         int row = report.getSlot() * COLUMNS;
         heardSinceCommand.set(report.getSlot());

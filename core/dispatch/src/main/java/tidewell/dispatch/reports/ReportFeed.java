@@ -166,6 +166,7 @@ public final class ReportFeed {
         if (leading) {
             leases.fetch(ahead);
             state.fetch(mayHaveRecords);
+            boots.fetch(mayHaveRecords);
             mayHaveRecords.fetch(state.roster());
         }
     }

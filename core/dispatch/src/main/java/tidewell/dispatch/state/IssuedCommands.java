@@ -33,6 +33,10 @@ final class IssuedCommands {
         unanswered = Arrays.copyOf(unanswered, slots);
     }
 
+    void fetch(RowPrefetch units) {
+        units.fetch(unanswered, 1);
+    }
+
     void add(Allocation allocation) {
         add(Stamp.of(allocation.getEpoch(), allocation.getRevision()));
         Setpoints commands = allocation.getSetpoints();

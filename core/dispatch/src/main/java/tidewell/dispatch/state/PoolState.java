@@ -53,6 +53,7 @@ public final class PoolState {
     /** As the roster has it, where each look would wait for memory. */
     private final BitSet namingFormerMakers = new BitSet();
 
+    private final RowPrefetch ahead = new RowPrefetch();
     private final StoredRecords records = new StoredRecords();
     private final IssuedCommands issued = new IssuedCommands();
     private final Reenrolments reenrolments = new Reenrolments();
@@ -181,6 +182,9 @@ public final class PoolState {
     void apply(Deliveries deliveries) {
         String maker = deliveries.getFormerMaker();
         for (int i = 0; i < deliveries.getSlotsCount(); i++) {
+            if (i % RowPrefetch.AT_ONCE == 0) {
+                fetch(ahead.take(deliveries::getSlots, i, deliveries.getSlotsCount()));
+            }
             int slot = deliveries.getSlots(i);
             if (i < deliveries.getFollowsNewestCount()) {
                 records.add(deliveries, i, storedThrough[slot]);
@@ -428,6 +432,8 @@ public final class PoolState {
 
     public void fetch(RowPrefetch units) {
         units.fetch(storedThrough, 1);
+        records.fetch(units);
+        issued.fetch(units);
     }
 
     public StoredRecords records() {

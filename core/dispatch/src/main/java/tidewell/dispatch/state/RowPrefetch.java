@@ -1,6 +1,7 @@
 package tidewell.dispatch.state;
 
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * in turn. These loops are so short that the processor has many reads under way at once, each at a tenth of that cost.
  */
 public final class RowPrefetch {
+    /** The rows of so many stay in the first cache. */
+    static final int AT_ONCE = 128;
+
     private static final int LINE_BYTES = 64;
     private static final int GAIN = 10;
 
@@ -34,6 +38,15 @@ public final class RowPrefetch {
         for (int slot = 0, units = roster.size(); slot < units; slot++) {
             add(slot);
         }
+    }
+
+    /** The next few of a list of slots, in place of those that it had. */
+    RowPrefetch take(IntUnaryOperator slotAt, int from, int size) {
+        clear();
+        for (int i = from; i < Math.min(size, from + AT_ONCE); i++) {
+            add(slotAt.applyAsInt(i));
+        }
+        return this;
     }
 
     public void clear() {

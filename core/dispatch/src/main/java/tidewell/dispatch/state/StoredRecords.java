@@ -34,7 +34,13 @@ public final class StoredRecords {
     private static final int COLUMNS = 4;
     private static final long[] NO_RUNS = {};
 
-    private long[][] bySlot = {};
+    // Nearly every question is about a slot's first run, so that is in a flat row, with its two counts in one cell.
+    private static final int RECORDS_AND_EXTENT = 2;
+    /** No other run of the slot reaches beyond this. */
+    private static final int OTHERS_THROUGH = 3;
+
+    private long[] firstRuns = {};
+    private long[][] otherRuns = {};
 
     /** How much of its command a record that a unit offers has. A reboot may have cut it short. */
     public static int extentOf(RecordRow record) {
@@ -42,9 +48,16 @@ public final class StoredRecords {
     }
 
     void grow(int slots) {
-        int before = bySlot.length;
-        bySlot = Arrays.copyOf(bySlot, slots);
-        Arrays.fill(bySlot, before, slots, NO_RUNS);
+        int before = otherRuns.length;
+        firstRuns = Arrays.copyOf(firstRuns, slots * COLUMNS);
+        otherRuns = Arrays.copyOf(otherRuns, slots);
+        for (int slot = before; slot < slots; slot++) {
+            keep(slot, NO_RUNS);
+        }
+    }
+
+    public void fetch(RowPrefetch units) {
+        units.fetch(firstRuns, COLUMNS);
     }
 
     /** Whether this record is stored, or one that has all of it. */
@@ -54,14 +67,26 @@ public final class StoredRecords {
 
     /** The stamp up to which all records are stored from this one on, or none if this one is not. */
     public long receipt(int slot, long stamp, int extent) {
-        long[] runs = bySlot[slot];
+        int row = slot * COLUMNS;
+        if (isInFirstRun(row, stamp)) {
+            return (int) firstRuns[row + RECORDS_AND_EXTENT] >= extent ? firstRuns[row + THROUGH] : Stamp.NONE;
+        }
+        if (stamp > firstRuns[row + OTHERS_THROUGH]) {
+            return Stamp.NONE;
+        }
+        long[] runs = otherRuns[slot];
         int run = find(runs, stamp);
         return run >= 0 && runs[run + EXTENT] >= extent ? runs[run + THROUGH] : Stamp.NONE;
     }
 
+    private boolean isInFirstRun(int row, long stamp) {
+        return stamp >= firstRuns[row + FROM] && stamp <= firstRuns[row + THROUGH];
+    }
+
     /** Of a record that is stored. */
     public int extentAt(int slot, long stamp) {
-        return (int) bySlot[slot][find(bySlot[slot], stamp) + EXTENT];
+        long[] runs = runsOf(slot);
+        return (int) runs[find(runs, stamp) + EXTENT];
     }
 
     /** @param newestStamp that of the slot's newest record before this one */
@@ -69,13 +94,32 @@ public final class StoredRecords {
         int slot = records.getSlots(i);
         Counted counted = Counted.of(records, i);
         int extent = counted.isAsLastHeard() && counted.isCutShort() ? records.getInForceMs(i) : WHOLE;
-        long[] runs = bySlot[slot];
-        int run = records.getFollowsNewest(i) && extent == WHOLE ? find(runs, newestStamp) : -1;
-        if (run >= 0 && runs[run + THROUGH] == newestStamp && runs[run + EXTENT] == WHOLE) {
-            putFirst(runs, run, runs[run + FROM], records.getStamps(i), runs[run + RECORDS] + 1, WHOLE);
-        } else {
-            addAlone(slot, records.getStamps(i), extent);
+        long stamp = records.getStamps(i);
+        if (!records.getFollowsNewest(i) || extent != WHOLE || !extend(slot, newestStamp, stamp)) {
+            addAlone(slot, stamp, extent);
         }
+    }
+
+    /** Says whether the slot has a whole run that ends with the first stamp, which then goes on to the second. */
+    private boolean extend(int slot, long endStamp, long stamp) {
+        int row = slot * COLUMNS;
+        if (isInFirstRun(row, endStamp)) {
+            long counts = firstRuns[row + RECORDS_AND_EXTENT];
+            boolean follows = firstRuns[row + THROUGH] == endStamp && (int) counts == WHOLE;
+            if (follows) {
+                firstRuns[row + THROUGH] = stamp;
+                firstRuns[row + RECORDS_AND_EXTENT] = counts((counts >> Integer.SIZE) + 1, WHOLE);
+            }
+            return follows;
+        }
+        long[] runs = runsOf(slot);
+        int run = find(runs, endStamp);
+        boolean follows = run >= 0 && runs[run + THROUGH] == endStamp && runs[run + EXTENT] == WHOLE;
+        if (follows) {
+            putFirst(runs, run, runs[run + FROM], stamp, runs[run + RECORDS] + 1, WHOLE);
+            keep(slot, runs);
+        }
+        return follows;
     }
 
     /** It says nothing of the records on either side. */
@@ -83,12 +127,45 @@ public final class StoredRecords {
         if (receipt(slot, stamp, extent) != Stamp.NONE) {
             return;
         }
-        int run = find(bySlot[slot], stamp);
+        long[] runs = runsOf(slot);
+        int run = find(runs, stamp);
         if (run < 0) {
-            run = keptLength(bySlot[slot]);
-            bySlot[slot] = Arrays.copyOf(bySlot[slot], run + COLUMNS);
+            run = keptLength(runs);
+            runs = Arrays.copyOf(runs, run + COLUMNS);
         }
-        putFirst(bySlot[slot], run, stamp, stamp, 1, extent);
+        putFirst(runs, run, stamp, stamp, 1, extent);
+        keep(slot, runs);
+    }
+
+    /** A copy of all of a slot's runs. */
+    private long[] runsOf(int slot) {
+        int row = slot * COLUMNS;
+        long counts = firstRuns[row + RECORDS_AND_EXTENT];
+        if (counts == 0) {
+            return NO_RUNS;
+        }
+        long[] runs = new long[COLUMNS + otherRuns[slot].length];
+        System.arraycopy(otherRuns[slot], 0, runs, COLUMNS, otherRuns[slot].length);
+        putFirst(runs, 0, firstRuns[row + FROM], firstRuns[row + THROUGH], counts >> Integer.SIZE, (int) counts);
+        return runs;
+    }
+
+    private void keep(int slot, long[] runs) {
+        int row = slot * COLUMNS;
+        boolean any = runs.length > 0;
+        firstRuns[row + FROM] = any ? runs[FROM] : Long.MAX_VALUE;
+        firstRuns[row + THROUGH] = any ? runs[THROUGH] : Long.MIN_VALUE;
+        firstRuns[row + RECORDS_AND_EXTENT] = any ? counts(runs[RECORDS], (int) runs[EXTENT]) : 0;
+        firstRuns[row + OTHERS_THROUGH] = Long.MIN_VALUE;
+        for (int run = COLUMNS; run < runs.length; run += COLUMNS) {
+            firstRuns[row + OTHERS_THROUGH] = Math.max(firstRuns[row + OTHERS_THROUGH], runs[run + THROUGH]);
+        }
+        otherRuns[slot] = runs.length > COLUMNS ? Arrays.copyOfRange(runs, COLUMNS, runs.length) : NO_RUNS;
+    }
+
+    /** It is never 0, since a run has a record. */
+    private static long counts(long records, int extent) {
+        return Math.min(records, LEAST_RECORDS) << Integer.SIZE | Integer.toUnsignedLong(extent);
     }
 
     private static int keptLength(long[] runs) {
@@ -120,7 +197,8 @@ public final class StoredRecords {
 
     StoredRuns snapshot() {
         var all = StoredRuns.newBuilder();
-        for (long[] runs : bySlot) {
+        for (int slot = 0; slot < otherRuns.length; slot++) {
+            long[] runs = runsOf(slot);
             all.addRuns(runs.length / COLUMNS);
             for (int run = 0; run < runs.length; run += COLUMNS) {
                 all.addFrom(runs[run + FROM])
@@ -133,17 +211,16 @@ public final class StoredRecords {
     }
 
     void restore(StoredRuns all) {
-        Arrays.fill(bySlot, NO_RUNS);
         int i = 0;
-        for (int slot = 0; slot < all.getRunsCount(); slot++) {
-            long[] runs = new long[all.getRuns(slot) * COLUMNS];
+        for (int slot = 0; slot < otherRuns.length; slot++) {
+            long[] runs = slot < all.getRunsCount() ? new long[all.getRuns(slot) * COLUMNS] : NO_RUNS;
             for (int run = 0; run < runs.length; run += COLUMNS, i++) {
                 runs[run + FROM] = all.getFrom(i);
                 runs[run + THROUGH] = all.getFrom(i) + all.getLength(i);
                 runs[run + RECORDS] = all.getRecords(i);
                 runs[run + EXTENT] = WHOLE - all.getLacking(i);
             }
-            bySlot[slot] = runs;
+            keep(slot, runs);
         }
     }
 }
