@@ -72,14 +72,19 @@ public final class RemotePoolWatchdog {
         final AtomicLong assuredUntilMillis = new AtomicLong(UNKNOWN);
 
         /** Until the deadline by which a replica owes its next proof or warning. */
-        long left = UNKNOWN;
+        long left;
 
         long sinceAssured;
         long silent;
         long untilRepeat;
 
+        /** A node may answer long before its replica speaks, so the first word is owed like any other. */
+        Post(int deadlineLooks) {
+            left = deadlineLooks - UNHEARD_LOOKS;
+        }
+
         boolean isOverdue() {
-            return left != UNKNOWN && left <= 0 && sinceAssured >= UNHEARD_LOOKS;
+            return left <= 0 && sinceAssured >= UNHEARD_LOOKS;
         }
     }
 
@@ -178,18 +183,19 @@ public final class RemotePoolWatchdog {
     }
 
     private Watched watched(Placement pool) {
+        int deadlineLooks = pool.settings().getDeadlineMs() / LOOK_EVERY_MILLIS;
         return new Watched(
                 pool.pool(),
-                pool.settings().getDeadlineMs() / LOOK_EVERY_MILLIS,
+                deadlineLooks,
                 pool.replicas().contains(view.self()),
                 pool.replicas().stream().filter(node -> node != view.self()).toList(),
-                posts.computeIfAbsent(pool.pool(), _ -> new Post()));
+                posts.computeIfAbsent(pool.pool(), _ -> new Post(deadlineLooks)));
     }
 
     private void count(Watched pool, boolean heard) {
         Post post = pool.post();
         long untilMillis = post.assuredUntilMillis.getAndSet(UNKNOWN);
-        post.left -= post.left == UNKNOWN ? 0 : 1;
+        post.left--;
         if (untilMillis != UNKNOWN) {
             // A replica that is behind takes back no other's word.
             post.left = Math.max(post.left, (untilMillis - clock.nowMillis()) / LOOK_EVERY_MILLIS);

@@ -45,6 +45,7 @@ class RemotePoolWatchdogTest {
 
     @Test
     void aNodeWithoutAReplicaWarnsInEachDeadlineWhileNoneAnswers() {
+        atWork = true;
         lookFrom(4);
         time.pass(10_000);
         up.removeAll(List.of(0, 1));
@@ -75,6 +76,7 @@ class RemotePoolWatchdogTest {
 
     @Test
     void itsOwnPauseDrawsNoWarning() {
+        atWork = true;
         lookFrom(4);
         time.pass(10_000);
         time.skip(60_000);
@@ -96,6 +98,13 @@ class RemotePoolWatchdogTest {
             assertThat(told).as("round %d", round).isNotEmpty();
             told.clear();
         }
+    }
+
+    /** Each replica that starts has some seconds in which it says nothing. */
+    @Test
+    void andIfNoneHasSpokenSinceItsOwnStart() {
+        lookFrom(4);
+        assertThatItWarnsInEachDeadline();
     }
 
     @Test
