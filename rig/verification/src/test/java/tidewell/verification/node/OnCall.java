@@ -25,6 +25,9 @@ record OnCall(Town town, Faults faults) {
             town.nodes.ids().forEach(each -> vouch(person, each, ""));
         } else if (action.contains("`tidewell vouch " + node + "`")) {
             vouch(person, node, "");
+        } else if (action.contains("`tidewell vouch " + node + " --damaged`")) {
+            // It is a founder that has never stored an entry.
+            vouch(person, node, " --yes --damaged");
         } else if (action.contains("`tidewell vouch " + node + " --gone " + lost.getFirst() + "`")) {
             vouch(person, node, " --yes --gone " + lost.getFirst());
         }
