@@ -290,6 +290,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 waitingFor(),
                 need(),
                 diskProblem(),
+                store.lagMillis(),
                 lineage.conflict(
                         node -> lineup.members().contains(node) || members().contains(node)),
                 term(),

@@ -9,6 +9,7 @@ import java.util.Optional;
  * @param waitingFor the members that it cannot go on without
  * @param need what a person can say to end the wait
  * @param diskProblem a write that keeps failing, or damage that is not yet repaired
+ * @param unwrittenMillis how long the oldest write that is not yet durable has waited
  * @param conflict which replica has another history, this one or a peer
  * @param voters without any whose vote is not yet committed
  */
@@ -17,6 +18,7 @@ public record ReplicaStatus(
         List<Integer> waitingFor,
         Need need,
         Optional<String> diskProblem,
+        long unwrittenMillis,
         Optional<String> conflict,
         long term,
         int leader,

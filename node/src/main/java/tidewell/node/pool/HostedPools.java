@@ -199,6 +199,14 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     }
 
     @Override
+    public long unwrittenMillis() {
+        return all().stream()
+                .flatMap(pool -> pool.sighting().stream())
+                .mapToLong(seen -> seen.log().unwrittenMillis())
+                .reduce(0, Math::max);
+    }
+
+    @Override
     public List<ReplicaView> replicas() {
         return all().stream()
                 .flatMap(pool ->

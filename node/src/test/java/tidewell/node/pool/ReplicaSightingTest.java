@@ -57,6 +57,7 @@ class ReplicaSightingTest {
                 List.of(),
                 ReplicaStatus.Need.NOTHING,
                 Optional.empty(),
+                0,
                 Optional.empty(),
                 1,
                 0,

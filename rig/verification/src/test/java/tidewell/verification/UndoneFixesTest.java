@@ -49,7 +49,7 @@ class UndoneFixesTest {
                         "L5-death-during-a-move",
                         Check.RECOVERS,
                         "catalog.placement.GroupHealth",
-                        "return census.dead(node) ||",
+                        "return census.needsReplacing(node) ||",
                         "return false &&"),
                 undo(
                         "L12-current-listings",

@@ -51,10 +51,15 @@ public record NodeCensus(
         return silentMillis.getOrDefault(node, 0L) >= DEAD_MILLIS;
     }
 
+    /** It is dead, or its disk has taken no write for as long. */
+    public boolean needsReplacing(int node) {
+        return dead(node) || polls.getOrDefault(node, Poll.getDefaultInstance()).getDiskDead();
+    }
+
     /** The nodes that may be given a replica now. */
     public Set<Integer> homes(Directory directory) {
         return directory.nodeRows().stream()
-                .filter(node -> Directory.stays(node) && heard(node.getId()))
+                .filter(node -> Directory.stays(node) && heard(node.getId()) && !needsReplacing(node.getId()))
                 .map(NodeRow::getId)
                 .collect(Collectors.toSet());
     }

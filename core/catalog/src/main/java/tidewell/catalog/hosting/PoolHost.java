@@ -62,6 +62,11 @@ public interface PoolHost {
         return List.of();
     }
 
+    /** How long the oldest write of any of its logs has waited for the disk. */
+    default long unwrittenMillis() {
+        return 0;
+    }
+
     /** The latest that is known of each running replica, without waiting for any. */
     List<ReplicaView> replicas();
 }

@@ -129,7 +129,7 @@ public final class Reconciler {
     private static List<Integer> choose(int size, List<NodeRow> candidates, Sites sites, NodeCensus census) {
         var chosen = new ArrayList<Integer>();
         var bestFirst = Comparator.<NodeRow>comparingInt(node -> sites.added(chosen, node.getId(), size))
-                .thenComparing(node -> census.dead(node.getId()))
+                .thenComparing(node -> census.needsReplacing(node.getId()))
                 .thenComparing(node -> node.getSeat() != Seat.MEMBER)
                 .thenComparing(node -> !census.heard(node.getId()));
         while (chosen.size() < size) {

@@ -17,9 +17,9 @@ record GroupHealth(Directory directory, NodeCensus census, PoolRow pool) {
         return directory.nodeRow(node).filter(Directory::stays).isPresent();
     }
 
-    /** It is not worth waiting for: its node is dead, or is to be emptied and does not serve. */
+    /** It is not worth waiting for: its node or disk is dead, or the node is to be emptied and does not serve. */
     boolean isLost(int node) {
-        return census.dead(node) || (!stays(node) && (census.absent(node) || census.failing(pool, node)));
+        return census.needsReplacing(node) || (!stays(node) && (census.absent(node) || census.failing(pool, node)));
     }
 
     List<Integer> lost() {

@@ -55,7 +55,7 @@ public final class Mover {
         var pool = health.pool();
         var move = pool.getMove();
         var census = health.census();
-        if (!health.stays(move.getNode()) || census.dead(move.getNode()) || health.lostMajority()) {
+        if (!health.stays(move.getNode()) || census.needsReplacing(move.getNode()) || health.lostMajority()) {
             callOff(draft, pool);
         } else if ((health.isMending() || !giveWay(draft, health)) && copied(health)) {
             // A group is listed as larger only once a commit takes a majority of that size.

@@ -19,12 +19,15 @@ import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /**
@@ -63,11 +66,20 @@ public final class Rewiring extends ClassLoader {
                 method.getName(),
                 MethodTypeDesc.ofDescriptor(type.descriptorString()));
         for (Class<?> owner : replaces.value()) {
-            boolean hasReceiver =
-                    type.parameterCount() > 0 && type.parameterType(0).isAssignableFrom(owner);
+            boolean hasReceiver = type.parameterCount() > 0
+                    && type.parameterType(0).isAssignableFrom(owner)
+                    && !isStaticIn(owner, method);
             MethodType called = hasReceiver ? type.dropParameterTypes(0, 1) : type;
             replacements.put(new Call(describe(owner), method.getName(), called.descriptorString()), standIn);
         }
+    }
+
+    /** A thread is a task too, so the first parameter alone does not tell. */
+    private static boolean isStaticIn(Class<?> owner, Method standIn) {
+        return Stream.of(owner.getMethods())
+                .anyMatch(own -> Modifier.isStatic(own.getModifiers())
+                        && own.getName().equals(standIn.getName())
+                        && Arrays.equals(own.getParameterTypes(), standIn.getParameterTypes()));
     }
 
     private static ClassDesc describe(Class<?> type) {

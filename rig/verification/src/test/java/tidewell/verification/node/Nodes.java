@@ -86,6 +86,10 @@ final class Nodes {
         delete(home(node));
     }
 
+    boolean areSited() {
+        return sited;
+    }
+
     List<Integer> ids() {
         return List.copyOf(computers.keySet());
     }

@@ -1,0 +1,156 @@
+package tidewell.verification.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import tidewell.common.InputException;
+import tidewell.node.pool.HostedPool;
+import tidewell.verification.machine.Drive;
+import tidewell.web.NodeClient;
+import tools.jackson.databind.JsonNode;
+
+/** Faults from which whole nodes must recover by themselves, or by one command. Only on classes that were rewired. */
+public final class HealingStories {
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    private final Town town;
+    private final Person user;
+    private long seq;
+
+    private HealingStories(Path folder, int nodes) throws IOException {
+        town = LongStream.iterate(0, seed -> seed + 1)
+                .mapToObj(seed -> new Town(seed, folder.resolve("town" + seed)))
+                .filter(drawn -> drawn.nodes.ids().size() == nodes && !drawn.nodes.areSited())
+                .findFirst()
+                .orElseThrow();
+        Files.createDirectories(town.folder);
+        user = new Person(town, "the user");
+    }
+
+    public static void aFullDiskIsReplaced(Path folder) throws IOException {
+        new HealingStories(folder, 4).tell(story -> story.replaceADisk(drive -> drive.full(true)));
+    }
+
+    public static void aHungDiskIsReplaced(Path folder) throws IOException {
+        new HealingStories(folder, 4).tell(story -> story.replaceADisk(drive -> drive.slow(HOUR_MILLIS)));
+    }
+
+    public static void oneVouchServesAllNodesThatWait(Path folder) throws IOException {
+        new HealingStories(folder, 3).tell(HealingStories::vouchForAll);
+    }
+
+    public static void anEmptiedNodeSoonVotesAgain(Path folder) throws IOException {
+        new HealingStories(folder, 3).tell(HealingStories::emptyANode);
+    }
+
+    /** One pool is busy, and the others show nothing of the fault. */
+    private void replaceADisk(Consumer<Drive> fault) {
+        createPools(8);
+        town.timeline.expect(cause -> Drive.FULL.equals(cause.getMessage()));
+        fault.accept(town.nodes.computer(1).drive);
+        // Small appends still fit into a file that was written ahead, and the catalog's do not.
+        user.askNode(0, "pools set p0 band_pct=5");
+        keepOnePoolBusy(160_000);
+        assertThat(logsOn(1)).as("logs on a disk that may yet recover").hasSize(6);
+
+        keepOnePoolBusy(120_000);
+        town.nodes.scrap(2);
+        user.sleep(5_000);
+
+        assertThat(IntStream.range(0, 8)).allMatch(this::takesATarget);
+        assertThat(user.askNode(0, "pools set p0 band_pct=4").done()).isTrue();
+    }
+
+    private void vouchForAll() {
+        createPools(2);
+        assertThat(takesATarget(0)).isTrue();
+        town.nodes.ids().forEach(town.nodes::cutPower);
+        List.of(0, 1).forEach(town.nodes::start);
+        user.sleep(10_000);
+        assertThat(takesATarget(0)).isFalse();
+        assertThat(user.askNode(0, "vouch --all --damaged --yes").text()).contains("give them to one node");
+
+        Person.Result vouched = user.askNode(0, "vouch --all");
+        user.sleep(5_000);
+
+        assertThat(vouched.text()).contains("Node 0 no longer", "Node 1 no longer", "Node 2 does not answer");
+        assertThat(IntStream.range(0, 2)).allMatch(this::takesATarget);
+        assertThat(user.askNode(0, "pools set p0 band_pct=4").done()).isTrue();
+    }
+
+    private void emptyANode() {
+        int pools = 60;
+        createPools(pools);
+        town.nodes.crash(2);
+        town.nodes.replaceComputer(2);
+        user.sleep(5_000);
+        town.nodes.start(2);
+        user.sleep(10_000);
+
+        town.nodes.cutPower(1);
+        user.sleep(5_000);
+
+        assertThat(IntStream.range(0, pools)).allMatch(this::takesATarget);
+    }
+
+    private void createPools(int count) {
+        town.nodes.ids().forEach(town.nodes::start);
+        String table = IntStream.range(0, count)
+                .mapToObj(pool -> "p" + pool + ",100\n")
+                .collect(Collectors.joining("", "pool,sold_kw\n", ""));
+        user.insist("pools apply " + user.save("pools.csv", table));
+        user.sleep(10_000);
+        assertThat(IntStream.range(0, count)).allMatch(this::takesATarget);
+        user.sleep(40_000);
+    }
+
+    private List<HostedPool> logsOn(int node) {
+        return town.nodes.find(node).orElseThrow().core().pools().all();
+    }
+
+    private void keepOnePoolBusy(long millis) {
+        for (long passed = 0; passed < millis; passed += 4_000) {
+            assertThat(takesATarget(0)).isTrue();
+            user.sleep(4_000);
+        }
+    }
+
+    /** As an operator does, it tries again. */
+    private boolean takesATarget(int pool) {
+        return user.waitUntil(() -> offer(pool), 3_000);
+    }
+
+    private boolean offer(int pool) {
+        try (var client = new NodeClient(Nodes.address(0, ""), null)) {
+            client.post("/v1/pools/p" + pool + "/targets", Map.of("seq", ++seq, "target_kw", 0), JsonNode.class);
+            return true;
+        } catch (InputException _) {
+            return false;
+        }
+    }
+
+    private void tell(Consumer<HealingStories> story) {
+        var over = new CompletableFuture<Boolean>();
+        town.timeline.at(
+                0,
+                () -> user.program.thread(() -> {
+                    try {
+                        story.accept(this);
+                        over.complete(true);
+                    } catch (AssertionError | RuntimeException failure) {
+                        over.completeExceptionally(failure);
+                    }
+                }));
+        town.timeline.runUntil(over::isDone, HOUR_MILLIS);
+        assertThat(over).as(() -> String.join("\n", town.timeline.story())).isCompletedWithValue(true);
+    }
+}
