@@ -15,18 +15,25 @@ import tidewell.protocol.Loop;
 public final class HeapGrowth {
     static final long RARE_MILLIS = 60_000;
 
+    /** A small heap is marked in a tenth of a second, and its machine is more often short of memory than of processor. */
+    static final long SMALL_BYTES = 1L << 30;
+
+    static final long RARE_IF_SMALL_MILLIS = 20_000;
+
     private static final long LOOK_MILLIS = 1_000;
     private static final String FREE_PERCENT = "MinHeapFreeRatio";
 
     private final Clock clock;
     private final LongSupplier markings;
+    private final LongSupplier heapBytes;
     private final Consumer<Boolean> allow;
     private long markingsSeen;
     private long markedMillis;
 
-    HeapGrowth(Clock clock, LongSupplier markings, Consumer<Boolean> allow) {
+    HeapGrowth(Clock clock, LongSupplier markings, LongSupplier heapBytes, Consumer<Boolean> allow) {
         this.clock = clock;
         this.markings = markings;
+        this.heapBytes = heapBytes;
         this.allow = allow;
         markedMillis = clock.nowMillis();
     }
@@ -41,6 +48,7 @@ public final class HeapGrowth {
                 new HeapGrowth(
                                 new ProcessClock(),
                                 collector::getCollectionCount,
+                                Runtime.getRuntime()::totalMemory,
                                 allowed -> jvm.setVMOption(FREE_PERCENT, allowed ? growing : "0"))
                         .keepLooking(loop);
             }
@@ -53,7 +61,8 @@ public final class HeapGrowth {
             markingsSeen = count;
             markedMillis = clock.nowMillis();
         }
-        allow.accept(clock.nowMillis() - markedMillis < RARE_MILLIS);
+        long rareMillis = heapBytes.getAsLong() < SMALL_BYTES ? RARE_IF_SMALL_MILLIS : RARE_MILLIS;
+        allow.accept(clock.nowMillis() - markedMillis < rareMillis);
         loop.schedule(() -> keepLooking(loop), LOOK_MILLIS);
     }
 }

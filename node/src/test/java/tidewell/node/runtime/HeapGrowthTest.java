@@ -12,13 +12,24 @@ class HeapGrowthTest {
     @Test
     void theHeapMayGrowOnlyAtAMarkingThatSoonFollowsAnother() {
         var time = new VirtualTime(0);
-        new HeapGrowth(time, () -> markings, now -> allowed = now).keepLooking(time);
+        new HeapGrowth(time, () -> markings, () -> HeapGrowth.SMALL_BYTES, now -> allowed = now).keepLooking(time);
         time.pass(HeapGrowth.RARE_MILLIS);
         assertThat(allowed).isFalse();
 
         markings++;
         time.pass(HeapGrowth.RARE_MILLIS);
         assertThat(allowed).isTrue();
+        time.pass(1_000);
+        assertThat(allowed).isFalse();
+    }
+
+    @Test
+    void aSmallHeapIsMarkedMoreOftenBeforeItGrows() {
+        var time = new VirtualTime(0);
+        new HeapGrowth(time, () -> markings, () -> HeapGrowth.SMALL_BYTES / 2, now -> allowed = now).keepLooking(time);
+        time.pass(HeapGrowth.RARE_IF_SMALL_MILLIS - 1_000);
+        assertThat(allowed).isTrue();
+
         time.pass(1_000);
         assertThat(allowed).isFalse();
     }
