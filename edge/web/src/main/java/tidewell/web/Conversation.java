@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidewell.common.InputException;
@@ -13,6 +16,7 @@ import tidewell.web.identity.Identity;
  * Answers the requests of one connection in turn.
  *
  * @param otherRequests shared by all requests but targets and notices
+ * @param systemThreads for all requests but targets, which take too little time to hold up another
  */
 record Conversation(
         Connection connection,
@@ -21,7 +25,8 @@ record Conversation(
         Router router,
         Places otherRequests,
         MemoryBudget memory,
-        ReadingRoom largeAnswers)
+        ReadingRoom largeAnswers,
+        Executor systemThreads)
         implements Runnable {
     private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(40);
     private static final Logger LOG = LoggerFactory.getLogger(Conversation.class);
@@ -64,11 +69,12 @@ record Conversation(
             match.route().access().check(identity, match.parameters().get("pool"));
             try (var share = memory.new Share();
                     var answer = new AnswerMemory(largeAnswers, identity)) {
-                handle(
-                        match.route(),
-                        exchange,
-                        new Request(exchange, identity, match.parameters(), share, answer),
-                        answer);
+                var request = new Request(exchange, identity, match.parameters(), share, answer);
+                if (match.route().access() == Access.OPERATE) {
+                    handle(match.route(), exchange, request, answer);
+                } else {
+                    handleOnSystemThread(match.route(), exchange, request, answer);
+                }
             }
         } catch (IOException | InterruptedException | RuntimeException problem) {
             Response error = explain(exchange, problem);
@@ -76,6 +82,26 @@ record Conversation(
                 throw new IOException("the response was cut short", problem);
             }
             exchange.sendWhole(error);
+        }
+    }
+
+    private void handleOnSystemThread(Router.Route route, Exchange exchange, Request request, AnswerMemory answer)
+            throws IOException, InterruptedException {
+        var handling = new FutureTask<>(() -> {
+            handle(route, exchange, request, answer);
+            return true;
+        });
+        systemThreads.execute(handling);
+        try {
+            handling.get();
+        } catch (ExecutionException failed) {
+            switch (failed.getCause()) {
+                case IOException problem -> throw problem;
+                case InterruptedException stopping -> throw stopping;
+                case RuntimeException problem -> throw problem;
+                case Error fatal -> throw fatal;
+                case null, default -> throw new IllegalStateException(failed);
+            }
         }
     }
 

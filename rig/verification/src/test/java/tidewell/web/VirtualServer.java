@@ -39,7 +39,16 @@ public final class VirtualServer {
     public void answer(HttpRequest head, byte[] body, Caller client) {
         var input = new ArrayDeque<Connection.Input>(
                 List.of(new Connection.Head(head, client::ageMillis), new Connection.Piece(body, true)));
-        new Conversation(new Once(input, client), Client.LOCAL, false, router, places, memory, largeAnswers).run();
+        new Conversation(
+                        new Once(input, client),
+                        Client.LOCAL,
+                        false,
+                        router,
+                        places,
+                        memory,
+                        largeAnswers,
+                        Runnable::run)
+                .run();
     }
 
     private record Once(Queue<Input> input, Caller client) implements Connection {
