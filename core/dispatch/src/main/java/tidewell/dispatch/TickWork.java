@@ -7,6 +7,7 @@ import tidewell.dispatch.links.LinkedClients;
 import tidewell.dispatch.notices.NoticeWatchdog;
 import tidewell.dispatch.notices.TickLateness;
 import tidewell.dispatch.overload.LoadShedder;
+import tidewell.dispatch.overload.PoolRank;
 import tidewell.dispatch.overload.ReplicaTicks;
 import tidewell.dispatch.overload.TargetReplacement;
 import tidewell.dispatch.overload.TickCadence;
@@ -38,6 +39,8 @@ import tidewell.protocol.log.PoolSettings;
 final class TickWork {
     /** Beyond what the leader has announced: a tick and a half late. */
     private static final int OVERDUE_MILLIS = 250;
+
+    private static final int TOO_LATE_TO_LOG_MILLIS = 500;
 
     private final ReplicaEnvironment environment;
     private final PoolState state;
@@ -127,6 +130,8 @@ final class TickWork {
                 shedder.readUntilMillis(feed.takeOldestMillis(), nowMillis), shedder.revisionGapMillis(nowMillis));
         target.tick(nowMillis);
         breaks.tick(nowMillis, now.peers().majorityInReach() && now.log().caughtUp(), ticks.idleMillis());
+        // Each timer that finds no word makes a warning. Logging those would make the next word later still.
+        notices.putOffLogging(shedder.turn().isSetAside() && nowMillis - plannedMillis > TOO_LATE_TO_LOG_MILLIS);
         // A share is no promise to anyone. Its pool judges the target, by all the shards' sums.
         Optional<Assurance> word =
                 groups.isShard() ? Optional.empty() : watch(now, plannedMillis, nowMillis, stretchMillis);
@@ -161,6 +166,7 @@ final class TickWork {
                 .starved(
                         shedder.isStarved(environment.nowMillis()),
                         shedder.turn().isSetAside());
+        now.peers().catchingUp(breaks.isCatchingUp(environment.nowMillis()));
         now.peers().stretch(stretchMillis);
         if (stretchMillis == 0 || now.log().leader() == ReplicatedLog.NOBODY) {
             hurry.run();
@@ -198,7 +204,8 @@ final class TickWork {
                 && state.last().getScheduledW() == 0
                 && schedule.isTakenUp()
                 && Prequalifications.stageAt(pool.getPrequalification(), nowSecond) == Prequalifications.Stage.OVER;
-        shedder.turn().tick(pool.getName(), leading, dispensable, plannedMillis, environment.nowMillis());
+        shedder.turn().tick(PoolRank.of(pool), leading, dispensable, plannedMillis, environment.nowMillis());
+        figures.setAside(shedder.turn().isSetAside());
         ticks.setAside(shedder.turn().isSetAside());
         if (shedder.turn().isSetAside()) {
             breaks.missed(environment.nowMillis());

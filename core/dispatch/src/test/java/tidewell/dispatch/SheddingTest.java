@@ -64,6 +64,23 @@ class SheddingTest {
                 .isEqualTo(slowed);
     }
 
+    @Test
+    void aFollowerThatHasJustWokenDoesNotSlowItsPoolUnlessItStaysStarved() {
+        strain(0, 30);
+        accept(1);
+        bench.node(1).paused = true;
+        bench.run(3_000);
+        bench.node(1).paused = false;
+        strain(1, STARVED_MILLIS);
+
+        accept(2);
+        assertThat(bench.allocations().getLast().getSetpoints().getPaceMsList()).doesNotContain(4_000);
+
+        bench.run(31_000);
+        accept(3);
+        assertThat(bench.allocations().getLast().getSetpoints().getPaceMsList()).contains(4_000);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aTargetIsNotRenewedOnceAStarvedNodeHasRefusedTheNext(boolean reachedTheReplica) {

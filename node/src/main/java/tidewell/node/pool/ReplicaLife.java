@@ -46,6 +46,7 @@ final class ReplicaLife {
         loop.execute(() -> {
             replica = start.apply(loop);
             replica.dispatch().whenReportsAreNeeded(inbox::drain);
+            inbox.dropReportsWhile(this::isSetAside);
             replica.dispatch().tickBy(tickLength);
             dispatch = replica.dispatch();
             keepSighting();
@@ -79,6 +80,11 @@ final class ReplicaLife {
 
     Optional<NoticeWatchdog> watchdog() {
         return Optional.ofNullable(dispatch).map(PoolReplica::watchdog);
+    }
+
+    boolean isSetAside() {
+        PoolReplica running = dispatch;
+        return running != null && running.isSetAside();
     }
 
     Optional<PoolSettings> loggedSettings() {

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,11 +65,14 @@ public final class WarningCourier {
 
     private final KeptWarnings kept;
     private final Recipient recipient;
+    private final BooleanSupplier starved;
     private final QuietLog failures;
     private final Map<Path, List<Piece>> piecesByFile = new HashMap<>();
     private final Map<String, Deque<Piece>> queuesByPool = new TreeMap<>();
 
-    WarningCourier(KeptWarnings kept, Recipient recipient, Clock clock) {
+    /** @param starved the node has set pools aside. It offers nothing meanwhile, since that is work for the very logs that are behind */
+    WarningCourier(KeptWarnings kept, Recipient recipient, BooleanSupplier starved, Clock clock) {
+        this.starved = starved;
         this.kept = kept;
         this.recipient = recipient;
         failures = new QuietLog(WarningCourier.class, clock);
@@ -94,14 +98,20 @@ public final class WarningCourier {
                 });
             }
         };
-        return new WarningCourier(kept, replicas, clock);
+        return new WarningCourier(
+                kept,
+                replicas,
+                () -> pools.all().stream().flatMap(pool -> pool.life().stream()).anyMatch(ReplicaLife::isSetAside),
+                clock);
     }
 
     public void keepOffering(Loop loop) {
         loop.schedule(
                 () -> {
                     keepOffering(loop);
-                    offerAll();
+                    if (!starved.getAsBoolean()) {
+                        offerAll();
+                    }
                 },
                 EVERY.toMillis());
     }

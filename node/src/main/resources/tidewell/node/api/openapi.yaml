@@ -1760,6 +1760,7 @@ components:
         offtake_positive: {type: boolean}
         limit_to_award: {type: boolean}
         unfenced_kw: {type: number}
+        priority: {type: integer}
         keep_target_ms: {type: integer}
         ramp_down_ms: {type: integer}
         schedule_ramp_ms: {type: integer}

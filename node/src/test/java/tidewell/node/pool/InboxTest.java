@@ -48,6 +48,16 @@ class InboxTest implements Loop {
     }
 
     @Test
+    void aPoolThatIsSetAsideKeepsNoReportsButLearnsOfClosedLinks() {
+        inbox.dropReportsWhile(() -> true);
+        inbox.offer(new Inbox.Reported(link, MEGABYTE, 0));
+        inbox.offer(new Inbox.Closed(link));
+        inbox.drain();
+
+        assertThat(taken).containsExactly(new Inbox.Closed(link));
+    }
+
+    @Test
     void aBacklogYieldsThePoolsThreadBetweenSlices() {
         fill(link);
         tasks.remove().run();

@@ -44,7 +44,7 @@ class WarningsComeToRestTest {
                 done.run();
             }
         };
-        new WarningCourier(kept, log, time).keepOffering(time);
+        new WarningCourier(kept, log, () -> false, time).keepOffering(time);
     }
 
     @Test

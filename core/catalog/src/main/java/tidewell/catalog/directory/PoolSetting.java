@@ -26,7 +26,8 @@ public enum PoolSetting {
     /** Ramps of neighbouring quarter-hours do not overlap. */
     SCHEDULE_RAMP_MS(PoolSettings.SCHEDULE_RAMP_MS_FIELD_NUMBER, 0, EnergySchedule.LONGEST_RAMP_MILLIS),
     FENCE_MS(PoolSettings.FENCE_MS_FIELD_NUMBER, 500, PoolSetting.MAX_FENCE_MILLIS),
-    UNFENCED_KW(PoolSettings.UNFENCED_W_FIELD_NUMBER, 0, tidewell.common.PoolRow.MAX_SOLD_KW);
+    UNFENCED_KW(PoolSettings.UNFENCED_W_FIELD_NUMBER, 0, tidewell.common.PoolRow.MAX_SOLD_KW),
+    PRIORITY(PoolSettings.PRIORITY_FIELD_NUMBER, 0, 100);
 
     /** A failover waits out the fence, and setpoints would run out during a longer one. */
     public static final int MAX_FENCE_MILLIS = 3_000;

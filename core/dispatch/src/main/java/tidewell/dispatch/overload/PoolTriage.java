@@ -1,5 +1,6 @@
 package tidewell.dispatch.overload;
 
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which pools a node serves, once it sheds all else and still loses targets. Shared among all, the processor would bring
- * each target most of its way and none to its units. So it serves the first pools by name, and sets the rest aside. Any
+ * each target most of its way and none to its units. So it serves the first pools by {@link PoolRank}, and sets the rest aside. Any
  * thread may use it. See journal/decisions/triage.md.
  */
 public final class PoolTriage {
@@ -31,18 +32,19 @@ public final class PoolTriage {
     private static final int AT_EASE_MILLIS = 200;
 
     /** A pool that is set aside may wait so many times as long. It must still take orders, and log its warnings. */
-    private static final int SET_ASIDE_PATIENCE = 3;
+    private static final int SET_ASIDE_PATIENCE = 10;
 
     private static final double MOST_GROWTH = 2;
 
     private final CpuStrain strain;
-    private final NavigableSet<String> pools = new TreeSet<>();
+    private final NavigableSet<PoolRank> pools = new TreeSet<>();
+    private final Map<String, PoolRank> ranks = new ConcurrentHashMap<>();
     private final Set<String> setAside = ConcurrentHashMap.newKeySet();
     private final Set<String> dispensable = ConcurrentHashMap.newKeySet();
     /** The replicas may not know of the last cut yet, since their ticks and summaries wait behind the work before it. */
     private volatile boolean settling;
     /** Null while all are served. */
-    private volatile @Nullable String lastServed;
+    private volatile @Nullable PoolRank lastServed;
 
     private long countsFromMillis = Long.MIN_VALUE;
     private long roundEndsMillis = Long.MIN_VALUE;
@@ -68,8 +70,26 @@ public final class PoolTriage {
 
     /** For a pool that this node coordinates. */
     boolean hasRoomFor(String pool) {
-        String last = lastServed;
-        return last == null || pool.compareTo(last) <= 0;
+        PoolRank last = lastServed;
+        return last == null || ranks.getOrDefault(pool, last).compareTo(last) <= 0;
+    }
+
+    /** Before a pool's first tick, and whenever its settings may have changed. */
+    void rank(PoolRank rank) {
+        if (!rank.equals(ranks.get(rank.name()))) {
+            synchronized (this) {
+                unrank(rank.name());
+                ranks.put(rank.name(), rank);
+                pools.add(rank);
+            }
+        }
+    }
+
+    private void unrank(String pool) {
+        PoolRank former = ranks.remove(pool);
+        if (former != null) {
+            pools.remove(former);
+        }
     }
 
     boolean hasSetAnyAside() {
@@ -81,10 +101,9 @@ public final class PoolTriage {
     }
 
     public synchronized void ticked(String pool, boolean isSetAside, long lateMillis, long nowMillis) {
-        pools.add(pool);
         var _ = isSetAside ? setAside.add(pool) : setAside.remove(pool);
         took(isSetAside ? lateMillis / SET_ASIDE_PATIENCE : lateMillis, nowMillis);
-        if (lastServed != null && nowMillis > uneasyMillis + 3L * ROUND_MILLIS) {
+        if (lastServed != null && nowMillis > uneasyMillis + 2L * ROUND_MILLIS) {
             serve(pools.size(), nowMillis);
         } else if (nowMillis >= roundEndsMillis) {
             endRound(nowMillis);
@@ -92,7 +111,7 @@ public final class PoolTriage {
     }
 
     synchronized void left(String pool) {
-        pools.remove(pool);
+        unrank(pool);
         setAside.remove(pool);
         dispensable.remove(pool);
     }
@@ -121,7 +140,7 @@ public final class PoolTriage {
     }
 
     private void endRound(long nowMillis) {
-        String last = lastServed;
+        PoolRank last = lastServed;
         int served = last == null ? pools.size() : pools.headSet(last, true).size();
         boolean starved = strain.sheds(CpuStrain.Work.REVISIONS, nowMillis);
         slowUntilMillis = slowestMillis > PROMPT_MILLIS / 2 ? nowMillis + 3L * ROUND_MILLIS : slowUntilMillis;

@@ -18,7 +18,7 @@ public final class TriageTurn {
     private String pool = "";
     private long wordMillis = NEVER;
     private long setAsideMillis = NEVER;
-    private boolean setAside;
+    private volatile boolean setAside;
     private long takenSeq = NO_SEQ;
     private long awaitedSeq = NO_SEQ;
     private long awaitedMillis;
@@ -28,8 +28,9 @@ public final class TriageTurn {
     }
 
     /** @param dispensable the pool follows nothing but its operator */
-    public void tick(String name, boolean leads, boolean dispensable, long plannedMillis, long nowMillis) {
-        pool = name;
+    public void tick(PoolRank rank, boolean leads, boolean dispensable, long plannedMillis, long nowMillis) {
+        pool = rank.name();
+        triage.get().rank(rank);
         triage.get().mayBeSetAside(pool, dispensable);
         boolean noRoom = dispensable && !triage.get().hasRoomFor(pool);
         setAside = leads ? noRoom : nowMillis < wordMillis + (noRoom ? SHARED_WORD_HOLDS_MILLIS : WORD_HOLDS_MILLIS);
@@ -45,7 +46,7 @@ public final class TriageTurn {
         wordMillis = isSetAside ? nowMillis : NEVER;
     }
 
-    /** Its reports are not read. Units repeat their records until those are stored. */
+    /** Its reports are not read. Units repeat their records until those are stored. Any thread may ask. */
     public boolean isSetAside() {
         return setAside;
     }

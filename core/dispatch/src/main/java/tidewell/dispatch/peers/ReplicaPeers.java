@@ -46,6 +46,7 @@ public final class ReplicaPeers {
     private List<Integer> holders = List.of();
     private int stretchMillis;
     private boolean starved;
+    private boolean catchingUp;
     private boolean setAside;
 
     public ReplicaPeers(ReplicaEnvironment environment, ReplicatedLog log) {
@@ -73,6 +74,11 @@ public final class ReplicaPeers {
     public void starved(boolean starved, boolean setAside) {
         this.setAside = setAside;
         this.starved = starved;
+    }
+
+    /** A node that has just come back is starved for a while. It does not ask pools that got on without it to shed work for its sake. */
+    public void catchingUp(boolean isCatchingUp) {
+        catchingUp = isCatchingUp;
     }
 
     public boolean ticksSparsely() {
@@ -144,7 +150,7 @@ public final class ReplicaPeers {
 
     /** Gives a peer its clock back, with how long ago that reading came, and says when to expect the next. */
     public void echo(int peer, Summary.Builder summary) {
-        summary.setStretchMs(stretchMillis).setStarved(starved).setSetAside(setAside);
+        summary.setStretchMs(stretchMillis).setStarved(starved && !catchingUp).setSetAside(setAside);
         Heard last = heard.get(peer);
         if (last != null) {
             long heldMillis = summary.getClock().getClockMs() - last.atMillis();

@@ -15,6 +15,9 @@ import tidewell.protocol.Shards;
 public final class PoolFigures {
     private static final int EVERY_MILLIS = 950;
 
+    /** A pool that is set aside reads no reports, so its figures have no news. */
+    private static final int SET_ASIDE_EVERY_MILLIS = 4_000;
+
     /** A very large pool's last longer, so that they take the same small part of its thread. */
     private static final int UNITS_PER_MILLI = 60;
 
@@ -31,6 +34,7 @@ public final class PoolFigures {
     private MeterSumQuality quality = MeterSumQuality.SILENT;
     private long enrolmentVersion = -1;
     private boolean told;
+    private boolean setAside;
     private boolean justWoken;
     private long dueMillis = Long.MIN_VALUE;
     private long knownUntilMillis = Long.MIN_VALUE;
@@ -119,11 +123,16 @@ public final class PoolFigures {
         told = false;
     }
 
+    public void setAside(boolean isSetAside) {
+        setAside = isSetAside;
+    }
+
     public void outdate() {
         dueMillis = Long.MIN_VALUE;
     }
 
     private int lifeMillis() {
-        return Math.max(EVERY_MILLIS, state.roster().size() / UNITS_PER_MILLI);
+        return Math.max(
+                setAside ? SET_ASIDE_EVERY_MILLIS : EVERY_MILLIS, state.roster().size() / UNITS_PER_MILLI);
     }
 }

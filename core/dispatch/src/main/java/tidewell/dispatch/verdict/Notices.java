@@ -39,6 +39,7 @@ public final class Notices {
     private final AlarmEpisode episode;
     private final NavigableMap<Long, Long> splitGapWattsByEpoch = new TreeMap<>();
     private final Deque<Timed> lately = new ArrayDeque<>();
+    private boolean loggingPutOff;
     // When the operator last had a warning, an unconfirmed that is an alarm, and a short, about a target that was in
     // force about then.
     private long warnedMillis = -PeerClock.UNBOUNDED_MILLIS;
@@ -199,6 +200,13 @@ public final class Notices {
 
     /** Passes on, once in a while, each warning of a committed epoch that the log still lacks. */
     public void retry(Consumer<Notice> toLog) {
-        outlet.dueForLog(state.last().getEpoch(), state::isOfItsEpoch).forEach(toLog);
+        if (!loggingPutOff) {
+            outlet.dueForLog(state.last().getEpoch(), state::isOfItsEpoch).forEach(toLog);
+        }
+    }
+
+    /** Warnings are streamed meanwhile, and kept on the node's disk. */
+    public void putOffLogging(boolean putOff) {
+        loggingPutOff = putOff;
     }
 }

@@ -9,6 +9,8 @@ public final class ReportBreaks {
     /** A replica that stands still for this long has missed a report of each unit. Twice the gap of a resting one's ticks. */
     private static final int STANDSTILL_MILLIS = 800;
 
+    private static final int CATCHING_UP_MILLIS = 30_000;
+
     private final LongPredicate hadEpochBy;
     private long wokeMillis;
     private long tickedMillis;
@@ -44,8 +46,16 @@ public final class ReportBreaks {
 
     /** It has too few readings of its own since then to know the power of a pool that was in service. */
     public boolean hasJustWoken(long nowMillis) {
-        return nowMillis < wokeMillis(nowMillis) + Outlook.FIRST_READINGS_MILLIS
-                && hadEpochBy.test(wokeMillis(nowMillis));
+        return hasWokenWithin(Outlook.FIRST_READINGS_MILLIS, nowMillis);
+    }
+
+    /** It has lately started or woken beside a pool that was in service, so its node may be busy with a backlog or cold code. */
+    public boolean isCatchingUp(long nowMillis) {
+        return hasWokenWithin(CATCHING_UP_MILLIS, nowMillis);
+    }
+
+    private boolean hasWokenWithin(long millis, long nowMillis) {
+        return nowMillis < wokeMillis(nowMillis) + millis && hadEpochBy.test(wokeMillis(nowMillis));
     }
 
     public long lastMillis(long nowMillis) {

@@ -26,6 +26,14 @@ class PoolTriageTest {
     private long nowMillis;
     private Runnable step = () -> nowMillis += STEP_MILLIS;
 
+    PoolTriageTest() {
+        POOLS.forEach(pool -> triage.rank(rankOf(pool)));
+    }
+
+    private static PoolRank rankOf(String pool) {
+        return PoolRank.of(Bench.POOL.toBuilder().setName(pool).build());
+    }
+
     /** A period in which the served pools share a processor that is enough for so many. Gives those that got their target. */
     private List<String> period(int room) {
         List<String> served = POOLS.stream().filter(triage::hasRoomFor).toList();
@@ -60,6 +68,36 @@ class PoolTriageTest {
         assertThat(served.getFirst()).hasSizeGreaterThan(15);
         assertThat(served).containsOnly(served.getFirst());
         assertThat(periods(5, 10_000).getLast()).isEqualTo(POOLS);
+    }
+
+    @Test
+    void poolsAreServedByPriorityAndThenBySoldPower() {
+        periods(20, 25);
+        triage.rank(PoolRank.of(Bench.POOL.toBuilder()
+                .setName("a199")
+                .setSoldW(1)
+                .setPriority(1)
+                .build()));
+        triage.rank(PoolRank.of(
+                Bench.POOL.toBuilder().setName("a198").setSoldW(200_000).build()));
+        triage.rank(PoolRank.of(
+                Bench.POOL.toBuilder().setName("a100").setSoldW(99_000).build()));
+
+        assertThat(periods(20, 25).getLast()).contains("a199", "a198", "a101").doesNotContain("a100", "a197");
+    }
+
+    /** Each cut adds refusals, which make those ticks later still. */
+    @Test
+    void lateTicksOfPoolsThatAreSetAsideCostNoPromptPoolItsPlace() {
+        loseAllUntilTheCut(3_000);
+
+        for (long endMillis = nowMillis + 30_000; nowMillis < endMillis; nowMillis += STEP_MILLIS) {
+            tickLength.strain().ticked(nowMillis - 8_000, nowMillis, 1);
+            POOLS.forEach(pool ->
+                    triage.ticked(pool, !triage.hasRoomFor(pool), triage.hasRoomFor(pool) ? 1_500 : 8_000, nowMillis));
+        }
+
+        assertThat(POOLS.stream().filter(triage::hasRoomFor)).hasSize(33);
     }
 
     @Test
@@ -110,11 +148,11 @@ class PoolTriageTest {
         var turn = new TriageTurn(() -> triage);
         turn.coordinatorSays(true, nowMillis);
 
-        turn.tick(POOLS.getLast(), false, true, nowMillis, nowMillis + 5_000);
+        turn.tick(rankOf(POOLS.getLast()), false, true, nowMillis, nowMillis + 5_000);
         assertThat(turn.isSetAside()).isTrue();
 
         turn.coordinatorSays(false, nowMillis + 5_000);
-        turn.tick(POOLS.getLast(), false, true, nowMillis, nowMillis + 5_000);
+        turn.tick(rankOf(POOLS.getLast()), false, true, nowMillis, nowMillis + 5_000);
         assertThat(turn.isSetAside()).isFalse();
     }
 
