@@ -12,6 +12,9 @@ public final class RunDown {
     /** More than the longest hold. */
     private static final int STEPS = 64;
 
+    /** The power that a load cancels may outlast it by this many steps. */
+    private static final int OUTLASTING_STEPS = 8;
+
     /** The setpoints that end within each step, in a ring. */
     private final long[] endingWatts = new long[STEPS];
 
@@ -55,7 +58,7 @@ public final class RunDown {
      *
      * @param lingeringWatts what would be left at each step, if all setpoints ended at once
      */
-    public List<Long> watts(long nowMillis, double[] lingeringWatts) {
+    public List<Long> watts(long nowMillis, double[] lingeringWatts, long shareWatts) {
         List<Long> inForce = watts(nowMillis);
         double[] watts = new double[inForce.isEmpty() ? 0 : inForce.size() + lingeringWatts.length];
         // Quick units that cancel slow ones have later ends, and nothing of theirs lingers.
@@ -71,9 +74,22 @@ public final class RunDown {
             }
         }
         // The planner has fitted the holds of loads that cancel each other, by more than is known of them here.
-        return Arrays.stream(watts)
-                .mapToObj(each -> Math.round(Math.clamp(each, Math.min(0, watts[0]), Math.max(0, watts[0]))))
-                .toList();
+        Arrays.setAll(watts, at -> Math.clamp(watts[at], Math.min(0, watts[0]), Math.max(0, watts[0])));
+        keepShareWhileCancelling(watts, shareWatts, inForce.size());
+        return Arrays.stream(watts).mapToObj(Math::round).toList();
+    }
+
+    /** Load against the share cancels power that no setpoint shows. The planner keeps their sum between the share and zero. */
+    private void keepShareWhileCancelling(double[] watts, long shareWatts, int steps) {
+        int sign = Long.signum(shareWatts);
+        long againstWatts = 0;
+        for (int ends = steps - 1; ends >= -OUTLASTING_STEPS; ends--) {
+            againstWatts += ends < 0 ? 0 : Math.max(0, -sign * endingWatts[index(step + ends)]);
+            int at = ends + OUTLASTING_STEPS;
+            if (againstWatts > 0 && at < watts.length) {
+                watts[at] = sign * Math.max(sign * watts[at], (double) Math.min(sign * shareWatts, againstWatts));
+            }
+        }
     }
 
     /** Reads such a list some time after it was made. */

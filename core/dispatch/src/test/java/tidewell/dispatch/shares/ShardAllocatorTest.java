@@ -117,7 +117,18 @@ class ShardAllocatorTest {
         var holds = Setpoints.newBuilder().addSlots(0).addWatts(300).addHoldMs(0);
         runDown.commanded(holds.addSlots(1).addWatts(100).addHoldMs(250).build(), nowMillis);
 
-        assertThat(runDown.watts(nowMillis, new double[] {200, 40})).containsExactly(400L, 250L, 80L, 10L);
+        assertThat(runDown.watts(nowMillis, new double[] {200, 40}, 400)).containsExactly(400L, 250L, 80L, 10L);
+    }
+
+    @Test
+    void aShardThatCancelsItsTailKeepsItsShareUntilThatLoadHasEnded() {
+        var cancelling = Setpoints.newBuilder().addSlots(0).addWatts(-300).addHoldMs(250);
+        runDown.commanded(cancelling.build(), nowMillis);
+
+        List<Long> watts = runDown.watts(nowMillis, new double[10], 40);
+
+        assertThat(watts.subList(0, 10)).containsOnly(40L);
+        assertThat(watts.subList(10, 12)).containsOnly(0L);
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import tidewell.planner.estimate.Decay;
 import tidewell.planner.estimate.UnitResponse;
 import tidewell.planner.survey.Commands;
+import tidewell.planner.survey.Forecast;
 import tidewell.planner.survey.Holds;
 import tidewell.planner.survey.SetpointLeeway;
 import tidewell.planner.survey.Survey;
@@ -14,12 +15,16 @@ import tidewell.planner.survey.Tier;
 import tidewell.planner.survey.UnitTable;
 
 /**
- * Where power goes if no revision follows this one. After a jump quick units cancel slow ones, and would stop seconds
- * before them. So the holds of a revision are lengthened, unit by unit, until power would stay between the target and zero.
+ * Where power goes if no revision follows this one. After a jump quick units cancel slow ones, and would stop too soon or
+ * too late for them. So holds are made longer or shorter, unit by unit, until power would stay between the target and zero.
+ * See journal/decisions/a-bound-on-opposed-loads.md.
  */
 public final class RunOut {
     private static final double STEP_SECONDS = 0.125;
     private static final int STEPS = 96;
+
+    /** What is still on its way at the end of the survey's forecast is the slowest units', which settle about so fast. */
+    private static final double TAIL_SECONDS = 2.5;
 
     /** Holds are left alone while power would stray by less than this share of the sold power. */
     private static final double SLACK_SHARE = 0.003;
@@ -27,17 +32,37 @@ public final class RunOut {
     /** And while less than this share of it is opposed. */
     private static final double LEAST_OPPOSED_SHARE = 0.01;
 
+    /** A unit is sent a command only for its hold where power would stray by this share. */
+    private static final double WORTH_A_COMMAND_SHARE = 0.01;
+
+    /** And only while setpoints of this share oppose each other. With less, the moves have more need of that command. */
+    private static final double MUCH_OPPOSED_SHARE = 0.15;
+
+    /** The forecast is off by about this share of what is opposed, so power is kept that far inside its span. */
+    private static final double ERROR_SHARE = 0.1;
+
+    /** It is kept short of the target only once a failover would be over. */
+    private static final double FAILOVER_SECONDS = 2;
+
+    /** A shortened hold is renewed when it would have been anyway, so this leaves it 0.6 s to spare. */
+    private static final int MOST_SHORTENED_STEPS = step(0.9);
+
+    private static final int SHORTEST_STEPS = step(1);
+
+    /** A unit that is sent its last command can have another only so soon. */
+    private static final int SHORTEST_LAST_STEPS = step(1.625);
+
     private final Survey survey;
     private final UnitTable table;
     private final SetpointLeeway leeway;
     private final Commands commands;
     private final Holds holds;
 
-    /** The power of the steerable units at each step, and the span that it should keep to. */
+    /** The pool's power at each step, and the span that it should keep to. */
     private final double[] watts = new double[STEPS];
 
-    private double lowWatts;
-    private double highWatts;
+    private final double[] lowWatts = new double[STEPS];
+    private final double[] highWatts = new double[STEPS];
 
     public RunOut(Survey survey, Commands commands, Holds holds) {
         this.survey = survey;
@@ -47,7 +72,7 @@ public final class RunOut {
         this.holds = holds;
     }
 
-    /** Fits the holds of the commands that the tiers have been given. */
+    /** Fits the holds of the commands that the tiers have been given, and repeats other setpoints if that is not enough. */
     public void fit(double targetWatts, double soldWatts) {
         double addedUpWatts = 0;
         double addedDownWatts = 0;
@@ -58,16 +83,45 @@ public final class RunOut {
             addedUpWatts += Math.max(0, newWatts) - Math.max(0, oldWatts);
             addedDownWatts += Math.max(0, -newWatts) - Math.max(0, -oldWatts);
         }
-        if (Math.min(mostWatts(1, addedUpWatts), mostWatts(-1, addedDownWatts)) < LEAST_OPPOSED_SHARE * soldWatts) {
+        double opposedWatts = Math.min(mostWatts(1, addedUpWatts), mostWatts(-1, addedDownWatts));
+        if (opposedWatts < LEAST_OPPOSED_SHARE * soldWatts) {
             return;
         }
-        double ownWatts = targetWatts - survey.unreachable.heldWatts();
-        lowWatts = Math.min(0, ownWatts) - SLACK_SHARE * soldWatts;
-        highWatts = Math.max(0, ownWatts) + SLACK_SHARE * soldWatts;
-        Arrays.fill(watts, 0);
-        List<Load> loads = survey.usedTiers().stream().flatMap(this::loadsOf).toList();
+        drawSpan(targetWatts, SLACK_SHARE * soldWatts, ERROR_SHARE * opposedWatts);
+        drawWhatIsUnderWay();
         // The end of a quick unit's power is known best.
-        loads.stream().sorted(Comparator.comparingInt(load -> load.lagSteps)).forEach(Load::fit);
+        List<Load> loads = survey.usedTiers().stream()
+                .flatMap(this::loadsOf)
+                .sorted(Comparator.comparingInt(load -> load.lagSteps))
+                .toList();
+        loads.forEach(Load::fitCommanded);
+        double standingWatts = Math.min(
+                Tier.loadedWatts(survey.usedTiers(), 1) + addedUpWatts,
+                Tier.loadedWatts(survey.usedTiers(), -1) + addedDownWatts);
+        if (standingWatts > MUCH_OPPOSED_SHARE * soldWatts) {
+            loads.forEach(load -> load.fitOthers(WORTH_A_COMMAND_SHARE * soldWatts));
+        }
+    }
+
+    private void drawSpan(double targetWatts, double slackWatts, double errorWatts) {
+        double marginWatts = Math.min(errorWatts, Math.abs(targetWatts) / 2 + slackWatts);
+        for (int step = 0; step < STEPS; step++) {
+            double shortWatts = marginWatts * Math.clamp(step * STEP_SECONDS - FAILOVER_SECONDS, 0, 1);
+            lowWatts[step] = Math.min(0, targetWatts) - slackWatts + (targetWatts < 0 ? shortWatts : marginWatts);
+            double mostWatts = Math.max(0, targetWatts) + slackWatts - (targetWatts < 0 ? marginWatts : shortWatts);
+            highWatts[step] = Math.max(lowWatts[step], mostWatts);
+        }
+    }
+
+    /** How far power is from the loads before this revision. Only the survey's forecast knows the commands on their way. */
+    private void drawWhatIsUnderWay() {
+        double settledWatts = survey.rest.watts() + Tier.sum(survey.usedTiers(), Tier::loadWatts);
+        for (int step = 0; step < STEPS; step++) {
+            double seconds = step * STEP_SECONDS;
+            int forecastStep = (int) Math.min(Forecast.STEPS, Math.round(seconds / Forecast.STEP_SECONDS));
+            double beyondSeconds = Math.max(0, seconds - Forecast.STEPS * Forecast.STEP_SECONDS);
+            watts[step] = (survey.watts()[forecastStep] - settledWatts) * Decay.after(beyondSeconds / TAIL_SECONDS);
+        }
     }
 
     /** One pass over the tier's rows fills both. */
@@ -77,10 +131,10 @@ public final class RunOut {
         var down = new Load(units);
         for (int slot = tier.slots.nextSetBit(0); slot >= 0; slot = tier.slots.nextSetBit(slot + 1)) {
             double goalWatts = goalWatts(slot);
-            double meteredWatts = table.value(slot, UnitTable.METERED_WATTS);
-            double sideWatts = goalWatts == 0 ? meteredWatts : goalWatts;
+            double formerWatts = table.value(slot, UnitTable.GOAL_WATTS);
+            double sideWatts = goalWatts == 0 ? formerWatts : goalWatts;
             if (!leeway.isWaiting(slot) && Math.abs(sideWatts) > 0) {
-                (sideWatts > 0 ? up : down).count(slot, goalWatts, meteredWatts);
+                (sideWatts > 0 ? up : down).count(slot, goalWatts, formerWatts);
             }
         }
         up.addToPool();
@@ -111,19 +165,28 @@ public final class RunOut {
         return Math.clamp(Math.round(seconds / STEP_SECONDS), 0, STEPS - 1);
     }
 
-    private double squaredStray(double powerWatts) {
-        double strayWatts = powerWatts - Math.clamp(powerWatts, lowWatts, highWatts);
+    private double squaredStray(int step, double addedWatts) {
+        double powerWatts = watts[step] + addedWatts;
+        double strayWatts = powerWatts - Math.clamp(powerWatts, lowWatts[step], highWatts[step]);
         return strayWatts * strayWatts;
+    }
+
+    /** Just before this step, or half a second after it. */
+    private boolean straysAround(int step, double byWatts) {
+        return squaredStray(Math.clamp(step - 1, 0, STEPS - 1), 0) > byWatts * byWatts
+                || squaredStray(Math.min(step + step(0.5), STEPS - 1), 0) > byWatts * byWatts;
     }
 
     /** The units of one tier whose power lies one way. They are taken to stop alike. */
     private final class Load {
-        /** Those that have a command for a load, whose holds can be fitted. */
+        /** Those that will have a load. */
         private final int[] slots;
 
-        private int commanded;
+        private int loaded;
         private final double[] endingWatts = new double[STEPS];
-        private double backlogWatts;
+        /** What this revision takes off them, or with the other sign what it adds. */
+        private double takenOffWatts;
+
         private double rampWattsPerSecond;
         // Means are by the units' power.
         private double weights;
@@ -140,15 +203,14 @@ public final class RunOut {
             slots = new int[mostUnits];
         }
 
-        void count(int slot, double goalWatts, double meteredWatts) {
+        void count(int slot, double goalWatts, double formerWatts) {
             if (goalWatts != 0) {
                 endingWatts[endStep(slot)] += goalWatts;
                 rampWattsPerSecond += table.value(slot, UnitTable.RAMP_WATTS_PER_SECOND);
-                slots[commanded] = slot;
-                commanded += commands.has(slot) ? 1 : 0;
+                slots[loaded++] = slot;
             }
-            backlogWatts += meteredWatts - goalWatts;
-            double weight = Math.max(Math.abs(goalWatts), Math.abs(meteredWatts));
+            takenOffWatts += formerWatts - goalWatts;
+            double weight = Math.max(Math.abs(goalWatts), Math.abs(formerWatts));
             weights += weight;
             weightedDelays += weight * table.value(slot, UnitTable.DELAY_SECONDS);
             weightedTaus += weight * table.value(slot, UnitTable.TAU_SECONDS);
@@ -167,7 +229,7 @@ public final class RunOut {
                         ? 0
                         : UnitResponse.approach(loadWatts, 0, seconds, tauSeconds, rampWattsPerSecond) / loadWatts;
                 lagSteps += leftShares[step] > 0.5 ? 1 : 0;
-                watts[step] += backlogWatts * Decay.after(seconds / tauSeconds);
+                watts[step] += takenOffWatts * Decay.after(seconds / tauSeconds);
             }
             for (int end = 0; end < STEPS; end++) {
                 add(endingWatts[end], end);
@@ -186,31 +248,59 @@ public final class RunOut {
             }
         }
 
-        void fit() {
-            for (int i = 0; i < commanded; i++) {
-                fit(slots[i], goalWatts(slots[i]), endStep(slots[i]));
+        void fitCommanded() {
+            for (int i = 0; i < loaded; i++) {
+                int slot = slots[i];
+                if (commands.has(slot)) {
+                    fit(slot, commands.holdSeconds(slot));
+                }
             }
         }
 
-        private void fit(int slot, double loadWatts, int end) {
-            int best = bestEnd(loadWatts, end);
-            if (best > end) {
+        /** An earlier revision fitted these holds to a course that may since have changed. A unit's last command may go on this. */
+        void fitOthers(double worthWatts) {
+            for (int i = 0; i < loaded; i++) {
+                int slot = slots[i];
+                if (!commands.has(slot)
+                        && table.is(slot, UnitTable.RENEWABLE)
+                        && straysAround(endStep(slot) + lagSteps, worthWatts)) {
+                    fit(slot, holds.seconds(slot, survey.nowSeconds()));
+                }
+            }
+        }
+
+        /** @param usualSeconds the hold by which the unit is renewed, whichever it gets */
+        private void fit(int slot, double usualSeconds) {
+            double loadWatts = goalWatts(slot);
+            int end = endStep(slot);
+            int shortest = table.is(slot, UnitTable.IN_BUDGET) ? SHORTEST_STEPS : SHORTEST_LAST_STEPS;
+            int best = bestEnd(loadWatts, end, Math.max(shortest, step(usualSeconds) - MOST_SHORTENED_STEPS));
+            if (best != end) {
                 add(-loadWatts, end);
                 add(loadWatts, best);
-                commands.lengthen(slot, (best - end) * STEP_SECONDS);
-                table.renewals.earlier(slot, (best - end) * STEP_SECONDS);
+                int setpointWatts = (int) commands.wattsOr(slot, table.value(slot, UnitTable.SETPOINT_WATTS));
+                commands.add(slot, setpointWatts, best * STEP_SECONDS);
+                table.renewals.earlier(slot, best * STEP_SECONDS - usualSeconds);
             }
         }
 
-        /** The one that leaves least stray. An earlier end would need an earlier renewal, which a jump has no budget for. */
-        private int bestEnd(double loadWatts, int end) {
+        /** The one that leaves least stray. */
+        private int bestEnd(double loadWatts, int end, int earliest) {
             int latest = Math.min(step(holds.longestSeconds()) - 1, STEPS - lagSteps);
             int best = end;
-            double gain = 0;
             double bestGain = 0;
-            for (int step = end; step < latest; step++) {
-                gain += squaredStray(watts[step + lagSteps]) - squaredStray(watts[step + lagSteps] + loadWatts);
+            double gain = 0;
+            for (int step = Math.min(end, latest) - 1; step >= earliest; step--) {
+                gain += squaredStray(step + lagSteps, 0) - squaredStray(step + lagSteps, -loadWatts);
                 if (gain > bestGain) {
+                    bestGain = gain;
+                    best = step;
+                }
+            }
+            gain = 0;
+            for (int step = end; step < latest; step++) {
+                gain += squaredStray(step + lagSteps, 0) - squaredStray(step + lagSteps, loadWatts);
+                if (gain > bestGain && step + 1 >= earliest) {
                     bestGain = gain;
                     best = step + 1;
                 }

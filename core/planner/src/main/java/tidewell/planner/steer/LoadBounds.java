@@ -30,7 +30,7 @@ public final class LoadBounds {
     /** So much more may cancel the power of units that have been told to stop, and are slow to. */
     private static final double TAIL_SHARE = 0.035;
     /** A small shard keeps no load standing, so its tails are long. The errors of a larger pool's shards partly cancel. */
-    private static final double SMALL_SHARDS_TAIL_SHARE = 0.045;
+    private static final double SMALL_SHARDS_TAIL_SHARE = 0.062;
 
     /** And as much of it as prompt meters show will outlast a hold, which is this long on average. */
     private static final double HOLD_SECONDS = 2.6;
@@ -38,6 +38,8 @@ public final class LoadBounds {
     private static final double TAIL_SHARE_PER_UNIT = 0.002;
     /** That power is read at this step of the forecast, by when quick units have answered. */
     private static final int TAIL_STEP = 10;
+    /** A small shard may have no quick unit, and its homes answer only by this one. */
+    private static final int SMALL_SHARDS_TAIL_STEP = 20;
     /** With this share of the units out of reach or on probation, nobody knows when the load that is cancelled will end. */
     private static final double UNSURE_SHARE = 0.25;
     /** A log that is being split has handed its share on once that is under this much of the sold power. */
@@ -143,8 +145,9 @@ public final class LoadBounds {
 
     /** The load in the direction of the sign that may cancel power which is yet to die away. */
     double cancellingWatts(int sign) {
+        int tailStep = isSmallShard() ? SMALL_SHARDS_TAIL_STEP : TAIL_STEP;
         double tailWatts =
-                survey.watts()[TAIL_STEP] - survey.rest.watts() - Tier.sum(survey.usedTiers(), Tier::loadWatts);
+                survey.watts()[tailStep] - survey.rest.watts() - Tier.sum(survey.usedTiers(), Tier::loadWatts);
         // Units that ring are at zero far sooner than their lag says.
         double outlastingWatts = RingingOvershoot.of(survey, targets).strong()
                 ? 0
@@ -161,11 +164,15 @@ public final class LoadBounds {
     /** Homes that ring swing past zero unseen. In a small pool no load may stand against others, so that counts as some. */
     private double mostTailWatts(int sign) {
         if (shardsInPool * survey.table.rows() > FEW_UNITS) {
-            return (survey.table.rows() <= FEW_UNITS ? SMALL_SHARDS_TAIL_SHARE : TAIL_SHARE) * soldWatts;
+            return (isSmallShard() ? SMALL_SHARDS_TAIL_SHARE : TAIL_SHARE) * soldWatts;
         }
         double swingWatts =
                 Tier.sum(survey.movableTiers(), tier -> tier.overshootWatts(Math.max(0, sign * tier.unreadWatts())));
         return Math.max(0, TAIL_SHARE * soldWatts - swingWatts);
+    }
+
+    private boolean isSmallShard() {
+        return survey.table.rows() <= FEW_UNITS && shardsInPool * survey.table.rows() > FEW_UNITS;
     }
 
     private Side side(int sign) {

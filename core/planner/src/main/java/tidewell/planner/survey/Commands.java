@@ -37,10 +37,6 @@ public final class Commands {
         return holdMillis[slot] / 1e3;
     }
 
-    public void lengthen(int slot, double seconds) {
-        add(slot, watts[slot], holdSeconds(slot) + seconds);
-    }
-
     /** The first slot from this one on that has a command, or -1. */
     public int next(int slot) {
         return slots.nextSetBit(slot);

@@ -8,7 +8,7 @@ public final class Renewals {
     private final UnitTable table;
     private double[] bySeconds = {};
 
-    /** What the {@code RunOut} has added to the last hold. */
+    /** What the {@code RunOut} has added to the last hold, or taken off it. */
     private float[] earlierSeconds = {};
 
     Renewals(UnitTable table) {
@@ -29,7 +29,7 @@ public final class Renewals {
         bySeconds[slot] = seconds;
     }
 
-    /** A hold that was lengthened is renewed when it would have been anyway. */
+    /** A hold that was lengthened or shortened is renewed when it would have been anyway. */
     public void earlier(int slot, double seconds) {
         earlierSeconds[slot] = (float) seconds;
     }
