@@ -87,6 +87,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot keep up with reports. Add cores or nodes."
+      - alert: BackupIsOld
+        expr: min(tidewell_backup_age_seconds{copy="local"}) > 3 * 3600
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "No whole backup has been taken for three hours, or ever. Read `journalctl -u tidewell-backup` on the backup machine."
+      # It stays silent until a first copy has been made.
+      - alert: OffSiteCopyIsOld
+        expr: min(tidewell_backup_age_seconds{copy="offsite"}) > 6 * 3600 < +Inf
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The newest off-site copy is {{ $value | humanizeDuration }} old. Read `journalctl -u tidewell-backup` on the backup machine."
       - alert: DiskFills
         expr: predict_linear(tidewell_disk_free_bytes[6h], 7 * 86400) < 0
         for: 1h

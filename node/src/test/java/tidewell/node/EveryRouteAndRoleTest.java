@@ -69,6 +69,8 @@ class EveryRouteAndRoleTest {
               GET P/order P/troubles
             admin node viewer oncall desk
               GET /v1/overview /v1/nodes
+            admin node viewer oncall desk finance
+              GET /v1/incidents P/alarms.csv
             admin node viewer desk finance backup
               GET P/changes.csv P/roster.csv
             admin node viewer finance backup
@@ -79,11 +81,13 @@ class EveryRouteAndRoleTest {
             operator
               POST P/targets
             admin oncall
-              POST P/order /v1/nodes/{node}/rest /v1/nodes/{node}/resume /v1/nodes/rebalance
+              POST P/order /v1/incidents/{id}/ack /v1/nodes/{node}/rest /v1/nodes/{node}/resume /v1/nodes/rebalance
             admin desk
               POST /v1/pools /v1/units /v1/schedule /v1/limits /v1/limits/withdraw P/test P/test/stop P/test/forget
             admin oncall desk
               GET /v1/ticket
+            admin backup
+              POST /v1/backups
             admin node
               POST /v1/nodes/{node}/vouch
             admin
@@ -111,7 +115,7 @@ class EveryRouteAndRoleTest {
         cluster = new TestCluster(folder, 1, folder.resolve("pki"));
         cluster.start(0);
         keys.forEach((role, key) -> clients.put(role, new NodeClient(cluster.address(0), Credentials.load(key))));
-        cluster.enrol(Credentials.load(keys.get(Role.ADMIN)));
+        cluster.enrol(Credentials.load(Objects.requireNonNull(keys.get(Role.ADMIN))));
         succeed(Role.DESK, new UnitsCommand(), "apply", table("unit,owner,tag_street\nu1,Brandt,Mill Lane\n"));
         Eventually.holds(
                 "the pool has a record",
@@ -194,7 +198,7 @@ class EveryRouteAndRoleTest {
     }
 
     @Test
-    void financeIssuesStatementsAndOnlyTheBackupRoleTakesABackup() throws IOException {
+    void financeIssuesStatementsAndTheBackupRoleTakesABackup() throws IOException {
         String today = "--day=" + LocalDate.now(ZoneOffset.UTC);
         succeed(
                 Role.FINANCE,
@@ -207,6 +211,8 @@ class EveryRouteAndRoleTest {
         String yesterday = "--day=" + LocalDate.now(ZoneOffset.UTC).minusDays(1);
         succeed(Role.FINANCE, new StatementCommand(), yesterday, "--out=" + folder.resolve("statements"));
         succeed(Role.BACKUP, new BackupCommand(), folder.resolve("backup"));
+        assertThat(succeed(Role.VIEWER, new BackupCommand(), folder.resolve("private")))
+                .contains("will not count it");
         for (Role role : List.of(Role.METRICS, Role.ONCALL, Role.DESK)) {
             assertThat(ask(role, "GET", "/v1/pools/up/segments.zip?after=0", "").status)
                     .isEqualTo(403);

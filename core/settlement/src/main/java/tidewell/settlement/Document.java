@@ -3,6 +3,7 @@ package tidewell.settlement;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import tidewell.settlement.export.AlarmTable;
 import tidewell.settlement.export.CsvExport;
 import tidewell.settlement.export.EpochJson;
 import tidewell.settlement.export.ParquetExport;
@@ -26,6 +27,7 @@ public enum Document {
     REVISIONS("revisions.csv", Response.CSV, "from to day zone epoch"),
     NOTICES("notices.csv", Response.CSV, "from to day zone epoch"),
     CHANGES("changes.csv", Response.CSV, "from to day zone unit"),
+    ALARMS("alarms.csv", Response.CSV, "from to day zone"),
     UNMATCHED("unmatched.csv", Response.CSV, Question.OF_ROWS + Question.AND_LABELS),
     AVAILABILITY("availability.csv", Response.CSV, "from to day zone unit" + Question.AND_LABELS),
     SERIES("series.csv", Response.CSV, "from to day zone step resettle tested"),
@@ -75,6 +77,7 @@ public enum Document {
             case REVISIONS -> CsvExport.revisions(scanner.scan(question.selection()), edition, out);
             case NOTICES -> CsvExport.notices(scanner.scan(question.selection()), edition, out);
             case CHANGES -> CsvExport.changes(scanner.scan(question.selection()), out);
+            case ALARMS -> AlarmTable.write(scanner.scan(question.selection()), out);
             case UNMATCHED -> CsvExport.unmatched(scanner.scan(question.selection()), edition, out);
             case AVAILABILITY -> CsvExport.availability(scanner.scan(question.selection()), out);
             case SERIES ->

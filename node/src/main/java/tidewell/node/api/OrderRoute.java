@@ -23,9 +23,6 @@ import tidewell.web.Router;
 public final class OrderRoute {
     private static final String PATH = "/v1/pools/{pool}/order";
 
-    /** Each revision under an order repeats it. */
-    private static final int MAX_REASON_CHARS = 200;
-
     /** A little longer than a replica whose loop runs takes to answer. */
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
@@ -86,12 +83,7 @@ public final class OrderRoute {
             throw new InputException(
                     "field after must be the number of the pool's last order, which a GET of this path gives");
         }
-        String reason = Objects.requireNonNullElse(wanted.reason(), "").strip();
-        if (reason.length() > MAX_REASON_CHARS
-                || reason.codePoints()
-                        .anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE)) {
-            throw new InputException("the reason must be one line of at most " + MAX_REASON_CHARS + " characters");
-        }
+        String reason = Remarks.oneLine("reason", wanted.reason());
         var order = Order.newBuilder().setKind(kind).setAfter(wanted.after()).setReason(reason);
         if (kind != Order.Kind.MANUAL) {
             if (wanted.kw() != null || wanted.until() != null) {

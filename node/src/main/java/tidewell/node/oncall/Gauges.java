@@ -58,6 +58,11 @@ final class Gauges {
                 (double) error.toMillis() / 1_000);
     }
 
+    void ofBackups(Map<String, Double> ages) {
+        ages.forEach((copy, seconds) ->
+                add("backup_age_seconds", "Of the newest whole backup, or +Inf", Labels.of("copy", copy), seconds));
+    }
+
     /** Of a pool's log, or a shard's. */
     void ofLog(int node, PoolView view) {
         Labels pool = Labels.of("pool", view.pool());

@@ -74,18 +74,19 @@ public final class Metrics {
         return notice.getAwaitingMeters() ? "awaiting_meters" : Words.of(notice.getKind());
     }
 
-    public void mount(Router router, SelfCheck self) {
+    public void mount(Router router, SelfCheck self, BackupTimes backups) {
         router.get(
                 "/metrics",
                 Access.SCRAPE,
-                _ -> Response.stream(PrometheusTextFormatWriter.CONTENT_TYPE, out -> write(self, out)));
+                _ -> Response.stream(PrometheusTextFormatWriter.CONTENT_TYPE, out -> write(self, backups, out)));
     }
 
-    private void write(SelfCheck self, OutputStream out) throws IOException {
+    private void write(SelfCheck self, BackupTimes backups, OutputStream out) throws IOException {
         NodeStatus status = self.status();
         var gauges = new Gauges();
         gauges.ofNode(status);
         gauges.ofStrain(self.strain());
+        gauges.ofBackups(backups.agesInSeconds());
         gauges.ofClock(self.clockError());
         status.shards().forEach(shard -> gauges.ofLog(status.node(), shard));
         for (PoolView pool : status.pools()) {

@@ -4,12 +4,12 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** Keeps lists short enough for one screen. */
-final class Text {
+public final class Text {
     private static final int MAX_LISTED = 8;
 
     private Text() {}
 
-    static String list(List<?> items) {
+    public static String list(List<?> items) {
         String first = items.stream().limit(MAX_LISTED).map(String::valueOf).collect(Collectors.joining(", "));
         return items.size() <= MAX_LISTED ? first : first + " and " + (items.size() - MAX_LISTED) + " more";
     }

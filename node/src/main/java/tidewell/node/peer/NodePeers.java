@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntConsumer;
@@ -145,6 +146,11 @@ public abstract class NodePeers {
     /** The last attempt to reach this node failed. */
     public boolean absent(int node) {
         return absences.containsKey(node);
+    }
+
+    /** On this node's own clock. Empty unless it is {@link #absent}. */
+    public Optional<Long> absentSinceMillis(int node) {
+        return Optional.ofNullable(absences.get(node)).map(Absence::sinceMillis);
     }
 
     /** A small message would leave at once. */

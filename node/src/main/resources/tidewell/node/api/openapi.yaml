@@ -147,6 +147,48 @@ paths:
           description: Server-sent events, without end.
           content: {text/event-stream: {}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/incidents:
+    get:
+      operationId: incidents
+      tags: [on-call]
+      x-access: read_alarms
+      summary: The recent alarms of all pools, as incidents
+      description: Those that stand come first, and then the newest. It covers the last 16 alarms of each pool.
+      responses:
+        "200":
+          description: The incidents.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Incidents"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/incidents/{id}/ack:
+    post:
+      operationId: acknowledge
+      tags: [on-call]
+      x-access: intervene
+      summary: Acknowledges an incident
+      description: It goes into the record of each of the incident's pools. Sending the same again adds nothing.
+      parameters:
+        - {name: id, in: path, required: true, description: "That of the incident, or of any of its alarms.", schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                note: {type: string, maxLength: 200, description: One line.}
+      responses:
+        "200":
+          description: A majority of the replicas of each of `pools` has it on disk.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, pools, failed_pools]
+                properties:
+                  id: {type: string}
+                  pools: {type: array, items: {type: string}}
+                  failed_pools: {type: array, items: {type: string}, description: "Their logs did not confirm it in time."}
+        default: {$ref: "#/components/responses/Error"}
   /v1/conditions:
     get:
       operationId: followConditions
@@ -968,6 +1010,27 @@ paths:
           content: {text/csv: {}}
         "307": {$ref: "#/components/responses/Elsewhere"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/alarms.csv:
+    get:
+      operationId: alarmHistory
+      tags: [record]
+      x-access: read_alarms
+      summary: Each time that an alarm was raised, changed, ended or acknowledged
+      description: It names the staff, so a grid operator gets 403.
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/day"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/seal"
+      responses:
+        "200":
+          description: Streamed. It is complete as of the request, or the connection breaks.
+          content: {text/csv: {}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/pools/{pool}/unmatched.csv:
     get:
       operationId: unmatched
@@ -1265,6 +1328,33 @@ paths:
           description: The pools that were left as they are, each with the reason.
           content: {application/json: {schema: {type: object, properties: {refused: {type: object}, warnings: {type: array, items: {type: string}}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/backups:
+    post:
+      operationId: reportBackup
+      tags: [record]
+      x-access: report_backup
+      summary: Says that a backup is whole, for the metric of its age
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [copy, taken_us]
+              properties:
+                copy: {enum: [local, offsite]}
+                taken_us: {type: integer, format: int64, description: "Microseconds of UTC. A time to come counts as now."}
+      responses:
+        "200":
+          description: The nodes that run have noted it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [not_on]
+                properties:
+                  not_on: {type: array, items: {type: integer}, description: "The nodes that did not."}
+        default: {$ref: "#/components/responses/Error"}
   /v1/revocations:
     get:
       operationId: revocations
@@ -1536,6 +1626,37 @@ components:
         kw: {type: number, description: "What is missing by the estimate, positive for upward regulation."}
         start: {type: string, format: date-time}
         end: {type: string, format: date-time, description: "Absent while it stands."}
+    Incidents:
+      type: object
+      required: [incidents, unknown_pools]
+      properties:
+        incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}
+        unknown_pools: {type: array, items: {type: string}, description: "No replica of these answered, so their alarms are missing."}
+    Incident:
+      type: object
+      description: Its severity, cause and detail are those of its worst alarm.
+      required: [id, severity, cause, origin, detail, kw, start, pools, alarms, acknowledged, acknowledgements]
+      properties:
+        id: {type: string, description: "The name of its first alarm."}
+        severity: {enum: [warning, critical]}
+        cause: {enum: [no_coordinator, at_risk, short, refusing, dark]}
+        origin: {type: string, description: "Such as `maker acme`, `node 2` or `nodes in site east`, or empty."}
+        detail: {type: string}
+        kw: {type: number, description: "The sum of the most that each of its pools lacked, whichever way."}
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time, description: "Absent while it stands."}
+        pools: {type: array, items: {type: string}}
+        alarms: {type: integer, description: "How many it has."}
+        acknowledged: {type: boolean, description: "False also if it has become critical since."}
+        acknowledgements:
+          type: array
+          items:
+            type: object
+            required: [by, time, note]
+            properties:
+              by: {type: string}
+              time: {type: string, format: date-time}
+              note: {type: string}
     Finding:
       type: object
       required: [severity, problem, action, pools]
@@ -1646,7 +1767,7 @@ components:
         trouble:
           type: string
           enum: [records_pile_up, setpoint_kept, name_shared, clock_went_back, reports_wrong, meter_stuck, meter_wrong, not_following, commands_lost,
-            reports_late, untested, meter_high, never_reverts, charge_stale, silent, never_heard]
+            reports_late, untested, meter_high, never_reverts, charge_stale, silent, never_heard, suspended]
     Troubles:
       type: object
       required: [counts, units]

@@ -10,6 +10,7 @@ import tidewell.dispatch.status.PoolFinding.Severity;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.planner.model.Figures;
 import tidewell.protocol.Commanding;
+import tidewell.protocol.LoggedAlarms;
 import tidewell.protocol.Pools;
 
 /**
@@ -80,7 +81,8 @@ public final class Attention {
 
     /** A unit that drops out is in doubt until its hold ends. Its stand-ins then have a deadline, and the alarm its calm. */
     private static boolean outlastsADropout(PoolStatus pool, Alarm alarm) {
-        long millis = Commanding.LONGEST_HOLD_MILLIS + pool.settings().getDeadlineMs() + AlarmEpisode.CALM_MILLIS;
+        long millis =
+                (long) Commanding.LONGEST_HOLD_MILLIS + pool.settings().getDeadlineMs() + AlarmEpisode.CALM_MILLIS;
         return pool.wallSeconds() * 1_000 - alarm.getStartUs() / 1_000 >= millis;
     }
 
@@ -97,7 +99,7 @@ public final class Attention {
                 .filter(maker -> areMany(maker.silent(), maker.answering() + maker.silent()))
                 .toList();
         if (out.size() > 1 && out.size() == figures.makers().size()) {
-            return "all makers";
+            return LoggedAlarms.ALL_MAKERS;
         }
         // One unit is a dropout, even where it is all that a pool has of its maker.
         return out.stream()

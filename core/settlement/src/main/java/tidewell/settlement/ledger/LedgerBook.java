@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.Orders;
 import tidewell.protocol.Stamp;
+import tidewell.protocol.log.AlarmEvent;
 import tidewell.protocol.log.Change;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
@@ -40,6 +41,7 @@ final class LedgerBook {
     private final List<Unsealed> entries = new ArrayList<>();
     private LedgerMargins margins = LedgerMargins.NONE;
     private int commonFormat;
+    private volatile RecentAlarms alarms = RecentAlarms.NONE;
     private LedgerRoster roster = LedgerRoster.EMPTY;
     private @Nullable SigningKey key;
     private @Nullable Pending pending;
@@ -88,7 +90,7 @@ final class LedgerBook {
             }
             case DELIVERIES, NOTICE -> keep(entry, bytes, nowMillis);
             case UNREAD -> roster = roster.withStated(entry.getUnread());
-            case LEDGER -> apply(parse(entry.getLedger()));
+            case LEDGER -> apply(parse(entry.getLedger()), nowMillis);
             default -> {}
         }
     }
@@ -117,7 +119,7 @@ final class LedgerBook {
     }
 
     /** A step may be proposed twice, or by two coordinators. The first holds. */
-    private void apply(Bookkeeping step) {
+    private void apply(Bookkeeping step, long nowMillis) {
         if (step.hasKey() && key == null) {
             key = step.getKey();
         } else if (step.hasCut() && pending == null && step.getCut().getNumber() == head.number() + 1) {
@@ -125,6 +127,8 @@ final class LedgerBook {
             margins = margins.cutThrough(step.getCut().getThroughStamp());
         } else if (step.hasRollCall()) {
             margins = margins.with(step.getRollCall(), lastStamp);
+        } else if (step.hasAlarms()) {
+            step.getAlarms().getEventsList().forEach(event -> keepIfNews(event, nowMillis));
         } else if (step.hasCommonFormat()) {
             commonFormat = Math.max(commonFormat, step.getCommonFormat());
         } else if (step.hasRestoration() && isBlank()) {
@@ -150,6 +154,21 @@ final class LedgerBook {
                 countBytes();
             }
         }
+    }
+
+    /** It waits for its cut as a ledger's entry that holds just the event. */
+    private void keepIfNews(AlarmEvent event, long nowMillis) {
+        RecentAlarms after = alarms.with(event.getAlarm());
+        if (!after.equals(alarms)) {
+            alarms = after;
+            Entry entry = Entry.newBuilder().setLedger(event.toByteString()).build();
+            keep(entry, entry.toByteString(), nowMillis);
+        }
+    }
+
+    /** For any thread. */
+    RecentAlarms alarms() {
+        return alarms;
     }
 
     private void dropChanges(List<Long> versions) {
@@ -261,6 +280,7 @@ final class LedgerBook {
                 .setLastStamp(lastStamp)
                 .addAllRollCalls(margins.rollCalls())
                 .addAllEarlierTerms(margins.earlierTerms())
+                .addAllAlarms(alarms.all())
                 .setCommonFormat(commonFormat);
         key().ifPresent(state::setKey);
         pending().ifPresent(cut -> state.setCut(cut.cut()).setCutPosition(cut.position()));
@@ -290,6 +310,7 @@ final class LedgerBook {
         lastStamp = state.getLastStamp();
         margins = new LedgerMargins(state.getRollCallsList(), state.getEarlierTermsList());
         commonFormat = state.getCommonFormat();
+        alarms = new RecentAlarms(state.getAlarmsList());
         roster = LedgerRoster.decode(chunks.get(1));
         LedgerRoster atCut = chunks.get(2).equals(chunks.get(1)) ? roster : LedgerRoster.decode(chunks.get(2));
         pending = state.hasCut() ? new Pending(state.getCut(), state.getCutPosition(), atCut) : null;

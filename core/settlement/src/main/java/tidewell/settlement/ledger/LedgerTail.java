@@ -182,23 +182,34 @@ public final class LedgerTail {
 
     /** The unsealed changes that were logged before any revision above this stamp. */
     public List<Change> changes(long throughStamp) {
-        return entries.stream()
-                .filter(entry -> entry.place().getHorizonStamp() <= throughStamp
-                        && entry.place().getHorizonStamp() > takenStamp(entry))
+        return loggedThrough(throughStamp)
                 .flatMap(entry -> entry.gist().head().getEnrolment().getChangesList().stream())
                 .toList();
     }
 
+    /** The same, with the events of alarms. */
+    public Changes changesAndAlarms(long throughStamp) {
+        return Changes.newBuilder()
+                .addAllChanges(changes(throughStamp))
+                .addAllAlarms(loggedThrough(throughStamp)
+                        .flatMap(entry -> entry.alarmEvent().stream())
+                        .toList())
+                .build();
+    }
+
+    private Stream<Unsealed> loggedThrough(long throughStamp) {
+        return entries.stream()
+                .filter(entry -> entry.place().getHorizonStamp() <= throughStamp
+                        && entry.place().getHorizonStamp() > takenStamp(entry));
+    }
+
     private Draft withChanges(Draft draft, Cut cut) {
-        List<Change> changes = changes(cut.getThroughStamp());
-        if (changes.isEmpty()) {
+        Changes changes = changesAndAlarms(cut.getThroughStamp());
+        if (changes.equals(Changes.getDefaultInstance())) {
             return draft;
         }
-        ByteString encoded = Changes.newBuilder()
-                .setSecret(cut.getSecret())
-                .addAllChanges(changes)
-                .build()
-                .toByteString();
+        ByteString encoded =
+                changes.toBuilder().setSecret(cut.getSecret()).build().toByteString();
         return new Draft(
                 draft.contents().toBuilder()
                         .setFormat(Math.max(draft.contents().getFormat(), Segment.SERIES_FORMAT))

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Stamp;
+import tidewell.protocol.log.AlarmEvent;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
@@ -96,9 +97,19 @@ final class Unsealed {
         return place.hasProposedUs();
     }
 
-    /** Changes alone begin no record, so that a backup can still be restored into a pool that was only set up. */
+    /** Changes and alarms alone begin no record, so that a backup can still be restored into a pool that was only set up. */
     boolean waitsForARevision() {
-        return place.getHorizonStamp() == Stamp.NONE && gist().head().hasEnrolment();
+        return place.getHorizonStamp() == Stamp.NONE
+                && (gist().head().hasEnrolment() || gist().head().hasLedger());
+    }
+
+    Optional<AlarmEvent> alarmEvent() {
+        Entry head = gist().head();
+        try {
+            return head.hasLedger() ? Optional.of(AlarmEvent.parseFrom(head.getLedger())) : Optional.empty();
+        } catch (InvalidProtocolBufferException impossible) {
+            throw new IllegalStateException("an event that was encoded here does not parse", impossible);
+        }
     }
 
     /** Whatever names a revision that does not exist is filed under the newest, so that it is sealed too. */

@@ -5,30 +5,40 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import tidewell.common.InputException;
+import tidewell.protocol.log.AlarmEvent;
 import tidewell.protocol.log.Change;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.wire.Changes;
 import tidewell.settlement.wire.EvidenceNotes;
 
-/** The changes that a pool's log took in a period. Each lies between the revisions of the segments on either side of its own. */
+/** The changes and alarms that a pool's log took in a period. Each lies between the revisions of the segments on either side of its own. */
 record ChangeScan(LogRecord record, Selection selection) {
     /** Far more than the nodes' clocks differ. */
     private static final long MARGIN_MICROS = Duration.ofMinutes(1).toNanos() / 1_000;
 
     /** Oldest first. */
     void visit(Scan.Visitor<Change> visitor) throws IOException {
+        read(stored -> visit(stored.getChangesList(), Change::getTakenUs, visitor));
+    }
+
+    void visitAlarms(Scan.Visitor<AlarmEvent> visitor) throws IOException {
+        read(stored -> visit(stored.getAlarmsList(), AlarmEvent::getTakenUs, visitor));
+    }
+
+    private void read(Scan.Visitor<Changes> visitor) throws IOException {
         for (long number : segments()) {
             EvidenceNotes evidence =
                     ChainScan.withRows(record.chain().open(number)).notes();
             if (evidence.getChanges().isEmpty() && !evidence.getChangesHash().isEmpty()) {
                 throw new InputException(
-                        "this copy leaves out the owners, and the changes with them: ask a node, or read a backup");
+                        "this copy leaves out the owners, and the changes and alarms with them: ask a node, or read a backup");
             }
-            visit(Changes.parseFrom(evidence.getChanges()).getChangesList(), visitor);
+            visitor.visit(Changes.parseFrom(evidence.getChanges()));
         }
         if (record.tail().isPresent()) {
-            visit(record.tail().get().changes(Long.MAX_VALUE), visitor);
+            visitor.visit(record.tail().get().changesAndAlarms(Long.MAX_VALUE));
         }
     }
 
@@ -48,10 +58,10 @@ record ChangeScan(LogRecord record, Selection selection) {
         return numbers;
     }
 
-    private void visit(List<Change> changes, Scan.Visitor<Change> visitor) throws IOException {
-        for (Change change : changes) {
-            if (selection.containsTime(change.getTakenUs())) {
-                visitor.visit(change);
+    private <T> void visit(List<T> all, ToLongFunction<T> takenMicros, Scan.Visitor<T> visitor) throws IOException {
+        for (T each : all) {
+            if (selection.containsTime(takenMicros.applyAsLong(each))) {
+                visitor.visit(each);
             }
         }
     }

@@ -8,6 +8,7 @@ import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
 import tidewell.common.InputException;
 import tidewell.protocol.Shards;
+import tidewell.protocol.log.AlarmEvent;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Change;
 import tidewell.protocol.log.Notice;
@@ -217,6 +218,11 @@ public final class Scan {
     /** The pool's own log has them all. */
     public void changes(Visitor<Change> visitor) throws IOException {
         new ChangeScan(record.own(), selection).visit(visitor);
+    }
+
+    /** So it has these. */
+    public void alarms(Visitor<AlarmEvent> visitor) throws IOException {
+        new ChangeScan(record.own(), selection).visitAlarms(visitor);
     }
 
     /** Shards raise none. */

@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tidewell.common.Durable;
 import tidewell.common.FolderLock;
@@ -43,6 +44,14 @@ public final class BackupCommand extends ClusterCommand {
     @Parameters(paramLabel = "DIR", description = "The backup's folder.")
     private Path folder;
 
+    // Feeds the metric of the off-site copy's age; there is no gain to measure. Off by default, since Tidewell makes no
+    // such
+    // copy itself. Turn it on once your own tool has made one. See journal/decisions/backup-timer.md.
+    @Option(
+            names = "--copied",
+            description = "Takes no backup, but tells the cluster that the folder has been copied off site.")
+    private boolean copied;
+
     private final Attempts attempts = new Attempts();
     private final Set<String> createdMeanwhile = new HashSet<>();
     private final Set<String> notStarted = new HashSet<>();
@@ -60,6 +69,10 @@ public final class BackupCommand extends ClusterCommand {
 
     @Override
     void run(NodeClient client) throws IOException {
+        if (copied) {
+            BackupReport.send(client, BackupReport.OFF_SITE, folder);
+            return;
+        }
         List<JsonNode> pools = pools(client);
         if (pools.isEmpty()) {
             throw new InputException("the cluster has no pools, so there is nothing to back up");
@@ -82,6 +95,19 @@ public final class BackupCommand extends ClusterCommand {
             throw new InputException(folder + ": " + problem.getMessage() + ", so name a new folder", problem);
         }
         attempts.problems().forEach((pool, problem) -> fail("pool " + pool + ": " + problem));
+        if (!hasFailed()) {
+            report(client);
+        }
+    }
+
+    /** A viewer may take a backup, but not one that counts as the cluster's. */
+    private void report(NodeClient client) throws IOException {
+        try {
+            BackupReport.send(client, BackupReport.LOCAL, folder);
+        } catch (InputException refused) {
+            say("warning: the backup is whole, but the cluster will not count it as its newest: "
+                    + refused.getMessage());
+        }
     }
 
     private static void keepTheWayBack(NodeClient client) {

@@ -45,6 +45,10 @@ abstract class ClusterCommand implements Subcommand, Callable<Integer> {
         spec.commandLine().getErr().println("FAILED " + problem);
     }
 
+    final boolean hasFailed() {
+        return failed;
+    }
+
     final Progress progress(String what) {
         return new Progress(spec.commandLine().getErr(), what);
     }

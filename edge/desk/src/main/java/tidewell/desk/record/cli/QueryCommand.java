@@ -25,7 +25,7 @@ public final class QueryCommand implements Subcommand, Callable<Integer> {
     @Parameters(
             paramLabel = "WHAT",
             description =
-                    "epoch, commands, parquet, unreported, impossible, revisions, notices, changes, unmatched, availability, series, statement, owners, energy or grounds.")
+                    "epoch, commands, parquet, unreported, impossible, revisions, notices, changes, alarms, unmatched, availability, series, statement, owners, energy or grounds.")
     private Document document;
 
     @Option(names = "--pool", required = true, paramLabel = "NAME", description = "The pool.")

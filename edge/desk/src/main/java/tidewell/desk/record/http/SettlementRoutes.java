@@ -122,6 +122,7 @@ public final class SettlementRoutes {
     private static Access accessTo(Document document) {
         return switch (document) {
             case OWNERS -> Access.READ_ACCOUNTS;
+            case ALARMS -> Access.READ_ALARMS;
             case CHANGES -> Access.READ_OWNERS;
             default -> Access.READ;
         };
