@@ -30,15 +30,15 @@ record DashboardSite(
         Clock clock,
         Function<NodeAddress, URI> httpAddress)
         implements Site {
-    private static final Calls.Kind<Integer, NodeView> VIEW =
-            new Calls.Kind<>("dashboard", Integer.class, NodeView.class);
+    private static final Calls.Kind<NodeView.Question, NodeView> VIEW =
+            new Calls.Kind<>("dashboard", NodeView.Question.class, NodeView.class);
     private static final Duration PATIENCE = Duration.ofMillis(900);
 
     Dashboard mount(Router router) {
         var dashboard = new Dashboard(this, clock);
         calls.answer(
                 VIEW,
-                seconds -> CompletableFuture.supplyAsync(() -> dashboard.view(seconds), Thread::startVirtualThread));
+                question -> CompletableFuture.supplyAsync(() -> dashboard.view(question), Thread::startVirtualThread));
         dashboard.start(router);
         return dashboard;
     }
@@ -86,7 +86,7 @@ record DashboardSite(
     }
 
     @Override
-    public CompletableFuture<NodeView> ask(int node, int historySeconds) {
-        return calls.ask(node, VIEW, historySeconds, PATIENCE);
+    public CompletableFuture<NodeView> ask(int node, NodeView.Question question) {
+        return calls.ask(node, VIEW, question, PATIENCE);
     }
 }

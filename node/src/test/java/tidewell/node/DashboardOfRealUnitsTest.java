@@ -52,7 +52,7 @@ class DashboardOfRealUnitsTest extends BackupFixture {
         Eventually.holds("none is listed", () -> page("/#/troubles/a").contains("Every unit answers and follows"));
         // Usable power allows for each unit's measured gain, so it can be just under the ratings. A unit has 5 kW.
         assertThat(page("/#/pool/a"))
-                .contains("Stopped")
+                .contains("Stopped</b> since 20")
                 .containsPattern("Usable now((<[^>]*>)+(59\\.[5-9]|60\\.0) kW){2}");
     }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -20,7 +21,7 @@ import tidewell.web.Request;
 import tidewell.web.Response;
 import tidewell.web.Router;
 
-/** Serves the control room page, and the overview that it polls. It changes nothing in the cluster. */
+/** Serves the control room page, and the overview that it polls. Neither changes anything in the cluster. */
 public final class Dashboard implements AutoCloseable {
     private static final long SAMPLE_MILLIS = 1_000;
     /** More than the page shows, since an operator sees only those of its own pools. */
@@ -30,6 +31,8 @@ public final class Dashboard implements AutoCloseable {
     private static final long BYTES_PER_POOL = 6 << 10;
 
     private static final long BYTES_PER_POOL_AND_SECOND = 500;
+
+    private static final int MAX_OPEN_POOLS = 32;
 
     private static final Pattern FILE = Pattern.compile("[a-z]+\\.(html|css|js|svg)");
     private static final Map<String, String> TYPES =
@@ -52,7 +55,7 @@ public final class Dashboard implements AutoCloseable {
     /** Adds the routes, and starts to keep the recent history. */
     public void start(Router router) {
         router.get("/", Access.ANYONE, _ -> file("index.html"))
-                .get("/dashboard/overview", Access.WATCH_FILTERED, List.of("history_s"), this::overview)
+                .get("/dashboard/overview", Access.WATCH_FILTERED, List.of("open", "history_s"), this::overview)
                 .get("/dashboard/{file}", Access.ANYONE, request -> file(request.path("file")));
         var _ = sampler.scheduleAtFixedRate(
                 Background.task("the dashboard's history", () -> recorder.record(site.replicas(), clock.nowMillis())),
@@ -61,33 +64,44 @@ public final class Dashboard implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
     }
 
-    /** What this node knows, with this much history. */
-    public NodeView view(int historySeconds) {
-        long nowMillis = clock.nowMillis();
+    /** What this node knows. */
+    public NodeView view(NodeView.Question question) {
         return new NodeView(
                 site.self(),
-                site.replicas().stream()
-                        .map(seen -> PoolView.of(
-                                site.self(),
-                                seen,
-                                recorder.last(seen.status().settings().getName(), historySeconds, nowMillis)))
-                        .toList(),
+                site.replicas().stream().map(seen -> replica(seen, question)).toList(),
                 NoticeView.newest(site.notices().stream().map(NoticeView::of), MAX_NOTICES_SENT),
                 site.readiness());
     }
 
+    private NodeView.Replica replica(Site.Seen seen, NodeView.Question question) {
+        String pool = seen.status().settings().getName();
+        return NodeView.Replica.of(
+                site.self(),
+                seen,
+                question.pools().contains(pool)
+                        ? PoolView.Detail.of(
+                                seen.status(), recorder.last(pool, question.historySeconds(), clock.nowMillis()))
+                        : null);
+    }
+
     private Response overview(Request request) throws InterruptedException {
         int seconds = Math.clamp(request.queryLong("history_s", 0), 0, Recorder.KEPT_SECONDS);
-        request.reserveForAnswer(site.pools().size() * (BYTES_PER_POOL + seconds * BYTES_PER_POOL_AND_SECOND));
+        Set<String> open = Set.copyOf(List.of(request.query("open").orElse("").split(" ", -1)));
+        if (open.size() > MAX_OPEN_POOLS) {
+            throw new HttpException(400, "open names at most " + MAX_OPEN_POOLS + " pools, with spaces between them");
+        }
+        var question = new NodeView.Question(open, seconds);
+        request.reserveForAnswer(
+                site.pools().size() * BYTES_PER_POOL + open.size() * (seconds * BYTES_PER_POOL_AND_SECOND));
         List<CompletableFuture<Optional<NodeView>>> asked = site.nodes().keySet().stream()
                 .map(node -> node == site.self()
-                        ? CompletableFuture.completedFuture(view(seconds))
-                        : site.ask(node, seconds))
+                        ? CompletableFuture.completedFuture(view(question))
+                        : site.ask(node, question))
                 .map(answer -> answer.handle((view, _) -> Optional.ofNullable(view)))
                 .toList();
         List<NodeView> answers =
                 asked.stream().flatMap(answer -> answer.join().stream()).toList();
-        return Response.json(Overview.of(site, answers, request.identity()::mayRead));
+        return Response.json(Overview.of(site, answers, request.identity(), clock.wallMicros() / 1_000));
     }
 
     private static Response file(String name) throws IOException {

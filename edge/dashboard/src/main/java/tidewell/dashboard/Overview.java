@@ -1,20 +1,37 @@
 package tidewell.dashboard;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
 
 import java.net.URI;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tidewell.dispatch.status.Condition;
+import tidewell.dispatch.status.PoolFinding;
+import tidewell.planner.model.Figures;
+import tidewell.web.Access;
+import tidewell.web.identity.Identity;
 
-/** The whole cluster, put together from the nodes that answered. Its size depends on pools and makers, not on units. */
-record Overview(int servedBy, List<Pool> pools, List<Node> nodes, List<NoticeView> notices) {
+/**
+ * The whole cluster, put together from the nodes that answered. Its size depends on pools and makers, not on units.
+ *
+ * @param nowMs of UTC, by the clock that dates the record
+ * @param makers summed over the pools that are live
+ */
+record Overview(
+        int servedBy,
+        long nowMs,
+        Reader reader,
+        Map<PoolFinding.Cause, Words> causes,
+        List<Pool> pools,
+        List<Figures.Maker> makers,
+        List<Node> nodes,
+        List<NoticeView> notices) {
     static final int MAX_NOTICES = 200;
 
     /** A status older than this says nothing about now. */
@@ -28,8 +45,19 @@ record Overview(int servedBy, List<Pool> pools, List<Node> nodes, List<NoticeVie
             .thenComparing(view -> view.coordinator() == view.node())
             .thenComparingLong(PoolView::epoch);
 
-    /** The view is missing if no replica answered. */
-    record Pool(String name, String condition, @Nullable PoolView view) {}
+    private static final Map<PoolFinding.Cause, Words> CAUSES = Stream.of(PoolFinding.Cause.values())
+            .collect(toMap(cause -> cause, cause -> new Words(cause.problem(), cause.action())));
+
+    /** The page offers only what its reader may do. */
+    record Reader(String name, boolean seesOwners, boolean readsAlarms, boolean acknowledges) {}
+
+    record Words(String problem, String action) {}
+
+    /**
+     * @param heard a replica has told of it lately
+     * @param view missing if no replica answered
+     */
+    record Pool(String name, boolean heard, @Nullable PoolView view, PoolView.@Nullable Detail detail) {}
 
     record Node(
             int id,
@@ -40,39 +68,58 @@ record Overview(int servedBy, List<Pool> pools, List<Node> nodes, List<NoticeVie
             int replicasBehind,
             List<String> coordinates) {}
 
-    static Overview of(Site site, List<NodeView> answers, Predicate<String> mayRead) {
-        List<NoticeView> notices = newestNotices(answers, mayRead);
-        Map<String, List<PoolView>> views =
-                answers.stream().flatMap(answer -> answer.pools().stream()).collect(groupingBy(PoolView::pool));
+    static Overview of(Site site, List<NodeView> answers, Identity reader, long nowMs) {
+        Map<String, List<NodeView.Replica>> replicas = answers.stream()
+                .flatMap(answer -> answer.replicas().stream())
+                .collect(groupingBy(replica -> replica.view().pool()));
+        var makers = new TreeMap<String, Figures.Maker>();
         List<Pool> pools = site.pools().stream()
-                .filter(mayRead)
+                .filter(reader::mayRead)
                 .sorted()
-                .map(name -> {
-                    PoolView best = best(views.getOrDefault(name, List.of()));
-                    Condition condition = best == null || best.ageMs() > STALE_MILLIS ? null : best.condition();
-                    return new Pool(
-                            name,
-                            condition == null ? "no_data" : condition.name().toLowerCase(Locale.ROOT),
-                            best);
-                })
+                .map(name -> pool(name, replicas.getOrDefault(name, List.of()), makers))
                 .toList();
         List<Node> nodes = new TreeMap<>(site.nodes())
                 .entrySet().stream()
                         .map(node -> node(node.getKey(), node.getValue(), answers, pools))
                         .toList();
-        return new Overview(site.self(), pools, nodes, notices);
+        return new Overview(
+                site.self(),
+                nowMs,
+                new Reader(
+                        reader.toString(),
+                        Access.READ_OWNERS.isHeldBy(reader),
+                        Access.READ_ALARMS.isHeldBy(reader),
+                        Access.INTERVENE.isHeldBy(reader)),
+                CAUSES,
+                pools,
+                List.copyOf(makers.values()),
+                nodes,
+                newestNotices(answers, reader::mayRead));
     }
 
-    /** The replica that is best now may have been cut off a minute ago, so the fullest history is taken apart. */
-    private static @Nullable PoolView best(List<PoolView> replicas) {
-        List<PoolView.Sample> fullest = replicas.stream()
-                .map(PoolView::history)
+    /** It adds the pool's units to the makers', if its figures are live. */
+    private static Pool pool(String name, List<NodeView.Replica> replicas, Map<String, Figures.Maker> makers) {
+        if (replicas.isEmpty()) {
+            return new Pool(name, false, null, null);
+        }
+        NodeView.Replica best = replicas.stream()
+                .max(Comparator.comparing(NodeView.Replica::view, TRUST))
+                .orElseThrow();
+        boolean heard = best.view().ageMs() <= STALE_MILLIS;
+        if (heard && best.view().ready()) {
+            best.makers().forEach(maker -> makers.merge(maker.name(), maker, Figures.Maker::plus));
+        }
+        PoolView.Detail detail = best.detail();
+        return new Pool(name, heard, best.view(), detail == null ? null : detail.with(fullestHistory(replicas)));
+    }
+
+    /** The replica that is best now may have been cut off a minute ago. */
+    private static List<PoolView.Sample> fullestHistory(List<NodeView.Replica> replicas) {
+        return replicas.stream()
+                .flatMap(replica -> Stream.ofNullable(replica.detail()))
+                .map(PoolView.Detail::history)
                 .max(Comparator.comparingInt(List::size))
                 .orElse(List.of());
-        return replicas.stream()
-                .max(TRUST)
-                .map(view -> view.withHistory(fullest))
-                .orElse(null);
     }
 
     private static List<NoticeView> newestNotices(List<NodeView> answers, Predicate<String> mayRead) {

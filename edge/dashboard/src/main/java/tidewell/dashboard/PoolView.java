@@ -2,23 +2,25 @@ package tidewell.dashboard;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tidewell.dispatch.status.Attention;
 import tidewell.dispatch.status.Condition;
-import tidewell.dispatch.status.LackOfCover;
+import tidewell.dispatch.status.PoolFinding;
 import tidewell.dispatch.status.PoolStatus;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.planner.model.Figures;
 import tidewell.protocol.Orders;
 import tidewell.protocol.log.Order;
+import tidewell.protocol.log.PoolSettings;
 
 /**
- * A pool as one replica sees it. Positive power is upward regulation, whatever the operator's own convention.
+ * A pool as one replica sees it, and no more than a row of a table needs. Positive power is upward regulation, whatever the
+ * operator's own convention.
  *
  * @param node the replica that saw it
  * @param coordinator negative if there is none
- * @param condition the worst that holds
+ * @param findings what needs a person, and then the advice
  * @param targetWatts 0 once it has run out
  * @param quality of the sums of meters
- * @param alarm the one that stands
  * @param order the control room's, while it overrides the operator
  */
 public record PoolView(
@@ -30,44 +32,76 @@ public record PoolView(
         long token,
         boolean ready,
         long epoch,
-        Condition condition,
-        Cover up,
-        Cover down,
+        boolean idle,
+        List<PoolFinding> findings,
+        Side up,
+        Side down,
         long soldWatts,
         long targetWatts,
-        long scheduledWatts,
-        Figures figures,
+        long deliveredWatts,
+        int units,
+        int answering,
         String quality,
-        @Nullable AlarmView alarm,
-        @Nullable OrderView order,
-        List<Sample> history) {
+        @Nullable OrderView order) {
 
-    /** What is sold one way now, what the pool lacks to cover it, if anything, and how much of that it needs. */
-    public record Cover(long soldWatts, @Nullable LackOfCover lack, long neededWatts) {
-        static Cover of(PoolStatus status, int sign, long soldWatts) {
-            LackOfCover lack = status.lack(sign).orElse(null);
-            return new Cover(soldWatts, lack, lack == null ? 0 : status.neededWatts(sign, lack));
+    /** One direction, with what is sold now. */
+    public record Side(long soldWatts, long firmWatts, long reserveWatts) {
+        static Side of(long soldWatts, Figures.Direction way) {
+            return new Side(soldWatts, way.firmWatts(), way.reserveWatts());
+        }
+    }
+
+    /**
+     * The rest, for the few pools that a page has open.
+     *
+     * @param doubt the words of an alarm that needs nobody, or empty
+     */
+    public record Detail(
+            Figures figures,
+            long scheduledWatts,
+            String doubt,
+            double bandPct,
+            double bandFloorPct,
+            int deadlineMs,
+            List<Sample> history) {
+        static Detail of(PoolStatus status, List<Sample> history) {
+            PoolSettings settings = status.settings();
+            return new Detail(
+                    status.figures(),
+                    status.scheduledWatts(),
+                    status.alarm()
+                            .filter(_ -> Attention.alarm(status).isEmpty())
+                            .map(Alarm::getDetail)
+                            .orElse(""),
+                    settings.getBandPct(),
+                    settings.getBandFloorPct(),
+                    settings.getDeadlineMs(),
+                    history);
+        }
+
+        Detail with(List<Sample> other) {
+            return new Detail(figures, scheduledWatts, doubt, bandPct, bandFloorPct, deadlineMs, other);
         }
     }
 
     /** Delivery is metered, and held power is what silent units are expected still to deliver. */
     public record Sample(long ageMs, long targetWatts, long bandWatts, long deliveredWatts, long heldWatts) {}
 
-    public record AlarmView(Alarm.Severity severity, Alarm.Cause cause, String detail, long watts) {
-        static AlarmView of(Alarm alarm) {
-            return new AlarmView(alarm.getSeverity(), alarm.getCause(), alarm.getDetail(), alarm.getWatts());
-        }
-    }
-
-    /** @param untilMs of UTC, or 0 for a stop */
-    public record OrderView(Order.Kind kind, String by, String reason, long untilMs) {
+    /** Times are of UTC. A stop has no {@code untilMs}, which is then 0. */
+    public record OrderView(Order.Kind kind, String by, String reason, long givenMs, long untilMs) {
         static OrderView of(Order order) {
-            return new OrderView(order.getKind(), order.getBy(), order.getReason(), order.getUntilUs() / 1_000);
+            return new OrderView(
+                    order.getKind(),
+                    order.getBy(),
+                    order.getReason(),
+                    order.getGivenUs() / 1_000,
+                    order.getUntilUs() / 1_000);
         }
     }
 
-    static PoolView of(int node, Site.Seen seen, List<Sample> history) {
+    static PoolView of(int node, Site.Seen seen) {
         var status = seen.status();
+        Figures figures = status.figures();
         return new PoolView(
                 status.settings().getName(),
                 node,
@@ -77,39 +111,16 @@ public record PoolView(
                 status.token(),
                 status.ready(),
                 status.epoch(),
-                status.conditions().iterator().next(),
-                Cover.of(status, 1, status.award().upWatts()),
-                Cover.of(status, -1, status.award().downWatts()),
+                status.conditions().contains(Condition.IDLE),
+                status.findings(),
+                Side.of(status.award().upWatts(), figures.up()),
+                Side.of(status.award().downWatts(), figures.down()),
                 status.settings().getSoldW(),
                 status.standingWatts(),
-                status.scheduledWatts(),
-                status.figures(),
+                figures.deliveredWatts(),
+                figures.units(),
+                figures.answering(),
                 status.quality().word(),
-                status.alarm().map(AlarmView::of).orElse(null),
-                Orders.overrides(status.order()) ? OrderView.of(status.order()) : null,
-                history);
-    }
-
-    PoolView withHistory(List<Sample> other) {
-        return new PoolView(
-                pool,
-                node,
-                ageMs,
-                replicas,
-                coordinator,
-                token,
-                ready,
-                epoch,
-                condition,
-                up,
-                down,
-                soldWatts,
-                targetWatts,
-                scheduledWatts,
-                figures,
-                quality,
-                alarm,
-                order,
-                other);
+                Orders.overrides(status.order()) ? OrderView.of(status.order()) : null);
     }
 }

@@ -34,5 +34,5 @@ public interface Site {
     List<Heard> notices();
 
     /** Another node's {@link Dashboard#view}. It must fail within about a second if that node does not answer. */
-    CompletableFuture<NodeView> ask(int node, int historySeconds);
+    CompletableFuture<NodeView> ask(int node, NodeView.Question question);
 }

@@ -50,6 +50,15 @@ export function table(headings, rows, ifEmpty = "None.") {
 }
 
 /**
+ * Words in which commands stand between backticks.
+ * @param {string} words
+ * @returns {Child[]}
+ */
+export function withCode(words) {
+  return words.split("`").map((part, i) => (i % 2 ? el("code", part) : part));
+}
+
+/**
  * @param {string} title
  * @param {...Child} content
  */
@@ -63,19 +72,26 @@ export function facts(figures) {
 }
 
 /**
- * Shows a view. Links change their places as lists are sorted anew, and the focus goes with the one that had it.
+ * Shows a view. Links and buttons change their places as lists are sorted anew, and the focus goes with the one that had it.
  * @param {Element} page
  * @param {Node[]} content
  */
 export function show(page, content) {
   const focused = document.activeElement;
-  const [href, isCard] = [focused?.getAttribute("href"), focused?.classList.contains("card")];
-  const inPage = page.contains(focused);
+  const key = focused && page.contains(focused) ? keyOf(focused) : null;
   patch(page, content);
-  if (!inPage || !href || (focused?.isConnected && focused.getAttribute("href") === href)) return;
-  const same = [...page.querySelectorAll("a")].find((a) => a.getAttribute("href") === href && a.classList.contains("card") === isCard);
-  if (same) same.focus({ preventScroll: true });
+  if (!key || (focused?.isConnected && keyOf(focused) === key)) return;
+  const same = [...page.querySelectorAll("a, button, input")].find((each) => keyOf(each) === key);
+  if (same instanceof HTMLElement) same.focus({ preventScroll: true });
   else if (focused instanceof HTMLElement) focused.blur();
+}
+
+/**
+ * A link is known by its address, unless that moves on by itself or is not the only one of its kind.
+ * @param {Element} element
+ */
+function keyOf(element) {
+  return element.getAttribute("data-key") ?? element.getAttribute("href");
 }
 
 /**

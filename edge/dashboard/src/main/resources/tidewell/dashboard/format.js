@@ -5,24 +5,25 @@ const formats = [0, 1, 2, 3].map(
     new Intl.NumberFormat("en", { minimumFractionDigits: digits, maximumFractionDigits: digits, signDisplay: "negative" }),
 );
 
-/** @param {number} value */
-export function count(value) {
-  return formats[0].format(value);
+/**
+ * @param {number} value
+ * @param {number} [digits] after the point
+ */
+export function count(value, digits = 0) {
+  return formats[digits].format(value);
 }
 
 /**
+ * All power is in kW, as in the commands and the record, so any two figures can be compared.
  * @param {number} watts
- * @param {number} [scale] figures with the same scale get the same unit, and so can be compared
  */
-export function power(watts, scale = watts) {
-  const size = Math.abs(scale);
-  if (size >= 1e6) return `${formats[Math.abs(watts) < 1e6 ? 3 : Math.abs(watts) < 1e7 ? 2 : 1].format(watts / 1e6)} MW`;
-  return `${formats[Math.min(size, Math.abs(watts)) < 1e5 ? 1 : 0].format(watts / 1e3)} kW`;
+export function power(watts) {
+  return `${count(watts / 1e3, Math.abs(watts) < 1e5 ? 1 : 0)} kW`;
 }
 
 /** @param {number} millis */
 export function age(millis) {
-  const seconds = Math.round(millis / 1000);
+  const seconds = Math.max(0, Math.round(millis / 1000));
   if (seconds < 120) return `${seconds} s`;
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
 }
@@ -30,6 +31,24 @@ export function age(millis) {
 /** @param {string | number} time */
 export function utc(time) {
   return new Date(time).toISOString().replace("T", " ").replace("Z", " UTC");
+}
+
+/** @param {string | number} time */
+export function utcSecond(time) {
+  return utc(time).replace(/\.\d+/, "");
+}
+
+/**
+ * @param {number} number
+ * @param {string} noun
+ */
+export function several(number, noun) {
+  return `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+}
+
+/** @param {string} words */
+export function capitalized(words) {
+  return words.charAt(0).toUpperCase() + words.slice(1);
 }
 
 /**

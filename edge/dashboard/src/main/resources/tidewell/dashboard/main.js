@@ -1,16 +1,22 @@
 // Routes between the views, and says how old the data is.
 
+import { alarmsPage, takeAcknowledgements } from "./alarms.js";
 import { el, hash, link, show } from "./dom.js";
 import { Feed, STALE_MILLIS } from "./feed.js";
-import { age } from "./format.js";
+import { age, count } from "./format.js";
 import { overviewPage } from "./overview.js";
 import { poolPage } from "./pool.js";
+import { poolsPage } from "./pools.js";
 import { epochPage, unitPage } from "./records.js";
 import { troublesPage } from "./troubles.js";
 
+/** @import {Overview} from "./types.js" */
+
 const page = /** @type {HTMLElement} */ (document.getElementById("page"));
+const menu = /** @type {HTMLElement} */ (document.getElementById("menu"));
 const freshness = /** @type {HTMLElement} */ (document.getElementById("freshness"));
 const search = /** @type {HTMLFormElement} */ (document.getElementById("search"));
+const query = /** @type {HTMLInputElement} */ (search.querySelector("input"));
 const feed = new Feed();
 
 const FOCUS_MARGIN_PX = 8;
@@ -21,28 +27,40 @@ const REST_FOR_EACH_READ = 20;
 const LONGEST_REST_MILLIS = 8_000;
 
 /**
- * The view of the record that is shown or on its way. The overview and a pool's page have none.
- * @type {{address: string, readAt: number | undefined, nextAt: number} | undefined}
+ * What the view has from the record, or is about to have.
+ * @type {{address: string, content: Element[], readAt: number | undefined, nextAt: number} | undefined}
  */
 let record;
 
 function render() {
   const overview = feed.overview;
   if (!overview) return;
-  const [view, name, number, unit] = route();
-  if (!name) {
-    record = undefined;
-    show(page, overviewPage(overview, feed));
-  } else if (view === "unit") {
-    showRecord(() => unitPage(overview, name));
-  } else if (view === "epoch") {
-    showRecord(() => epochPage(overview, name, Number(number), unit));
-  } else if (view === "troubles") {
-    showRecord(() => troublesPage(name, Number(number ?? 0)));
-  } else {
-    record = undefined;
-    show(page, view === "pool" ? poolPage(overview, feed, name) : overviewPage(overview, feed));
-  }
+  if (record?.address !== location.hash) record = undefined;
+  show(menu, menuLinks(overview));
+  show(page, content(overview));
+}
+
+/**
+ * @param {Overview} overview
+ * @returns {Element[]}
+ */
+function content(overview) {
+  const [view, name, part, rest] = route();
+  if (view === "pool" && name) return poolPage(overview, feed, name, part, fromRecord);
+  if (view === "pools") return poolsPage(overview, name, part, Number(rest ?? 0));
+  if (view === "alarms") return alarmsPage(overview, feed);
+  if (view === "unit" && name) return fromRecord(() => unitPage(overview, name));
+  if (view === "epoch" && name) return fromRecord(() => epochPage(overview, name, Number(part), rest));
+  if (view === "troubles" && name) return fromRecord(() => troublesPage(name, Number(part ?? 0)));
+  return overviewPage(overview, feed);
+}
+
+/** @param {Overview} overview */
+function menuLinks({ reader }) {
+  const unseen = feed.incidents?.incidents.filter((incident) => !incident.acknowledged).length;
+  /** @type {(label: string, view: string) => Element} */
+  const item = (label, view) => el("a", label, { href: hash(view), ...((route()[0] ?? "") === view && { "aria-current": "page" }) });
+  return [item("Overview", ""), item("Pools", "pools"), ...(reader.reads_alarms ? [item(unseen ? `Alarms (${count(unseen)} new)` : "Alarms", "alarms")] : [])];
 }
 
 function route() {
@@ -54,23 +72,27 @@ function route() {
 }
 
 /**
- * Reads a view of the record, and again now and then, since commands and deliveries go on arriving.
+ * What was last read from the record for this view. It is read again now and then, since the record goes on growing.
  * @param {() => Promise<Element[]>} load
  */
-async function showRecord(load) {
-  if (record?.address !== location.hash) {
-    record = { address: location.hash, readAt: undefined, nextAt: 0 };
-    show(page, [el("p.quiet", "Reading the record…")]);
-  }
-  const shown = record;
+function fromRecord(load, rereadMillis = REREAD_MILLIS) {
+  const shown = (record ??= { address: location.hash, content: [el("p.quiet", "Reading the record…")], readAt: undefined, nextAt: 0 });
   const askedAt = performance.now();
-  if (askedAt < shown.nextAt) return;
-  shown.nextAt = Infinity;
-  const content = await load().catch((error) => [el("h1", "Nothing to show"), el("p", error.message), link("All pools")]);
-  shown.readAt = askedAt;
-  const restMillis = Math.min(LONGEST_REST_MILLIS, REST_FOR_EACH_READ * (performance.now() - askedAt));
-  shown.nextAt = Math.max(askedAt + REREAD_MILLIS, performance.now() + restMillis);
-  if (record === shown) show(page, content);
+  if (askedAt >= shown.nextAt) {
+    shown.nextAt = Infinity;
+    /** @type {(content: Element[], waitMillis: number) => void} */
+    const arrived = (content, waitMillis) => {
+      const restMillis = Math.min(LONGEST_REST_MILLIS, REST_FOR_EACH_READ * (performance.now() - askedAt));
+      Object.assign(shown, { content, readAt: askedAt, nextAt: Math.max(askedAt + waitMillis, performance.now() + restMillis) });
+      if (record === shown) render();
+    };
+    load().then(
+      (content) => arrived(content, rereadMillis),
+      (error) => arrived([el("h1", "Nothing to show"), el("p", error.message), link("All pools")], REREAD_MILLIS),
+    );
+  }
+  // Showing them moves their parts into the page.
+  return shown.content.map((element) => /** @type {Element} */ (element.cloneNode(true)));
 }
 
 /** Runs on a timer of its own, because a request that hangs brings no news. */
@@ -85,7 +107,7 @@ function showFreshness() {
     freshness.textContent = `Stale for ${age(feed.ageMillis)}: ${why}. Open another node.`;
   } else {
     const read = record?.readAt === undefined ? "Reading" : `Read ${age(performance.now() - record.readAt)} ago`;
-    freshness.textContent = `${record ? read : "Live"} from node ${feed.overview.served_by}`;
+    freshness.textContent = `${record ? read : "Live"} from node ${feed.overview.served_by}, as ${feed.overview.reader.name}`;
   }
 }
 
@@ -101,14 +123,29 @@ function destination(query) {
 
 search.addEventListener("submit", (event) => {
   event.preventDefault();
+  if (!query.value.trim()) {
+    query.setCustomValidity("Type the name of a unit or a pool.");
+    query.reportValidity();
+    return;
+  }
   record = undefined;
-  location.hash = destination(String(new FormData(search).get("query")).trim());
+  location.hash = destination(query.value.trim());
+  render();
+});
+query.addEventListener("input", () => query.setCustomValidity(""));
+page.addEventListener("input", ({ target }) => {
+  if (!(target instanceof HTMLInputElement)) return;
+  // Each letter would otherwise be a step back.
+  history.replaceState(null, "", hash("pools", route()[1] ?? "state", target.value));
   render();
 });
 addEventListener("hashchange", () => {
   scrollTo(0, 0);
   render();
+  // Once it has been typed in, a field no longer follows its attribute.
+  page.querySelectorAll("input").forEach((input) => (input.value = input.defaultValue));
 });
+takeAcknowledgements(page, /** @type {HTMLDialogElement} */ (document.getElementById("acknowledge")), feed);
 // The header stays on top, and wraps on a phone. A link that gets the focus must not be scrolled under it.
 new ResizeObserver(([header]) => {
   document.documentElement.style.scrollPaddingTop = `${header.borderBoxSize[0].blockSize + FOCUS_MARGIN_PX}px`;

@@ -1,16 +1,19 @@
 // All pools at a glance.
 
-import { powerChart, rangeOf } from "./chart.js";
+import { incidentList } from "./alarms.js";
+import { liveSpan, powerChart, rangeOf } from "./chart.js";
 import { el, facts, hash, link, panel, table } from "./dom.js";
 import { count, power, sum } from "./format.js";
-import { badge, legend, level, liveView, makersPanel, metered, noticesPanel, order, reason } from "./panels.js";
+import { legend, makersPanel, metered, meteredNote, noticesPanel } from "./panels.js";
+import { adviceList, badge, liveView, order, reason, standing, troubledFirst } from "./standing.js";
 
 /** @import {Feed} from "./feed.js" */
 /** @import {ClusterNode, Overview, Point, Pool, PoolView} from "./types.js" */
 
 const SPAN_MILLIS = 120_000;
+const MAX_CARDS = 12;
+const MAX_INCIDENTS = 3;
 const MAX_NOTICES = 4;
-const MAX_NAMED = 12;
 const MAX_COORDINATED_NAMED = 4;
 
 /**
@@ -18,36 +21,46 @@ const MAX_COORDINATED_NAMED = 4;
  * @param {Feed} feed
  */
 export function overviewPage(overview, feed) {
-  const known = overview.pools.flatMap((pool) => liveView(pool) ?? []);
-  const since = performance.now() - SPAN_MILLIS;
-  const cards = troubledFirst(overview.pools).map((pool) => card(pool, feed.history(pool.name).filter((point) => point.at >= since)));
+  const { pools } = overview;
+  const known = pools.flatMap((pool) => liveView(pool) ?? []);
+  const shown = troubledFirst(pools).slice(0, MAX_CARDS);
+  feed.open(shown.map((pool) => pool.name));
   return [
-    el("div.summary", [headline(overview), totals(known, overview.pools.length)]),
+    el("div.summary", [headline(overview), totals(known, pools.length)]),
     el("div.columns", [
-      el("section", [
-        el("div.heading", [el("h2", "Pools, last 2 minutes"), legend()]),
-        cards.length ? el("div.cards", cards) : el("p.quiet", "There are no pools yet. Create them with: tidewell pools"),
+      el("div.stack", [
+        el("section", [
+          el("div.heading", [el("h2", "Pools, last 2 minutes"), legend()]),
+          shown.length
+            ? el("div.cards", shown.map((pool) => card(overview, pool, feed.history(pool.name))))
+            : el("p.quiet", "There are no pools yet. Create them with: tidewell pools"),
+          el("p.more", pools.length > shown.length ? [`Those in trouble come first. `, link(`List all ${count(pools.length)} pools`, "pools")] : []),
+        ]),
+        panel("Advice", adviceList(overview, pools)),
       ]),
-      el("aside", [makersPanel(known), nodesPanel(overview.nodes), noticesPanel(overview.notices, MAX_NOTICES)]),
+      el("aside", [
+        overview.reader.reads_alarms
+          ? panel("Alarms", ...incidentList(overview, feed, MAX_INCIDENTS))
+          : noticesPanel(overview.notices, MAX_NOTICES),
+        makersPanel(overview.makers, known.length > 0),
+        nodesPanel(overview.nodes),
+      ]),
     ]),
   ];
 }
 
-/** @param {Pool[]} pools */
-function troubledFirst(pools) {
-  return ["alarm", "warning", "calm"].flatMap((wanted) => pools.filter((pool) => level(pool) === wanted));
-}
-
 /** @param {Overview} overview */
 function headline({ pools, nodes }) {
-  const troubled = troubledFirst(pools).filter((pool) => level(pool) !== "calm");
+  const troubled = troubledFirst(pools).filter((pool) => standing(pool).level !== "calm");
   const down = nodes.filter((node) => !node.answering).length;
+  const counts = [...Map.groupBy(troubled, (pool) => standing(pool).words)];
   return el("div.headline", [
-    el("h1", troubled.length ? `Attention: ${troubled.length} of ${pools.length} pools` : "No pool needs attention"),
+    troubled.length
+      ? el(`h1.${standing(troubled[0]).level}`, `Attention: ${count(troubled.length)} of ${count(pools.length)} pools`)
+      : el("h1", "No pool needs attention"),
     el("p", [
       el(down ? "span.badge.alarm" : "span.quiet", `${nodes.length - down} of ${nodes.length} nodes answering`),
-      ...troubled.slice(0, MAX_NAMED).map((pool) => link(pool.name, "pool", pool.name)),
-      troubled.length > MAX_NAMED ? el("span.quiet", `and ${troubled.length - MAX_NAMED} more`) : "",
+      ...counts.map(([words, alike]) => link(`${words}: ${count(alike.length)}`, "pools", "state", words)),
     ]),
   ]);
 }
@@ -59,51 +72,57 @@ function headline({ pools, nodes }) {
  * @param {number} pools
  */
 function totals(views, pools) {
-  const sold = sum(views, (view) => view.sold_watts);
+  /** @type {(figure: string) => string} */
+  const ifKnown = (figure) => (views.length ? figure : "–");
   /** @type {(watts: (view: PoolView) => number) => string} */
-  const total = (watts) => (views.length ? power(sum(views, watts), sold) : "–");
-  /** @type {(sign: number, watts: (view: PoolView) => number) => string} */
-  const oneWay = (sign, watts) => total((view) => (((view.target_watts || view.figures.delivered_watts) < 0 ? -1 : 1) === sign ? sign * watts(view) : 0));
-  const [answering, units] = [sum(views, (view) => view.figures.answering), sum(views, (view) => view.figures.units)];
+  const total = (watts) => ifKnown(power(sum(views, watts)));
+  /** @type {(sign: number, way: string) => [string, string][]} */
+  const oneWay = (sign, way) => {
+    const own = views.filter((view) => ((view.target_watts || view.delivered_watts) < 0 ? -1 : 1) === sign);
+    return [
+      [`Target ${way}`, ifKnown(power(sign * sum(own, (view) => view.target_watts)))],
+      [`Delivery ${way}`, ifKnown(metered(sign * sum(own, (view) => view.delivered_watts), own))],
+    ];
+  };
+  const [answering, units] = [sum(views, (view) => view.answering), sum(views, (view) => view.units)];
   return el("div", [
     facts([
-      ["Target up", oneWay(1, (view) => view.target_watts)],
-      ["Delivery up", metered(oneWay(1, (view) => view.figures.delivered_watts), views)],
-      ["Target down", oneWay(-1, (view) => view.target_watts)],
-      ["Delivery down", metered(oneWay(-1, (view) => view.figures.delivered_watts), views)],
+      ...oneWay(1, "up"),
+      ...oneWay(-1, "down"),
       ["Sold up", total((view) => view.up.sold_watts)],
-      ["Firm up", total((view) => view.figures.up.firm_watts)],
+      ["Firm up", total((view) => view.up.firm_watts)],
       ["Sold down", total((view) => view.down.sold_watts)],
-      ["Firm down", total((view) => view.figures.down.firm_watts)],
+      ["Firm down", total((view) => view.down.firm_watts)],
       views.length ? [`Answering, of ${count(units)}`, count(answering)] : ["Answering", "–"],
     ]),
-    views.length < pools ? el("span.badge.alarm", `These totals cover only ${views.length} of ${pools} pools`) : "",
+    meteredNote(views),
+    views.length < pools ? el("span.badge.alarm", `These totals cover only ${count(views.length)} of ${count(pools)} pools`) : "",
   ]);
 }
 
 /**
+ * @param {Overview} overview
  * @param {Pool} pool
  * @param {Point[]} history
  */
-function card(pool, history) {
-  const { name, view } = pool;
+function card(overview, pool, history) {
   const live = liveView(pool);
-  /** @type {(watts: (view: PoolView) => number) => string} */
-  const figure = (watts) => (live ? power(watts(live), live.sold_watts) : "–");
+  const span = liveSpan(SPAN_MILLIS);
+  const points = history.filter((point) => point.at >= span.from);
   return el(
-    `a.card.${level(pool)}`,
+    `a.card.${standing(pool).level}`,
     [
-      el("div.heading", [el("h3", name), badge(pool)]),
-      powerChart(history, SPAN_MILLIS, rangeOf(history, view?.sold_watts ?? 0)),
+      el("div.heading", [el("h3", pool.name), badge(pool)]),
+      powerChart(points, span, rangeOf(points, pool.view?.sold_watts ?? 0)),
       facts([
-        ["Target", figure((seen) => seen.target_watts)],
-        ["Delivery", metered(figure((seen) => seen.figures.delivered_watts), live ? [live] : [])],
-        ["Reserve", figure((seen) => (seen.target_watts < 0 ? seen.figures.down : seen.figures.up).reserve_watts)],
+        ["Target", live ? power(live.target_watts) : "–"],
+        ["Delivery", live ? metered(live.delivered_watts, [live]) : "–"],
+        ["Reserve", live ? power((live.target_watts < 0 ? live.down : live.up).reserve_watts) : "–"],
       ]),
-      reason(pool),
+      reason(overview, pool),
       order(pool),
     ],
-    { href: hash("pool", name) },
+    { href: hash("pool", pool.name), "data-key": `card ${pool.name}` },
   );
 }
 

@@ -1,5 +1,6 @@
 // From a unit or an epoch down to the settlement record.
 
+import { parseCsv } from "./csv.js";
 import { el, facts, link, panel, table } from "./dom.js";
 import { Elsewhere, get, NotFound } from "./feed.js";
 import { count, power, utc } from "./format.js";
@@ -18,7 +19,7 @@ const MAX_COMMANDS = 100;
 const RECENT_MILLIS = 300_000;
 const PATIENCE_MILLIS = 30_000;
 const NO_SUCH_NAME = "No pool or unit has this name. Names must match exactly. For an epoch, type the pool and its number: p01 1234.";
-const COMMAND_HEADINGS = [">Revision", ">Setpoint, W", ">Delivered, W", ">In force, ms", ">Hold, ms", "Outcome"];
+const COMMAND_HEADINGS = [">Revision", ">Setpoint, kW", ">Delivered, kW", ">In force, ms", ">Hold, ms", "Outcome"];
 
 /**
  * @param {Overview} overview
@@ -66,15 +67,15 @@ function noSuchEpoch(pool, why) {
 function epochRecord(record, ifNoCommands) {
   const revisions = record.revisions.map((revision) => [
     ...[revision.revision, revision.token, revision.node].map(String),
-    ...[revision.allocated_kw, revision.held_kw, revision.short_kw].map((kw) => power(kw * 1000, 0)),
+    ...[revision.allocated_kw, revision.held_kw, revision.short_kw].map((kw) => power(kw * 1000)),
     utc(revision.proposed),
   ]);
   const notices = record.notices.map((notice) => [noticeKind(notice), power(notice.kw * 1000), el("span.prose", notice.cause), utc(notice.raised)]);
   const commands = record.commands.map((command) => [link(command.unit, "unit", command.unit), ...commandCells(command)]);
   return [
     facts([
-      ["Target", power(record.target_kw * 1000, 0)],
-      ["Energy schedule", power((record.scheduled_kw ?? 0) * 1000, 0)],
+      ["Target", power(record.target_kw * 1000)],
+      ["Energy schedule", power((record.scheduled_kw ?? 0) * 1000)],
       ["Due", utc(record.due)],
       record.order ? ["Set by", `Order ${record.order} of the control room`] : ["Operator's seq", String(record.seq)],
     ]),
@@ -108,16 +109,24 @@ export async function unitPage(overview, name) {
       ["Pool", link(unit.pool, "pool", unit.pool)],
       ["Earlier in", pools.slice(1).join(", ") || "–"],
       ["Maker", unit.maker],
-      ["Owner", unit.owner_from ? `${unit.former_owner || name}, and ${unit.owner || name} from ${utc(unit.owner_from)}` : unit.owner || name],
+      ["Owner", overview.reader.sees_owners ? ownerOf(name, unit) : "Not shown to you"],
       ["Link", unit.link],
       ["Standing", unit.moving_to ? `being moved to ${unit.moving_to}` : unit.standing],
       ["Trouble", await troubleOf(unit.pool, name)],
-      ["Discharge", power(unit.discharge_kw * 1000)],
-      ["Charge", power(unit.charge_kw * 1000)],
+      ["Rated power, discharging", power(unit.discharge_kw * 1000)],
+      ["Rated power, charging", power(unit.charge_kw * 1000)],
       ["Capacity", `${power(unit.capacity_kwh * 1000)}h`],
     ]),
     ...(await Promise.all(records)).flat(),
   ];
+}
+
+/**
+ * @param {string} name
+ * @param {Unit} unit
+ */
+function ownerOf(name, { owner, former_owner, owner_from }) {
+  return owner_from ? `${former_owner || name}, and ${owner || name} from ${utc(owner_from)}` : owner || name;
 }
 
 /**
@@ -167,8 +176,9 @@ function unitRecord(pool, unit, csv) {
 
 /** @param {Command | Record<string, string>} command */
 function commandCells({ revision, setpoint_w, delivered_w, in_force_ms, hold_ms, outcome }) {
-  const numbers = [revision, setpoint_w, delivered_w, in_force_ms, hold_ms];
-  return [...numbers.map((value) => ((value ?? "") === "" ? "–" : count(Number(value)))), outcome];
+  /** @type {(value: string | number | undefined, digits?: number) => string} */
+  const cell = (value, digits = 0) => ((value ?? "") === "" ? "–" : count(Number(value) / 10 ** digits, digits));
+  return [cell(revision), cell(setpoint_w, 3), cell(delivered_w, 3), cell(in_force_ms), cell(hold_ms), outcome];
 }
 
 /**
@@ -178,7 +188,7 @@ function commandCells({ revision, setpoint_w, delivered_w, in_force_ms, hold_ms,
  * @param {string} path
  * @param {(answer: Response) => Promise<Element[]>} show
  */
-async function fromReplica(overview, pool, path, show) {
+export async function fromReplica(overview, pool, path, show) {
   try {
     return await show(await get(`/v1/pools/${encodeURIComponent(pool)}/${path}`, PATIENCE_MILLIS));
   } catch (error) {
@@ -189,17 +199,4 @@ async function fromReplica(overview, pool, path, show) {
       .map((node) => el("li", el("a", `Open it on node ${node.id}`, { href: new URL(location.hash, node.address).href })));
     return [panel("This node does not hold the record", el("ul", links))];
   }
-}
-
-/**
- * Names hold no line breaks, so a row is a line.
- * @param {string} text
- * @returns {Record<string, string>[]}
- */
-function parseCsv(text) {
-  const [header, ...rows] = text
-    .trimEnd()
-    .split("\n")
-    .map((line) => [...`${line},`.matchAll(/("(?:[^"]|"")*"|[^,]*),/g)].map((cell) => cell[1]));
-  return rows.map((cells) => Object.fromEntries(header.map((column, i) => [column, cells[i]])));
 }

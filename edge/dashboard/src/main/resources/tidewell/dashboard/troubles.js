@@ -27,6 +27,7 @@ const TROUBLES = {
   charge_stale: "Charge reading is stale",
   silent: "Silent",
   never_heard: "Never heard",
+  suspended: "Suspended, so it gets no load",
 };
 
 /** @param {string} trouble */

@@ -1,15 +1,43 @@
 // The shapes that the node sends. Power is in watts, and positive for upward regulation.
 
 /** @typedef {{age_ms: number, target_watts: number, band_watts: number, delivered_watts: number, held_watts: number}} Sample */
-/** @typedef {Sample & {at: number}} Point A sample on this page's own clock. */
+/** @typedef {{at: number, low: number, high: number, delivered: number, expected: number}} Point Of a chart. Unknown power is NaN. */
 /** @typedef {{unit: string, trouble: string}} Suspect */
 /** @typedef {{name: string, answering: number, silent: number, set_aside: number}} Maker */
 /** @typedef {{pool: string, epoch: number, kind: string, awaiting_meters: boolean, watts: number, cause: string, age_ms: number}} Notice */
-/** @typedef {{severity: string, cause: string, detail: string, watts: number}} Alarm */
-/** @typedef {{kind: string, by: string, reason: string, until_ms: number}} Order */
-/** @typedef {{sold_watts: number, lack?: string, needed_watts: number}} Cover */
-/** @typedef {{name: string, condition: string, view?: PoolView}} Pool */
-/** @typedef {{served_by: number, pools: Pool[], nodes: ClusterNode[], notices: Notice[]}} Overview */
+/** @typedef {{cause: string, severity: string, watts: number, needed_watts: number, origin: string, detail: string}} Finding */
+/** @typedef {{kind: string, by: string, reason: string, given_ms: number, until_ms: number}} Order */
+/** @typedef {{sold_watts: number, firm_watts: number, reserve_watts: number}} Side */
+/** @typedef {{name: string, heard: boolean, view?: PoolView, detail?: Detail}} Pool */
+/** @typedef {{name: string, sees_owners: boolean, reads_alarms: boolean, acknowledges: boolean}} Reader */
+/** @typedef {{incidents: Incident[], unknown_pools: string[]}} Incidents */
+
+/**
+ * @typedef {object} Overview
+ * @property {number} served_by
+ * @property {number} now_ms
+ * @property {Reader} reader
+ * @property {Record<string, {problem: string, action: string}>} causes
+ * @property {Pool[]} pools
+ * @property {Maker[]} makers
+ * @property {ClusterNode[]} nodes
+ * @property {Notice[]} notices
+ */
+
+/**
+ * @typedef {object} Incident
+ * @property {string} id
+ * @property {string} severity
+ * @property {string} cause
+ * @property {string} origin
+ * @property {string} detail
+ * @property {number} kw
+ * @property {string} start
+ * @property {string} [end]
+ * @property {string[]} pools
+ * @property {boolean} acknowledged
+ * @property {{by: string, time: string, note: string}[]} acknowledgements
+ */
 
 /**
  * @typedef {object} Direction
@@ -45,15 +73,27 @@
  * @property {number} token
  * @property {boolean} ready
  * @property {number} epoch
- * @property {Cover} up
- * @property {Cover} down
+ * @property {boolean} idle
+ * @property {Finding[]} findings
+ * @property {Side} up
+ * @property {Side} down
  * @property {number} sold_watts
  * @property {number} target_watts
- * @property {number} [scheduled_watts]
- * @property {Figures} figures
+ * @property {number} delivered_watts
+ * @property {number} units
+ * @property {number} answering
  * @property {string} quality
- * @property {Alarm} [alarm]
  * @property {Order} [order]
+ */
+
+/**
+ * @typedef {object} Detail
+ * @property {Figures} figures
+ * @property {number} scheduled_watts
+ * @property {string} doubt
+ * @property {number} band_pct
+ * @property {number} band_floor_pct
+ * @property {number} deadline_ms
  * @property {Sample[]} history
  */
 

@@ -25,6 +25,7 @@ final class FakeCluster implements Site {
     final List<Seen> replicas = new CopyOnWriteArrayList<>();
     final List<Heard> notices = new CopyOnWriteArrayList<>();
 
+    final List<String> pools = new CopyOnWriteArrayList<>(List.of("b", "a"));
     volatile Readiness readiness = new Readiness(true, 2, 0);
 
     private final Runnable onPoll;
@@ -34,7 +35,7 @@ final class FakeCluster implements Site {
         this.onPoll = onPoll;
     }
 
-    /** In epoch 7, with a target of 1.5 MW. */
+    /** With a token of 1 it is in epoch 7. It has a target of 1,500 kW. */
     static Seen seen(String pool, int coordinator, long token, boolean covered, long ageMillis) {
         return seen(pool, coordinator, token, covered, ageMillis, 1_500_000, 1_480_000, Optional.empty(), false, 0);
     }
@@ -47,7 +48,7 @@ final class FakeCluster implements Site {
                 true,
                 0,
                 1_500_000,
-                1_480_000,
+                trouble.equals(Optional.of(Notice.Kind.UNCONFIRMED)) ? 1_200_000 : 1_480_000,
                 trouble.map(kind -> alarm(notice(pool, kind, 7, 0).notice())),
                 silent,
                 0);
@@ -84,15 +85,30 @@ final class FakeCluster implements Site {
         return seen(pool, 0, 1, true, 0, 1_500_000, 1_480_000, Optional.empty(), false, 640_000);
     }
 
+    /** It is on target, and one unit has just dropped out. */
+    static Seen afterADropout(String pool) {
+        var doubt = Alarm.newBuilder()
+                .setCause(Alarm.Cause.AT_RISK)
+                .setWatts(60_000)
+                .setDetail("1 unit is out of reach");
+        return seen(pool, 0, 1, true, 0, 1_500_000, 1_480_000, Optional.of(doubt.build()), false, 0);
+    }
+
+    static Seen stopped(String pool) {
+        var order = Order.newBuilder().setKind(Order.Kind.STOP).setNumber(7).setGivenUs(1_799_999_000_000_000L);
+        return seen(pool, 0, 1, true, 0, 0, 0, Optional.empty(), false, 0, order.build());
+    }
+
     /** Its sums lack power. */
     static Seen onManualAndShort(String pool) {
         Alarm alarm = alarm(notice(pool, Notice.Kind.SHORT, 7, 0).notice());
         var order = Order.newBuilder()
                 .setKind(Order.Kind.MANUAL)
                 .setNumber(7)
+                .setGivenUs(1_799_999_000_000_000L)
                 .setUntilUs(1_800_000_000_000_000L)
                 .setBy("ada")
-                .setReason("by telephone");
+                .setReason("by telephone, https://tickets.example/" + "x".repeat(150));
         return seen(pool, 0, 1, true, 0, 1_500_000, 1_200_000, Optional.of(alarm), false, 0, order.build());
     }
 
@@ -162,7 +178,7 @@ final class FakeCluster implements Site {
                 coordinator,
                 token,
                 coordinator >= 0,
-                7,
+                6 + token,
                 0,
                 true,
                 7,
@@ -245,7 +261,7 @@ final class FakeCluster implements Site {
     @Override
     public List<String> pools() {
         onPoll.run();
-        return List.of("b", "a");
+        return pools;
     }
 
     @Override
@@ -259,7 +275,7 @@ final class FakeCluster implements Site {
     }
 
     @Override
-    public CompletableFuture<NodeView> ask(int node, int historySeconds) {
+    public CompletableFuture<NodeView> ask(int node, NodeView.Question question) {
         return CompletableFuture.failedFuture(new TimeoutException());
     }
 }

@@ -6,10 +6,15 @@ import static tidewell.dashboard.FakeCluster.seen;
 import static tidewell.dashboard.FakeCluster.troubled;
 
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Notice.Kind;
+import tidewell.web.identity.Identity;
+import tidewell.web.identity.Role;
 
 class OverviewTest {
     private static final Site.Readiness READY = new Site.Readiness(true, 1, 0);
@@ -19,13 +24,16 @@ class OverviewTest {
     @Test
     void aDeposedCoordinatorIsNotBelieved() {
         Overview overview = Overview.of(
-                cluster, List.of(view(0, seen("a", 0, 1, true, 0)), view(2, seen("a", 1, 2, true, 900))), _ -> true);
+                cluster,
+                List.of(view(0, seen("a", 0, 1, true, 0)), view(2, seen("a", 1, 2, true, 900))),
+                Identity.LOCAL,
+                0);
 
         assertThat(overview.nodes())
                 .extracting(Overview.Node::coordinates)
                 .containsExactly(List.of(), List.of("a"), List.of());
         assertThat(overview.nodes()).extracting(Overview.Node::answering).containsExactly(true, false, true);
-        assertThat(overview.pools()).extracting(Overview.Pool::condition).containsExactly("normal", "no_data");
+        assertThat(overview.pools()).extracting(Overview.Pool::heard).containsExactly(true, false);
     }
 
     @Test
@@ -37,10 +45,10 @@ class OverviewTest {
                 .isEqualTo("no_coordinator");
         assertThat(condition(troubled("a", Optional.of(Kind.SHORT), true))).isEqualTo("short");
         assertThat(condition(troubled("a", Optional.of(Kind.UNCONFIRMED), false)))
-                .isEqualTo("unconfirmed");
+                .isEqualTo("at_risk");
         assertThat(condition(troubled("a", Optional.empty(), true))).isEqualTo("operator_silent");
         assertThat(condition(healthy, notice("a", Kind.SHORT, 2, 0))).isEqualTo("normal");
-        assertThat(condition(seen("a", 0, 1, false, 0))).isEqualTo("uncovered");
+        assertThat(condition(seen("a", 0, 1, false, 0))).isEqualTo("lacks_charge");
     }
 
     @Test
@@ -49,11 +57,14 @@ class OverviewTest {
         Overview overview = Overview.of(
                 cluster,
                 List.of(view(0, seen("a", 0, 1, true, 0), notices), view(1, seen("b", 1, 1, true, 0), notices)),
-                "b"::equals);
+                new Identity(Role.OPERATOR, "tso", Set.of("b")),
+                0);
 
         assertThat(overview.pools()).extracting(Overview.Pool::name).containsExactly("b");
         assertThat(overview.notices()).extracting(NoticeView::pool).containsExactly("b");
         assertThat(overview.nodes()).flatExtracting(Overview.Node::coordinates).containsExactly("b");
+        assertThat(overview.makers()).extracting("answering").containsExactly(90);
+        assertThat(overview.reader()).isEqualTo(new Overview.Reader("operator tso", false, false, false));
     }
 
     @Test
@@ -73,25 +84,35 @@ class OverviewTest {
     @Test
     void aCoordinatorThatWasAwayBorrowsAnotherReplicasHistory() {
         var history = List.of(new PoolView.Sample(9_000, 1, 1, 1, 0));
-        var follower = new NodeView(1, List.of(PoolView.of(1, seen("a", 0, 2, true, 0), history)), List.of(), READY);
-        Overview overview = Overview.of(cluster, List.of(view(0, seen("a", 0, 2, true, 0)), follower), _ -> true);
+        var follower = new NodeView(1, List.of(replica(1, seen("a", 0, 2, true, 0), history)), List.of(), READY);
+        Overview overview =
+                Overview.of(cluster, List.of(view(0, seen("a", 0, 2, true, 0)), follower), Identity.LOCAL, 0);
 
-        assertThat(overview.pools().getFirst().view())
-                .extracting("node", "history")
+        assertThat(overview.pools().getFirst())
+                .extracting("view.node", "detail.history")
                 .containsExactly(0, history);
     }
 
     private String condition(Site.Seen pool, Site.Heard... notices) {
-        return Overview.of(cluster, List.of(view(0, pool, notices)), _ -> true)
+        Overview.Pool shown = Overview.of(cluster, List.of(view(0, pool, notices)), Identity.LOCAL, 0)
                 .pools()
-                .getFirst()
-                .condition();
+                .getFirst();
+        return !shown.heard()
+                ? "no_data"
+                : Objects.requireNonNull(shown.view()).findings().stream()
+                        .map(finding -> finding.cause().name().toLowerCase(Locale.ROOT))
+                        .findFirst()
+                        .orElse("normal");
+    }
+
+    private static NodeView.Replica replica(int node, Site.Seen pool, List<PoolView.Sample> history) {
+        return NodeView.Replica.of(node, pool, PoolView.Detail.of(pool.status(), history));
     }
 
     private static NodeView view(int node, Site.Seen pool, Site.Heard... notices) {
         return new NodeView(
                 node,
-                List.of(PoolView.of(node, pool, List.of())),
+                List.of(replica(node, pool, List.of())),
                 Stream.of(notices).map(NoticeView::of).toList(),
                 READY);
     }

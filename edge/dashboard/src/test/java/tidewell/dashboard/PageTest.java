@@ -15,9 +15,13 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -43,10 +47,11 @@ class PageTest {
 
         @Override
         public long wallMicros() {
-            return 0;
+            return Instant.parse("2027-01-15T08:00:00Z").toEpochMilli() * 1_000;
         }
     };
 
+    private static final String FOCUS_TO_TITLE = "document.title = document.activeElement.getAttribute('href');";
     private static final List<String> EPOCH_KEYS = List.of("limit", "unit");
     private static final List<String> RECORD_KEYS = List.of("unit", "from");
 
@@ -59,6 +64,8 @@ class PageTest {
     });
     private final Dashboard dashboard = new Dashboard(cluster, CLOCK);
     private final WebServer server;
+    private final List<String> acknowledged = new CopyOnWriteArrayList<>();
+    private volatile String script = "";
 
     @TempDir
     Path folder;
@@ -93,9 +100,27 @@ class PageTest {
                         """))
                 .get("/v1/pools/b/epochs/7", Access.READ, EPOCH_KEYS, _ -> Response.redirect(URI.create("/elsewhere")));
         router.get("/stalled", Access.ANYONE, _ -> pageWhoseFirstReadStalls());
-        router.get("/focused", Access.ANYONE, _ -> pageThatFocusesACard());
+        router.get("/scripted", Access.ANYONE, _ -> pageWith(script));
+        router.get("/v1/incidents", Access.READ_ALARMS, _ -> Response.text(Response.JSON, incidents()))
+                .post("/v1/incidents/{id}/ack", Access.INTERVENE, request -> {
+                    acknowledged.add(
+                            request.path("id") + " " + request.json(Map.class).get("note"));
+                    return Response.text(Response.JSON, "{\"failed_pools\": []}");
+                })
+                .get(
+                        "/v1/pools/a/series.csv",
+                        Access.READ,
+                        List.of("from", "to"),
+                        request -> series(request.query("from").orElseThrow()))
+                .get("/v1/pools/a/alarms.csv", Access.READ, List.of("from"), _ -> Response.text(Response.CSV, """
+                        alarm,event,severity,cause,origin,kw,detail,start,end,by,note
+                        a-1,raised,warning,at_risk,,5,off track,2027-01-15T07:50:00Z,,,
+                        a-1,acknowledged,critical,short,,250,units are silent,2027-01-15T07:50:00Z,,oncall ada,"seen, ""<b>now""\"
+                        a-1,ended,critical,short,maker m,300,units are silent,2027-01-15T07:50:00Z,2027-01-15T07:51:30Z,,
+                        """));
+        router.get("/framed", Access.ANYONE, _ -> pageWith(""));
         router.get("/resort", Access.ANYONE, _ -> {
-            cluster.replicas.set(0, seen("a", 0, 1, true, 0));
+            cluster.replicas.set(0, seen("a", 0, 2, true, 0));
             return Response.text("text/plain", "");
         });
         dashboard.start(router);
@@ -115,20 +140,48 @@ class PageTest {
                 """);
     }
 
-    /** It then has the cards sorted anew, and later puts the focused link's address in the title. */
-    private static Response pageThatFocusesACard() throws IOException {
-        return pageWith("""
-                <script>
-                setTimeout(() => { document.querySelector("a.card").focus(); fetch("/resort"); }, 2500);
-                setTimeout(() => { document.title = document.activeElement.getAttribute("href"); }, 5500);
-                </script>
-                """);
+    private String incidents() {
+        return """
+                {"unknown_pools": ["b"], "incidents": [{"id": "a-1", "severity": "critical", "cause": "short", "origin": "maker <i>m",
+                 "detail": "units are silent", "kw": 1234.5, "start": "2027-01-15T07:58:30Z", "pools": ["a"], "acknowledged": %b,
+                 "acknowledgements": [%s]}]}
+                """.formatted(!acknowledged.isEmpty(), acknowledged.isEmpty() ? "" : """
+                {"by": "oncall ada", "time": "2027-01-15T07:59:00Z", "note": "<b>seen"}""");
+    }
+
+    /** 10 s with no target, then 200 under one: 20 unknown, 9 settled as missed, 111 settled as met, and 60 live. */
+    private static Response series(String from) {
+        var csv = new StringBuilder("time,target_kw,delivered_kw,settled_kw\n");
+        for (int second = 0; second < 210; second++) {
+            String figures = second < 10
+                    ? ",0,0"
+                    : second < 30
+                            ? "1000,,"
+                            : second < 39 ? "1000,1000,960" : second < 150 ? "1000,0,975" : "1000,1020,";
+            csv.append(Instant.parse(from).plusSeconds(second))
+                    .append(',')
+                    .append(figures)
+                    .append('\n');
+        }
+        return Response.text(Response.CSV, csv.toString());
+    }
+
+    /** The page at this address, which runs each step 2.5 s after the one before. A step may leave its result in the title. */
+    private String pageAfter(String view, String... steps) throws Exception {
+        var all = new StringBuilder("<script>const $ = (selector) => document.querySelector(selector);");
+        for (int step = 0; step < steps.length; step++) {
+            all.append("setTimeout(() => { %s }, %d);".formatted(steps[step], 2_500 * (step + 1)));
+        }
+        script = all + "</script>";
+        return page("/scripted" + view, 3 * steps.length + 2);
     }
 
     private static Response pageWith(String script) throws IOException {
         try (var page = Dashboard.class.getResourceAsStream("index.html")) {
             return Response.text(
-                    "text/html", new String(page.readAllBytes(), UTF_8).replaceFirst("<script", script + "<script"));
+                    "text/html",
+                    new String(page.readAllBytes(), UTF_8)
+                            .replaceFirst("<script", Matcher.quoteReplacement(script) + "<script"));
         }
     }
 
@@ -187,22 +240,22 @@ class PageTest {
     void theOverviewSaysWhatIsWrongAndKeepsNamesAsText() throws Exception {
         assertThat(page("/", 3))
                 .contains(
-                        "Attention: 2 of 2 pools",
+                        "<h1 class=\"alarm\">Attention: 2 of 2 pools",
                         "1 of 3 nodes answering",
                         "cover only 1 of 2 pools",
-                        "1.48 MW",
+                        "1,480 kW",
                         "units are silent")
                 .contains("Live from node 0", "&lt;img src=x&gt;")
-                .doesNotContain("<img src=\"x\"", "undefined", "NaN");
+                .doesNotContain("<img src=\"x\"", "undefined", "NaN", "MW");
     }
 
     @Test
     void staleDataLooksStale() throws Exception {
-        pollsLeft.set(2);
+        pollsLeft.set(4);
         assertThat(page("/#/pool/a", 10))
                 .contains(
                         "Safe to sell for 4 hours",
-                        "1.10 MW",
+                        "1,100 kW",
                         "Stale for",
                         "the node is stopping",
                         "id=\"page\" class=\"outdated\"");
@@ -211,7 +264,13 @@ class PageTest {
     @Test
     void aUnitLeadsToItsRecordAndARecordElsewhereToItsNode() throws Exception {
         assertThat(page("/#/unit/u%2C%221", 3))
-                .contains("Unit u,\"1", "4,321", "unheard", "2027-01-15 08:00:00", "#/epoch/a/7/u%2C%221");
+                .contains(
+                        "Unit u,\"1",
+                        "4.321",
+                        "Rated power, charging",
+                        "unheard",
+                        "2027-01-15 08:00:00",
+                        "#/epoch/a/7/u%2C%221");
         assertThat(page("/#/epoch/b/7", 3)).contains("This node does not hold the record");
     }
 
@@ -219,15 +278,16 @@ class PageTest {
     void aShortfallAndASilentOperatorStayWhateverTheNoticesAre() throws Exception {
         cluster.replicas.add(troubled("b", Optional.empty(), true));
         cluster.notices.clear();
-        assertThat(page("/", 10)).contains("badge alarm\">Short", "badge warning\">Operator silent");
+        assertThat(page("/", 10))
+                .contains("badge alarm\">Short", "badge warning\">Operator silent", "The operator has fallen silent");
     }
 
     @Test
     void anOldNoticeIsNoAlarmAndTroubledPoolsComeFirst() throws Exception {
         cluster.replicas.set(0, seen("a", 0, 1, true, 0));
-        cluster.replicas.add(seen("b", 0, 1, false, 0));
+        cluster.replicas.add(troubled("b", Optional.empty(), true));
         assertThat(page("/", 3))
-                .containsSubsequence("<h3>b</h3>", "Reserve low", "<h3>a</h3>", "Normal", "<b>Short</b>")
+                .containsSubsequence("<h1 class=\"warning\">Attention: 1 of 2", "<h3>b</h3>", "<h3>a</h3>", "Normal")
                 .doesNotContain("alarm\">Short");
     }
 
@@ -235,8 +295,8 @@ class PageTest {
     void totalsDoNotNetOneDirectionAgainstTheOther() throws Exception {
         cluster.replicas.add(FakeCluster.downward("b"));
         assertThat(page("/", 3))
-                .contains("<dt>Target up</dt><dd>1.50 MW", "<dt>Delivery up</dt><dd>1.48 MW")
-                .contains("<dt>Target down</dt><dd>0.900 MW", "<dt>Delivery down</dt><dd>0.200 MW");
+                .contains("<dt>Target up</dt><dd>1,500 kW", "<dt>Delivery up</dt><dd>1,480 kW")
+                .contains("<dt>Target down</dt><dd>900 kW", "<dt>Delivery down</dt><dd>200 kW");
     }
 
     @Test
@@ -256,7 +316,7 @@ class PageTest {
     @Test
     void aMovedUnitShowsItsPresentPoolAndTheRecordsOfBoth() throws Exception {
         assertThat(page("/#/unit/moved", 3))
-                .contains("<dt>Pool</dt><dd><a href=\"#/pool/a\">", "<dt>Earlier in</dt><dd>b", "4,321")
+                .contains("<dt>Pool</dt><dd><a href=\"#/pool/a\">", "<dt>Earlier in</dt><dd>b", "4.321")
                 .contains("b has not commanded it");
     }
 
@@ -276,10 +336,10 @@ class PageTest {
     @Test
     void aReplicaThatIsNotReadyShowsNothingAsLive() throws Exception {
         cluster.replicas.set(0, seen("a", -1, 1, true, 0));
-        assertThat(page("/", 3)).contains("No coordinator").doesNotContain("1.50 MW", "1.48 MW");
+        assertThat(page("/", 3)).contains("No coordinator").doesNotContain("1,500 kW", "1,480 kW");
         assertThat(page("/#/pool/a", 3))
                 .contains("No replica is ready", "columns outdated")
-                .doesNotContain("1.50 MW");
+                .doesNotContain("1,500 kW");
     }
 
     @Test
@@ -292,7 +352,7 @@ class PageTest {
     @Test
     void aTargetThatHasRunOutLeavesTheTotals() throws Exception {
         cluster.replicas.add(troubled("b", Optional.empty(), true));
-        assertThat(page("/", 3)).contains("<dt>Target up</dt><dd>1.50 MW");
+        assertThat(page("/", 3)).contains("<dt>Target up</dt><dd>1,500 kW");
     }
 
     @Test
@@ -300,7 +360,7 @@ class PageTest {
         for (int epoch = 0; epoch < 1_100; epoch++) {
             cluster.notices.addFirst(notice("b", Kind.UNCONFIRMED, epoch, -1));
         }
-        assertThat(page("/", 3)).containsSubsequence("<h3>a</h3>", "300 kW: units are silent", "Recent notices");
+        assertThat(page("/", 3)).containsSubsequence("<h3>a</h3>", "300 kW: units are silent");
         assertThat(page("/#/pool/a", 3)).contains("a epoch 7");
     }
 
@@ -313,7 +373,130 @@ class PageTest {
 
     @Test
     void theFocusStaysOnAPoolAsTheCardsAreSortedAnew() throws Exception {
-        assertThat(page("/focused", 7)).containsSubsequence("<title>#/pool/a</title>", "<h3>b</h3>", "<h3>a</h3>");
+        assertThat(pageAfter("", "$('a.card').focus(); fetch('/resort');", FOCUS_TO_TITLE))
+                .containsSubsequence("<title>#/pool/a</title>", "<h3>b</h3>", "<h3>a</h3>");
+    }
+
+    @Test
+    void theFocusStaysOnTheEpochAsItMovesOn() throws Exception {
+        assertThat(pageAfter("#/pool/a", "$('a[href$=\"/a/7\"]').focus(); fetch('/resort');", FOCUS_TO_TITLE))
+                .contains("<title>#/epoch/a/8</title>");
+    }
+
+    @Test
+    void anIncidentIsAcknowledgedWithANoteFromADialogThatNamesIt() throws Exception {
+        assertThat(page("/#/alarms", 3))
+                .containsSubsequence(
+                        "Alarms (1 new)",
+                        "alarm\">Standing",
+                        "Short, from the loss of maker &lt;i&gt;m, up to 1,235 kW")
+                .contains("for 90 s", "Not acknowledged", "The alarms of 1 pool are not known");
+        String page = pageAfter(
+                "#/alarms",
+                "$('main button').focus(); $('main button').click(); document.activeElement.value = 'on it';",
+                "document.title = $('dialog[open] .subject').textContent; document.activeElement.form.requestSubmit();");
+        assertThat(acknowledged).containsExactly("a-1 on it");
+        assertThat(page)
+                .contains(
+                        "1,235 kW, in a, since 2027-01-15 07:58:30 UTC</title>",
+                        "<bdi>oncall ada",
+                        "<bdi>&lt;b&gt;seen")
+                .doesNotContain("Not acknowledged", "1 new", " open=");
+    }
+
+    @Test
+    void anotherSitesPageCannotAcknowledge() throws Exception {
+        String target = "http://127.0.0.1:" + server.port() + "/v1/incidents/a-1/ack";
+        String page = pageAfter("", """
+                const body = '{"note": "forged"}';
+                Promise.allSettled([
+                    fetch('%1$s', {method: 'POST', mode: 'no-cors', body}),
+                    fetch('%1$s', {method: 'POST', mode: 'no-cors', body: new Blob([body], {type: 'application/json'})}),
+                    fetch('%1$s', {method: 'POST', headers: {'Content-Type': 'application/json'}, body}),
+                ]).then((tries) => document.title = tries.map((each) => each.status).join());
+                """.formatted(target));
+        assertThat(page).contains("<title>fulfilled,fulfilled,rejected</title>");
+        assertThat(acknowledged).isEmpty();
+    }
+
+    @Test
+    void aPeriodOfTheRecordHasItsDeliveryRateAndItsAlarmsMarked() throws Exception {
+        assertThat(page("/#/pool/a/quarter", 4))
+                .contains(
+                        "<dt>Delivery rate</dt><dd>85.5 to 95.5%",
+                        "<dt>Out of band</dt><dd>9 s", "<dt>Not known</dt><dd>20 s")
+                .contains("<dt>Not settled yet</dt><dd>60 s", "<span>07:45</span>", "<span>08:00 UTC</span>")
+                .containsOnlyOnce("<rect class=\"alarm\" x=\"333\" width=\"100\"")
+                .containsSubsequence("Alarms in this period", "90 s", "300 kW", "(maker m)", "seen, \"&lt;b&gt;now\"")
+                .doesNotContain("NaN", "undefined");
+    }
+
+    @Test
+    void aThousandPoolsAreListedWorstFirstAndCanBeSortedAndFiltered() throws Exception {
+        for (int number = 3; number <= 1_000; number++) {
+            String pool = "p" + number;
+            cluster.pools.add(pool);
+            cluster.replicas.add(
+                    number % 400 == 0
+                            ? FakeCluster.shortBy(pool, 1_000L * number)
+                            : seen(pool, 0, 1, number != 999, 0));
+        }
+        assertThat(page("/#/pools", 3))
+                .containsSubsequence(
+                        "All 1,000 pools",
+                        "1 to 100",
+                        ">p800<",
+                        ">p400<",
+                        ">a<",
+                        ">b<",
+                        ">p999<",
+                        "Charge low",
+                        ">p3<");
+        assertThat(page("/#/pools/-name", 3))
+                .containsSubsequence(">p1000<", ">p999<")
+                .doesNotContain(">p800<");
+        assertThat(pageAfter(
+                        "#/pools/name",
+                        "$('.filter').focus(); document.execCommand('insertText', false, 'SHORT');",
+                        "document.title = location.hash + ' ' + document.activeElement.value;"))
+                .containsSubsequence("<title>#/pools/name/SHORT SHORT<", "3 of 1,000 pools", ">a<", ">p400<", ">p800<");
+        String overview = page("/", 3);
+        assertThat(overview).contains("Attention: 4 of 1,000 pools", "Short: 3", "List all 1,000 pools");
+        assertThat(overview.split("class=\"card ", -1)).hasSize(13);
+    }
+
+    @Test
+    void aStopSaysSinceWhenAndASearchOfSpacesWhatToType() throws Exception {
+        cluster.replicas.add(FakeCluster.stopped("b"));
+        assertThat(
+                        pageAfter(
+                                "",
+                                "$('#search input').value = '  '; $('#search').requestSubmit(); document.title = $('#search input').validationMessage;"))
+                .contains("Stopped</b> since 2027-01-15 07:43:20 UTC, until it is resumed")
+                .contains("<title>Type the name of a unit or a pool.");
+    }
+
+    @Test
+    void noViewIsWiderThanAPhone() throws Exception {
+        cluster.replicas.set(0, FakeCluster.onManualAndShort("a"));
+        String open = """
+                for (const view of ['', 'pool/a', 'pool/a/day', 'pools', 'alarms']) {
+                    document.body.append(Object.assign(document.createElement('iframe'), {width: 360, src: '/framed#/' + view}));
+                }
+                """;
+        String measure = """
+                document.title = [...document.querySelectorAll('iframe')].map(({contentDocument: page}) =>
+                    page.querySelector('.panel') && page.documentElement.scrollWidth <= page.documentElement.clientWidth).join();
+                """;
+        assertThat(pageAfter("", open, "", measure)).contains("<title>true,true,true,true,true</title>");
+    }
+
+    @Test
+    void aRunOfNoticesIsListedOnceInWordsAndNoneLinksToEpochZero() throws Exception {
+        cluster.notices.addAll(List.of(notice("a", Kind.SHORT, 6, 2_000), notice("a", Kind.OVERRIDDEN, 0, 9_000)));
+        assertThat(page("/#/pool/a", 3))
+                .contains("a epoch 7", "<b>Taken over</b>")
+                .doesNotContain("epoch 6", "epoch 0", "overridden");
     }
 
     @Test
@@ -323,15 +506,13 @@ class PageTest {
 
     @Test
     void theReasonForABadgeStandsBesideIt() throws Exception {
-        cluster.replicas.add(seen("b", 0, 1, false, 0));
         assertThat(page("/#/pool/a", 3)).contains(">Short</span><small>300 kW: units are silent");
-        assertThat(page("/", 3)).containsSubsequence("Reserve low", "For 45 minutes it can hold only 1.00 MW upward");
     }
 
     @Test
     void aReserveInUseIsShownWithItsSize() throws Exception {
         cluster.replicas.add(FakeCluster.spendingReserve("b"));
-        assertThat(page("/", 3)).containsSubsequence("Reserve in use", "640 kW: this much would be late");
+        assertThat(page("/", 3)).containsSubsequence("Reserve in use", "Missing: 640 kW upward");
     }
 
     @Test
@@ -381,43 +562,57 @@ class PageTest {
     void anOrderStaysInViewBesideAnAlarmWithItsAuthorAndReason() throws Exception {
         cluster.replicas.set(0, FakeCluster.onManualAndShort("a"));
         for (String view : List.of("/", "/#/pool/a")) {
-            assertThat(page(view, 3)).contains("Short", "Manual until 2027-01-15 08:00:00 UTC", "ada", "by telephone");
+            assertThat(page(view, 3))
+                    .contains(
+                            "Short",
+                            "<small><b>Manual</b> since 2027-01-15 07:43:20 UTC, until 2027-01-15 08:00:00 UTC",
+                            "ada",
+                            "by telephone");
         }
     }
 
     @Test
     void aDeliveryThatMayLackPowerIsMarked() throws Exception {
-        assertThat(page("/", 3)).doesNotContain("MW?");
+        assertThat(page("/", 3)).doesNotContain("kW?");
         cluster.replicas.set(0, FakeCluster.onManualAndShort("a"));
-        assertThat(page("/", 3)).containsSubsequence("Delivery up", "1.20 MW?", "<dt>Delivery</dt>", "1.20 MW?");
-        assertThat(page("/#/pool/a", 3)).contains("1.20 MW?");
+        assertThat(page("/", 3)).containsSubsequence("Delivery up", "1,200 kW?", "<dt>Delivery</dt>", "1,200 kW?");
+        assertThat(page("/#/pool/a", 3)).contains("1,200 kW?");
     }
 
     @Test
-    void aQuietFleetNeedsNoAttentionAndACardAtTheEdgeOfItsCoverKeepsItsPlace() throws Exception {
-        cluster.replicas.set(0, seen("a", 0, 1, true, 0));
-        cluster.replicas.add(seen("b", 0, 1, true, 0));
-        assertThat(page("/", 3)).contains("No pool needs attention");
-        cluster.replicas.set(1, FakeCluster.lately("b", LackOfCover.SPEED));
-        assertThat(page("/", 3)).containsSubsequence("<h3>b</h3>", "Reserve low", "<h3>a</h3>");
+    void neitherAdviceNorOneDropoutNeedsAttentionAndAdviceIsListedOnce() throws Exception {
+        cluster.pools.add("c");
+        cluster.replicas.set(0, FakeCluster.afterADropout("a"));
+        cluster.replicas.addAll(List.of(seen("b", 0, 1, false, 0), seen("c", 0, 1, false, 0)));
+        assertThat(page("/", 3))
+                .contains(
+                        "<h1>No pool needs attention",
+                        ">2 pools</a>",
+                        "Missing: 2,000 kW of 4,000 kW upward, and",
+                        "Trade energy")
+                .containsOnlyOnce("<b>Charge low")
+                .doesNotContain("At risk", "card warning");
+        assertThat(page("/#/pool/a", 3)).contains("A passing doubt, which needs nobody: 1 unit is out of reach");
     }
 
     @Test
-    void aReasonGivesWhatIsNeededAndSaysOnlyOfNoMoreThanThat() throws Exception {
+    void adviceNamesAnAmountOnlyWhereOneIsMissing() throws Exception {
         cluster.replicas.add(FakeCluster.lately("b", LackOfCover.SPEED));
         assertThat(page("/", 3))
-                .contains("By the deadline it reaches 3.90 MW upward, against the 2.00 MW that it needs")
-                .doesNotContain("only 3.90");
-
+                .containsSubsequence("Too slow", "Nothing is missing now")
+                .doesNotContain("Missing:");
         cluster.replicas.set(1, FakeCluster.lackingBothWays("b"));
-        assertThat(page("/", 3)).contains("it can hold only 1.00 MW downward, and it needs 2.00 MW");
+        assertThat(page("/#/pool/b", 3))
+                .containsSubsequence("Charge low", "Missing: 1,000 kW of 2,000 kW downward.", "Untested");
     }
 
     @Test
     void deliveryThatMayBeOffIsMarkedAndSaysThatItMayBeLate() throws Exception {
         cluster.replicas.set(0, new Site.Seen(seen("a", 0, 1, true, 0).status().outdated(), 0));
 
-        assertThat(page("/", 3)).contains("missing or late, so this may be off\">1.48 MW?");
+        assertThat(page("/", 3))
+                .containsSubsequence(
+                        "1,480 kW?", "Delivery down</dt><dd>0.0 kW<", ">? Some units' readings are missing or late");
     }
 
     @Test
@@ -431,7 +626,7 @@ class PageTest {
     void downwardPowerKeepsItsSignAndEachLabelOfTheChartItsLine() throws Exception {
         cluster.replicas.set(0, FakeCluster.downward("a"));
         assertThat(page("/#/pool/a", 3))
-                .contains("<dt>Target</dt><dd>-0.900 MW", "700 kW downward: units")
+                .contains("<dt>Target</dt><dd>-900 kW", "700 kW downward: units")
                 .containsPattern("class=\"scale\">(<span>[^<]*</span>){2}</div>");
     }
 

@@ -213,7 +213,7 @@ final class ClusterDiagnosis {
     private void checkMakers(List<PoolView> views) {
         Map<String, Figures.Maker> makers = new TreeMap<>();
         Stream<Figures.Maker> shares = views.stream().filter(PoolView::ready).flatMap(view -> view.makers().stream());
-        shares.forEach(share -> makers.merge(share.name(), share, ClusterDiagnosis::sum));
+        shares.forEach(share -> makers.merge(share.name(), share, Figures.Maker::plus));
         for (Figures.Maker maker : makers.values()) {
             int units = maker.answering() + maker.silent();
             String ofAll = " of the " + units + " units of maker " + maker.name();
@@ -228,13 +228,5 @@ final class ClusterDiagnosis {
                         "If they have just returned, wait. Otherwise have the maker check their readings."));
             }
         }
-    }
-
-    private static Figures.Maker sum(Figures.Maker one, Figures.Maker other) {
-        return new Figures.Maker(
-                one.name(),
-                one.answering() + other.answering(),
-                one.silent() + other.silent(),
-                one.setAside() + other.setAside());
     }
 }

@@ -74,6 +74,9 @@ public final class UnitDiagnosis {
         if (unit.kept != null && !unit.isSetAside() && unit.kept.unfencedWatts(1) + unit.kept.unfencedWatts(-1) == 0) {
             return Trouble.NEVER_REVERTS;
         }
+        if (unit.isSuspended()) {
+            return Trouble.SUSPENDED;
+        }
         return unit.charge.isStuck() ? Trouble.CHARGE_STALE : null;
     }
 

@@ -126,7 +126,9 @@ public record Figures(
         /** Its reports have stopped. */
         SILENT,
         /** No leader is known to have had a report from it. */
-        NEVER_HEARD
+        NEVER_HEARD,
+        /** The desk has suspended it, so it answers and gets no load. */
+        SUSPENDED
     }
 
     /**
@@ -190,5 +192,9 @@ public record Figures(
     }
 
     /** One maker's units, by state. Those set aside are among the answering, but are given no load. */
-    public record Maker(String name, int answering, int silent, int setAside) {}
+    public record Maker(String name, int answering, int silent, int setAside) {
+        public Maker plus(Maker other) {
+            return new Maker(name, answering + other.answering, silent + other.silent, setAside + other.setAside);
+        }
+    }
 }

@@ -1,0 +1,17 @@
+// Reads the record's tables.
+
+/**
+ * No cell holds a line break, so a row is a line.
+ * @param {string} text
+ * @returns {Record<string, string>[]}
+ */
+export function parseCsv(text) {
+  const [header, ...rows] = text.trimEnd().split("\n").map(cellsOf);
+  return rows.map((cells) => Object.fromEntries(header.map((column, i) => [column, cells[i]])));
+}
+
+/** @param {string} line */
+function cellsOf(line) {
+  if (!line.includes('"')) return line.split(",");
+  return [...`${line},`.matchAll(/(?:"((?:[^"]|"")*)"|([^,]*)),/g)].map(([, quoted, plain]) => plain ?? quoted.replaceAll('""', '"'));
+}
