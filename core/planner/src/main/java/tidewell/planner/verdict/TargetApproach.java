@@ -46,6 +46,10 @@ final class TargetApproach {
                     Math.max(sureHighWatts, other.sureHighWatts));
         }
 
+        Range doubtedBy(StrayPower stray) {
+            return new Range(lowWatts, highWatts, sureLowWatts + stray.upWatts(), sureHighWatts - stray.downWatts());
+        }
+
         Range less(double watts) {
             return new Range(lowWatts - watts, highWatts - watts, sureLowWatts - watts, sureHighWatts - watts);
         }
@@ -58,10 +62,17 @@ final class TargetApproach {
     /** One estimate after the hindsight: up to now, and from now by the newest forecast. */
     private final class Path {
         Range past = Range.EMPTY;
+        /** With the stray power of each moment, which may since have ended or have become a part of the forecast. */
+        Range doubtedPast = Range.EMPTY;
+
         Range ahead = Range.EMPTY;
 
         void see(long nowMillis, double[] watts) {
-            past = nowMillis < hindsightEndMillis ? past : past.with(watts[0], doubtWatts, leanWatts);
+            if (nowMillis >= hindsightEndMillis) {
+                Range present = Range.EMPTY.with(watts[0], doubtWatts, leanWatts);
+                past = past.with(present);
+                doubtedPast = doubtedPast.with(present.doubtedBy(stray));
+            }
             ahead = Range.EMPTY;
             for (int step = 0; step < watts.length; step++) {
                 long atMillis = nowMillis + (long) step * Aggregate.FORECAST_STEP_MILLIS;
@@ -175,10 +186,16 @@ final class TargetApproach {
 
     /** How far it may stay, if the estimate is wrong by all its doubt and stray power. Something must be known of that time. */
     double doubtedGapWatts(boolean withSilentUnits) {
-        Range range = range(withSilentUnits);
+        Path path = withSilentUnits ? withSilent : withoutSilent;
+        Range others = counted.less(withSilentUnits ? 0 : earlySilentWatts).with(path.ahead);
         return ShortfallSize.larger(
-                Math.max(0, target.watts - range.sureHighWatts + stray.downWatts()),
-                Math.min(0, target.watts - range.sureLowWatts - stray.upWatts()));
+                sureGapWatts(range(withSilentUnits).doubtedBy(stray)),
+                sureGapWatts(others.doubtedBy(stray).with(path.doubtedPast)));
+    }
+
+    private double sureGapWatts(Range range) {
+        return ShortfallSize.larger(
+                Math.max(0, target.watts - range.sureHighWatts), Math.min(0, target.watts - range.sureLowWatts));
     }
 
     /** How far power stays from it if all stray power of one direction flows. Something must be known of that time. */

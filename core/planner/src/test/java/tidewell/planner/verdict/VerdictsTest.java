@@ -245,6 +245,19 @@ class VerdictsTest {
                         doubt -> assertThat(doubt.doubtfulWatts()).isEqualTo(22_000));
     }
 
+    /** A silent inverter may keep 8 kW the other way. The forecast counts on that once the next target turns its way. */
+    @Test
+    void anEstimateThatStrayPowerPutInDoubtHasNotReachedItsTarget() {
+        verdicts.aim(POOL, 1, new Aim(40_000, 0), 0);
+        Aggregate.Side ample = sums(0, 0, 0).up();
+        var stray = new StrayPower(0, 8_000, 0, 0, StrayPower.NONE.kept());
+        standingThrough(0, 2_000, new Aggregate(ample, ample, 0, List.of(40_000L), List.of(), 0, 0, 0, 0, stray));
+        standingThrough(2_100, 3_500, sums(32_000, 0, 0));
+
+        assertThat(isOnTrack(verdicts.outlook(1, 3_650, true, Proof.NONE, sums(32_000, 0, 0), 0)))
+                .isFalse();
+    }
+
     /** The units state 20 kW. A target that may have been held up has its last call at once. */
     @ParameterizedTest
     @CsvSource({"100, false", "3650, true"})
