@@ -33,7 +33,7 @@ class WholeNodeTest {
         assertSaw(
                 "targets accepted, targets refused, targets unknown, targets reached, enrolments, enrolments of a retired unit, moves of units",
                 "suspensions, sales, splits, awards, trades, changes of settings, pools created under load, added nodes, drained nodes",
-                "removed nodes, replaced nodes, rested nodes, backups, restores, restores of one pool, refused changes of sign, readings of a record, listings, statements, keep-alives applied",
+                "removed nodes, replaced nodes, rested nodes, backups, restores, restores of one pool, refused changes of sign, signs turned by a restore, readings of a record, listings, statements, keep-alives applied",
                 "orders to stop, orders to manual, orders to resume, stops under a test, manual targets that were looked for",
                 "series with sealed pages, live seconds of steady power, settled seconds of steady power, tests passed, tests failed, tests whose command was killed");
     }

@@ -240,11 +240,24 @@ public final class NodeWorld {
         grid.forgetSince(archivist.wholeSinceMicros().orElseThrow());
         faults.keepImagesAsRelics();
         town.nodes.loseAll();
+        turnSigns(archivist.wholeSinceMicros().orElseThrow());
         town.pools.values().forEach(books -> books.definedMicros = Books.NEVER);
         String tables = " --pools " + boss.save("pools.csv", fleet.poolsTable()) + " --units "
                 + boss.save("units.csv", fleet.unitsTable());
         Path folder = archivist.folder();
         return restore(town.pools.values(), tables, result -> result.done() || givesUpTheRest(result, folder));
+    }
+
+    /** A restore's table may turn a pool's sign, and its operator then goes by the new one. With a newer pool the table may come too late for that. */
+    private void turnSigns(long savedMicros) {
+        if (town.pools.values().stream().allMatch(books -> books.definedMicros < savedMicros)) {
+            for (Books books : town.pools.values()) {
+                if (timeline.chance(0.5)) {
+                    town.did("signs turned by a restore", "the table turns the sign of " + books.name);
+                    books.offtakePositive = !books.offtakePositive;
+                }
+            }
+        }
     }
 
     /** A pool that is newer than the last whole backup may be in the folder without its record. The messages say what to do then. */
