@@ -77,3 +77,20 @@ Those three missed by 1.5 to 1.8 bands. A unit that has stopped repeats a zero, 
 By the rules, a target that only silent units put out of reach gets an alarm and no `short`, since they may hear.
 
 **Tests.** `UnalarmedMissTest`, which dates each unit's readings as they reach the nodes, with late meters, failovers, shards and long ticks. The node world no longer lets a marked notice stand in for the alarm. The audit's check is `3s`.
+
+## The first readings, and an alarm of its own
+
+The test had waited for the slowest unit's reading, and taken any alarm of the pool. It now works out from the reports when they first keep the target over 1.5 bands away, whatever the unread units will show. The target must be named by an alarm within a second of that. A miss that they never show so plainly keeps the former check.
+
+Losses behind late counters then showed that the middle of the bounds is no reading. A unit that has stopped is bounded by its reading and by its orders, so the middle hid half of its loss. The same bounds reach to zero for a sound unit whose reading surprises, which raised false alarms. A proof now says how much of each bound only doubts a reading, and `readGapWatts` leaves that out.
+
+| 120 real units, late counters, a tenth to three tenths stop; 24 seeds each | before | after |
+| --- | --- | --- |
+| plain misses with no alarm of their own, of 118 | 6 | 2 |
+| with none at all | 2 | 1 |
+| false alarms in the gate's `real-late-counters`, against its stored baseline | 6.6% | 2.9% |
+| its misses with no alarm by their deadline, in each run | 0.5 | 0.75 |
+
+The gate's two rows also have other changes since that baseline. On sharp targets, in 540 runs of 40 to 120 units, 3 of 2,687 plain misses had only the pool's alarm. They missed by 1.5 to 1.7 bands, and no readings showed that.
+
+**Open.** With no dropouts, 2 of 128 such losses had no alarm at all, against the promise's last clause: seed 7 with three tenths, and seed 8 with a fifth on three shards. Both missed by 1.7 bands. A loss between two readings that are seconds apart may have come at any time between them. A silent unit can hide a miss likewise.

@@ -1,6 +1,7 @@
 package tidewell.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,8 +23,7 @@ class LoadBeforeAnUnsureReadingTest {
 
     private final Planner planner = Planner.create();
 
-    @Test
-    void theProofAllowsForThatLoad() {
+    LoadBeforeAnUnsureReadingTest() {
         var unit = Unit.newBuilder().setMaker("m").setCapacityWh(40_000);
         planner.enrol(
                 Pools.defaults("p", UNIT_WATTS),
@@ -37,11 +37,20 @@ class LoadBeforeAnUnsureReadingTest {
             planner.commanded(
                     Stamp.of(1, millis / 500), setpoints.addHoldMs(4_000).build(), millis);
         }
+    }
 
+    @Test
+    void theProofAllowsForThatLoad() {
         assertThat(planner.proof(25_000)
                         .possible(PEAK_MILLIS, PEAK_MILLIS + 1_000)
                         .highWatts())
                 .isBetween(0.95 * PEAK_WATTS, 1.2 * PEAK_WATTS);
+    }
+
+    @Test
+    void andTheReadingsAtTheirWordStillShowTheWholeLack() {
+        assertThat(planner.proof(25_000).readGapWatts(USUAL_WATTS, PEAK_MILLIS, PEAK_MILLIS + 1_000))
+                .isCloseTo(0.75 * USUAL_WATTS, within(100.0));
     }
 
     private static Report report(int millis) {

@@ -97,6 +97,24 @@ class UnalarmedMissTest {
                 .allMatch(miss -> miss.hasOwnAlarmWithin(1_000));
     }
 
+    /** The first readings show these long before the slowest unit is read. */
+    @ParameterizedTest
+    @CsvSource({"0.1, 1", "0.3, 1", "0.2, 3"})
+    void soHasOneOfUnitsThatStopBehindLateCounters(double share, int shards) {
+        String keys = """
+                hardware: real, units: 120, duration_s: 50, drops_per_h: 0, shards: %s,
+                columns: {sim_counter_ms: 2000, sim_counter_lag_ms: 2000, sim_counter_step_wh: 1},
+                events: [{at_s: 31.3, do: ignore, units: {share: %s}}]""".formatted(shards, share);
+
+        assertThat(IntStream.rangeClosed(1, 12)
+                        .parallel()
+                        .boxed()
+                        .flatMap(seed -> new PlainMisses(Hearing.of(keys + ", seed: " + seed), false).all().stream()))
+                .filteredOn(miss -> miss.shownMillis().isPresent())
+                .anyMatch(miss -> miss.shownMillis().orElseThrow() < miss.readMillis())
+                .allMatch(miss -> miss.hasOwnAlarmWithin(1_000));
+    }
+
     private static void assertAlarms(int seed, String keys, boolean crowded) {
         var misses = new PlainMisses(Hearing.of("hardware: real, seed: " + seed + ", " + keys), crowded);
 

@@ -1,5 +1,6 @@
 package tidewell.dispatch.shares;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import tidewell.dispatch.wire.Sums;
@@ -38,10 +39,21 @@ public final class Aggregates {
         for (float value : proof.toFloats()) {
             sums.addProof(value);
         }
-        for (double watts : proof.unheardWatts()) {
-            sums.addProofUnheardW((float) watts);
-        }
-        return sums;
+        return sums.addAllProofUnheardW(floats(proof.unheardWatts()))
+                .addAllProofUnsureAboveW(floatsUnlessZero(proof.unsureWatts(1)))
+                .addAllProofUnsureBelowW(floatsUnlessZero(proof.unsureWatts(-1)));
+    }
+
+    private static List<Float> floats(double[] watts) {
+        return Arrays.stream(watts).mapToObj(each -> (float) each).toList();
+    }
+
+    private static List<Float> floatsUnlessZero(double[] watts) {
+        return Arrays.stream(watts).allMatch(each -> each == 0) ? List.of() : floats(watts);
+    }
+
+    private static double[] doubles(List<Float> watts) {
+        return watts.stream().mapToDouble(Float::doubleValue).toArray();
     }
 
     private static Sums.Side.Builder of(Aggregate.Side side) {
@@ -125,9 +137,8 @@ public final class Aggregates {
             values[i] = sums.getProof(i);
         }
         return Proof.fromFloats(sums.getProofFromMs(), values)
-                .withUnheard(sums.getProofUnheardWList().stream()
-                        .mapToDouble(Float::doubleValue)
-                        .toArray())
+                .withUnheard(doubles(sums.getProofUnheardWList()))
+                .withUnsure(doubles(sums.getProofUnsureAboveWList()), doubles(sums.getProofUnsureBelowWList()))
                 .readUntil(sums.getProofReadMs());
     }
 

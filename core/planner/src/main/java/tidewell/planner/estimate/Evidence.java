@@ -28,6 +28,12 @@ public interface Evidence {
     /** It stayed between these. */
     default void bounded(double leastWatts, double mostWatts, double fromSeconds, double toSeconds) {}
 
+    /**
+     * Of the bounds that it has just been given, so much above and so much below are only there in case its readings do not
+     * show its power.
+     */
+    default void unsure(double aboveWatts, double belowWatts, double fromSeconds, double toSeconds) {}
+
     /** No reading covers the time from the unit's last one up to this. */
     default void unseen(TrackedUnit unit, boolean commandsKnown, double toSeconds) {}
 }

@@ -24,7 +24,9 @@ public final class Proof {
     private static final int[] TICKS_AVERAGED = {1, 4, 8};
     private static final int COUNTED = 4;
     private static final int UNHEARD = 5;
-    private static final int COLUMNS = 6;
+    private static final int UNSURE_ABOVE = 6;
+    private static final int UNSURE_BELOW = 7;
+    private static final int COLUMNS = 8;
 
     private final long startMillis;
     private final long readMillis;
@@ -39,6 +41,10 @@ public final class Proof {
     /** The nameplates of the units that no reading covers. It is not finite where it is unknown. */
     private final double[] unheardWatts;
 
+    // How much of each bound is only there in case readings that have come do not show the power.
+    private final double[] unsureAboveWatts;
+    private final double[] unsureBelowWatts;
+
     /** How high power has been, and how low. */
     public record Extremes(double highWatts, double lowWatts) {}
 
@@ -50,7 +56,14 @@ public final class Proof {
      */
     public Proof(long startMillis, double[] leastWatts, double[] mostWatts, double[] noise, double[] variance) {
         this(startMillis, new double[][] {
-            leastWatts, mostWatts, noise, variance, unknown(leastWatts.length), new double[leastWatts.length]
+            leastWatts,
+            mostWatts,
+            noise,
+            variance,
+            unknown(leastWatts.length),
+            new double[leastWatts.length],
+            new double[leastWatts.length],
+            new double[leastWatts.length]
         });
     }
 
@@ -67,6 +80,8 @@ public final class Proof {
         variance = columns[3];
         countedWatts = columns[COUNTED];
         unheardWatts = columns[UNHEARD];
+        unsureAboveWatts = columns[UNSURE_ABOVE];
+        unsureBelowWatts = columns[UNSURE_BELOW];
     }
 
     private static double[] unknown(int ticks) {
@@ -87,6 +102,17 @@ public final class Proof {
 
     public double[] unheardWatts() {
         return unheardWatts.clone();
+    }
+
+    /** With the parts of its bounds that only doubt the readings. Ticks that they lack have none. */
+    public Proof withUnsure(double[] aboveWatts, double[] belowWatts) {
+        return with(UNSURE_ABOVE, Arrays.copyOf(aboveWatts, ticks()))
+                .with(UNSURE_BELOW, Arrays.copyOf(belowWatts, ticks()));
+    }
+
+    /** That part in the direction of the sign. */
+    public double[] unsureWatts(int sign) {
+        return (sign > 0 ? unsureAboveWatts : unsureBelowWatts).clone();
     }
 
     private Proof with(int column, double[] watts) {
@@ -130,7 +156,9 @@ public final class Proof {
     }
 
     private double[][] columns() {
-        return new double[][] {leastWatts, mostWatts, noise, variance, countedWatts, unheardWatts};
+        return new double[][] {
+            leastWatts, mostWatts, noise, variance, countedWatts, unheardWatts, unsureAboveWatts, unsureBelowWatts
+        };
     }
 
     public long startMillis() {
@@ -263,8 +291,8 @@ public final class Proof {
     }
 
     /**
-     * How far the readings of a span stay from a target, taken at their word: by the middle of the bounds, but for units that
-     * are silent or yet to be read. It is 0 if the span is not covered.
+     * How far the readings of a span stay from a target, taken at their word: by the middle of the bounds that they would have if
+     * none were doubted, but for units that are silent or yet to be read. It is 0 if the span is not covered.
      */
     public double readGapWatts(double targetWatts, long fromMillis, long toMillis) {
         long first = Math.ceilDiv(fromMillis - startMillis, TICK_MILLIS);
@@ -275,8 +303,9 @@ public final class Proof {
         double highWatts = Double.NEGATIVE_INFINITY;
         double lowWatts = Double.POSITIVE_INFINITY;
         for (int tick = (int) first; tick <= last; tick++) {
-            double middleWatts = (leastWatts[tick] + mostWatts[tick]) / 2;
-            double openWatts = mostWatts[tick] - middleWatts;
+            double readMostWatts = mostWatts[tick] - unsureAboveWatts[tick];
+            double middleWatts = (leastWatts[tick] + unsureBelowWatts[tick] + readMostWatts) / 2;
+            double openWatts = Math.max(0, readMostWatts - middleWatts);
             if (startMillis + (long) tick * TICK_MILLIS <= readMillis) {
                 // A silent unit has given between nothing and what it was told.
                 openWatts = Math.min(openWatts, unheardWatts[tick] / 2);

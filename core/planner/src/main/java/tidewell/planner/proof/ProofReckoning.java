@@ -1,5 +1,6 @@
 package tidewell.planner.proof;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import tidewell.planner.estimate.Delivery;
 import tidewell.planner.estimate.TrackedUnit;
@@ -87,7 +88,14 @@ final class ProofReckoning {
         double readSeconds = Math.max(awaitedSeconds, ticks.newest() * ProofTicks.SECONDS - LONGEST_WAIT_SECONDS);
         return new Proof(ticks.oldest() * Proof.TICK_MILLIS, least, most, noise, variance)
                 .withUnheard(unheard)
+                .withUnsure(fromOldest(metered.unsureAboveWatts), fromOldest(metered.unsureBelowWatts))
                 .readUntil(Math.round(readSeconds * 1e3));
+    }
+
+    private double[] fromOldest(double[] byIndex) {
+        double[] column = new double[byIndex.length];
+        Arrays.setAll(column, i -> byIndex[ProofTicks.index(ticks.oldest() + i)]);
+        return column;
     }
 
     private void await(UnreadTails tails, int slot) {
