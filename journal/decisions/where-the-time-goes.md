@@ -68,3 +68,8 @@ The commit takes 20 ms of travel, and took 170.
 | Takeovers | Waiting. Even the smallest logs needed 3.0 s, which is the longest fence window. | |
 | One node took all of its lost neighbour's logs | Waiting for others. The survivor that notices last wins every election. | [Heirs](heirs.md) |
 | Restarted nodes, not ready after 15 s | More work: replay 19%, compilers 20% and handshakes 11% of their CPU. | |
+
+## The second run
+
+**The question.** The first run's nodes shed revisions nearly throughout, which also slows reports and widens the fence. So it did not show what the full work costs.
+With certificates read once, no planners on followers, and nodes that stop shedding when they catch up, do nine machines carry it?
