@@ -26,9 +26,10 @@ public final class SerialLoop implements OwnedLoop {
     private static final SharedThreads THREADS = new SharedThreads("loop");
     private static final Logger LOG = LoggerFactory.getLogger(SerialLoop.class);
 
-    private record Later(SerialLoop loop, Runnable task) implements Runnable {
+    private record Later(SerialLoop loop, Runnable task, long dueNanos) implements Runnable {
         @Override
         public void run() {
+            loop.arrears.waited(dueNanos, System.nanoTime());
             loop.addAndRun(task);
         }
     }
@@ -36,6 +37,7 @@ public final class SerialLoop implements OwnedLoop {
     private final String name;
     private final Consumer<Throwable> onFailure;
     private final TaskQueue tasks = new TaskQueue();
+    private final Arrears arrears = new Arrears(System.nanoTime());
     private final AtomicLong waitingBytes = new AtomicLong();
     private final CountDownLatch finished = new CountDownLatch(1);
     private volatile boolean ended;
@@ -82,18 +84,24 @@ public final class SerialLoop implements OwnedLoop {
         if (givesWay) {
             scheduleRoutine(task, delayMillis);
         } else {
-            THREADS.schedule(new Later(this, task), delayMillis);
+            THREADS.schedule(later(task, delayMillis), delayMillis);
         }
     }
 
     @Override
     public void scheduleRoutine(Runnable task, long delayMillis) {
-        THREADS.scheduleRoutine(new Later(this, task), delayMillis);
+        THREADS.scheduleRoutine(later(task, delayMillis), delayMillis);
+    }
+
+    private Later later(Runnable task, long delayMillis) {
+        return new Later(this, task, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis));
     }
 
     @Override
     public void executeRoutine(Runnable task) {
-        scheduleRoutine(task, 0);
+        long nowNanos = System.nanoTime();
+        long owedNanos = givesWay ? 0 : arrears.nanos(nowNanos);
+        THREADS.scheduleOverdue(new Later(this, task, nowNanos - owedNanos), owedNanos);
     }
 
     private void addAndRun(Runnable task) {

@@ -113,7 +113,7 @@ final class SharedThreads {
 
     /** Jobs may run side by side, and must not throw. */
     void schedule(Runnable work, long delayMillis) {
-        add(jobs, work, delayMillis);
+        add(jobs, work, TimeUnit.MILLISECONDS.toNanos(delayMillis));
         wakeTheCalled();
     }
 
@@ -123,13 +123,19 @@ final class SharedThreads {
     }
 
     void scheduleRoutine(Runnable work, long delayMillis) {
-        add(routineJobs, work, delayMillis);
+        add(routineJobs, work, TimeUnit.MILLISECONDS.toNanos(delayMillis));
         wakeTheCalled();
     }
 
-    private synchronized void add(JobAgenda agenda, Runnable work, long delayMillis) {
+    /** It goes before the routine jobs that have waited for less. */
+    void scheduleOverdue(Runnable work, long overdueNanos) {
+        add(routineJobs, work, -overdueNanos);
+        wakeTheCalled();
+    }
+
+    private synchronized void add(JobAgenda agenda, Runnable work, long delayNanos) {
         long nowNanos = nowNanos();
-        Job job = agenda.add(work, nowNanos, TimeUnit.MILLISECONDS.toNanos(delayMillis));
+        Job job = agenda.add(work, nowNanos, delayNanos);
         if (awake > 0) {
             reinforceIfLate(nowNanos);
         } else if (lookout == null || job.dueNanos() < lookoutNanos) {
