@@ -73,3 +73,21 @@ The commit takes 20 ms of travel, and took 170.
 
 **The question.** The first run's nodes shed revisions nearly throughout, which also slows reports and widens the fence. So it did not show what the full work costs.
 With certificates read once, no planners on followers, and nodes that stop shedding when they catch up, do nine machines carry it?
+
+They nearly do. At 4c05dee5 **96.9%** were delivered, but only 54% in the largest pool. All five promises held, and unasked power reached 11%. Here every pair of machines was 20 ms apart, also within a site.
+One simulator fell 5.4 s behind, while its host kept cores back. The three changes were not run apart.
+
+| | before | now | limit |
+| --- | --- | --- | --- |
+| A target in calm: the median, and the slowest 1% | 299 and 1,475 ms | 115 and 826 ms | 57 ms |
+| Takeovers: half of the logs, and the last | 3.0 and 22.6 s | 1.3 and 14.2 s | 0.6 s |
+| Logs that two survivors took after the pause | 26 and 88, 117 and 30, 48 and 67 | 32 and 37, 58 and 57, 60 and 55 | |
+| Busy cores in calm | 30 | 29 | 2.6 |
+| Threads that wait for a core, on the median node | 11 | 2.5 | 0 |
+
+The cores did not fall, since nodes that no longer shed do two to three times as many reports and revisions.
+
+**The last ones were the large logs on the slowest machine.** Eleven of the largest pool's thirteen shards proposed 60 to 150 ms after their coordinator. The two that node 1 led needed 1 to 3 s, for a minute on end.
+That machine was 84% busy, and its small pools were on time.
+
+**The next question.** Does a large log wait for its turn on such a node, or does it fill its thread? That needs a node under the real mix of 345 logs, so it ran on a third of the cluster: [large logs](large-logs.md).
