@@ -13,13 +13,16 @@ import tidewell.catalog.placement.NodeLoads;
 import tidewell.protocol.Clock;
 
 /**
- * Says which replica should lead each log if its leader is lost, so that the survivors end with equal loads.
+ * Says which replica should lead each log if its leader is lost, so that the survivors are done with their takeovers together.
  *
  * <p>Logs with the same voters are shared out among themselves. Each of those voters sees just the same logs, so all
  * name the same heirs, and need no message for it.
  */
 public final class Heirs {
     private static final long EVERY_MILLIS = 1_000;
+
+    /** While a log is taken over it costs this many times what it does afterwards. See journal/decisions/heirs.md. */
+    private static final int TAKEOVER_COST = 3;
 
     record Log(String name, Set<Integer> voters, int leader, long weight) {}
 
@@ -72,7 +75,7 @@ public final class Heirs {
                                 .thenComparingLong(node -> lot(log, node)))
                         .ifPresent(heir -> {
                             heirs.put(log.name(), heir);
-                            loads.merge(heir, log.weight(), Long::sum);
+                            loads.merge(heir, TAKEOVER_COST * log.weight(), Long::sum);
                         }));
     }
 

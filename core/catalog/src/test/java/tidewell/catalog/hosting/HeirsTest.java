@@ -18,32 +18,34 @@ class HeirsTest {
 
     /** A few large logs and many small ones, as at full size. */
     private static List<Log> logs(IntUnaryOperator leader) {
-        return IntStream.rangeClosed(1, 345)
-                .mapToObj(rank -> new Log("p" + rank, VOTERS, leader.applyAsInt(rank), 200 + 40_000 / rank))
+        return IntStream.range(0, 342)
+                .mapToObj(rank -> new Log("p" + rank, VOTERS, leader.applyAsInt(rank), 200 + 40_000 / (1 + rank / 6)))
                 .toList();
     }
 
-    private static long loadAfterLoss(List<Log> logs, int lost, int node) {
+    /** The part of the lost node's load that goes to the other. */
+    private static double inherited(List<Log> logs, int lost, int node) {
         Map<String, Integer> heirs = Heirs.of(logs);
-        return logs.stream()
-                .filter(log -> log.leader() == lost ? heirs.getOrDefault(log.name(), -1) == node : log.leader() == node)
-                .mapToLong(Log::weight)
-                .sum();
+        List<Log> led = logs.stream().filter(log -> log.leader() == lost).toList();
+        double all = led.stream().mapToLong(Log::weight).sum();
+        return led.stream()
+                        .filter(log -> heirs.getOrDefault(log.name(), -1) == node)
+                        .mapToLong(Log::weight)
+                        .sum()
+                / all;
     }
 
     @Test
-    void theSurvivorsOfAnyNodeEndWithEqualLoads() {
+    void survivorsWithEqualLoadsInheritHalfEach() {
         List<Log> logs = logs(rank -> rank % 3);
         for (int lost : VOTERS) {
-            long gap = loadAfterLoss(logs, lost, (lost + 1) % 3) - loadAfterLoss(logs, lost, (lost + 2) % 3);
-            assertThat(Math.abs(gap)).as("without node %d", lost).isLessThan(400);
+            assertThat(inherited(logs, lost, (lost + 1) % 3)).isBetween(0.49, 0.51);
         }
     }
 
     @Test
-    void aNodeThatLeadsNothingTakesAllUpToItsHalf() {
-        List<Log> logs = logs(rank -> rank % 2);
-        assertThat(loadAfterLoss(logs, 0, 1)).isEqualTo(loadAfterLoss(logs, 2, 1));
+    void aNodeThatLeadsNothingInheritsTwoThirds() {
+        assertThat(inherited(logs(rank -> rank % 2), 0, 2)).isBetween(0.66, 0.68);
     }
 
     @Test
