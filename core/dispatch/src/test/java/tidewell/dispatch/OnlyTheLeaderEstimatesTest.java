@@ -89,6 +89,13 @@ class OnlyTheLeaderEstimatesTest {
     }
 
     @Test
+    void aStillSlowerOneReadsJustOne() {
+        offerToASlowSuccessor(170);
+
+        assertThat(follower.planner.heard).containsExactly(leader.planner.heard.getLast());
+    }
+
+    @Test
     void oneThatIsSlowButInTimeReadsAll() {
         assertThat(offerToASlowSuccessor(15)).singleElement().isInstanceOf(Answer.Accepted.class);
 

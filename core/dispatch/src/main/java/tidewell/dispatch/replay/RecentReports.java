@@ -78,7 +78,7 @@ final class RecentReports {
         }
         while (!newer.isEmpty()
                 && (newer.oldest().heardMillis() < nowMillis - WHOLE_MILLIS || newer.heldBytes() > roomBytes())) {
-            thinOldest();
+            thinOldest(LAST_FEW);
         }
         while (!older.isEmpty()
                 && (older.oldest().heardMillis() < nowMillis - KEPT_MILLIS || older.heldBytes() > roomBytes())) {
@@ -86,15 +86,15 @@ final class RecentReports {
         }
     }
 
-    private void thinOldest() {
-        if (isAmongLastFew(newer.oldest())) {
+    private void thinOldest(int ofEachUnit) {
+        if (isAmongLast(ofEachUnit, newer.oldest())) {
             older.add(newer.oldest());
         }
         newer.removeOldest();
     }
 
-    private boolean isAmongLastFew(Cursor report) {
-        return Byte.toUnsignedInt((byte) (newestSerials[report.slot()] - report.serial())) < LAST_FEW;
+    private boolean isAmongLast(int ofEachUnit, Cursor report) {
+        return Byte.toUnsignedInt((byte) (newestSerials[report.slot()] - report.serial())) < ofEachUnit;
     }
 
     /** A copy for a {@link PracticeTakeover}, with only the newer reports of the first slots. */
@@ -130,28 +130,28 @@ final class RecentReports {
 
     /** Leaves only those that a successor is to read. */
     void cut(long nowMillis) {
-        cut(nowMillis, MOST_WHOLE);
+        cut(nowMillis, MOST_WHOLE, LAST_FEW);
     }
 
     /** The same for a successor that is short of time. */
-    void cutToLastFew(long nowMillis) {
-        cut(nowMillis, 0);
+    void cutToLast(int ofEachUnit, long nowMillis) {
+        cut(nowMillis, 0, ofEachUnit);
     }
 
-    private void cut(long nowMillis, int mostWhole) {
+    private void cut(long nowMillis, int mostWhole, int ofEachUnit) {
         dropAtOnce(nowMillis);
-        dropOvertaken();
+        dropOvertaken(ofEachUnit);
         while (!newer.isEmpty() && newer.oldest().number() < added - mostWhole) {
-            thinOldest();
+            thinOldest(ofEachUnit);
         }
     }
 
     /** An old one that has been overtaken since it was kept may have a gap behind it. */
-    private void dropOvertaken() {
+    private void dropOvertaken(int ofEachUnit) {
         ReportRing all = older;
         older = new ReportRing();
         for (Cursor report = all.fromOldest(); report.hasReport(); report.advance()) {
-            if (isAmongLastFew(report)) {
+            if (isAmongLast(ofEachUnit, report)) {
                 older.add(report);
             }
         }

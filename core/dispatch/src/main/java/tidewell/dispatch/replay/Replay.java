@@ -3,6 +3,7 @@ package tidewell.dispatch.replay;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import tidewell.planner.Planner;
 import tidewell.protocol.ReportRows;
@@ -17,8 +18,11 @@ final class Replay {
     /** By then its pace shows. */
     private static final int JUDGED_AFTER_MILLIS = 300;
 
-    /** To enrol a unit, teach it and tell it its commands costs as much as so many reports. */
-    private static final int REPORTS_FOR_A_NEW_START = 3;
+    /** A shorter replay costs a fraction of a target, so it must save this much. */
+    private static final int WORTH_SAVING_MILLIS = 500;
+
+    /** Work is counted in reports. Enrolling and teaching a unit costs as much as one, and so do this many commands. */
+    private static final int COMMANDS_FOR_A_REPORT = 8;
 
     private final Planner planner;
     private final PlannerCheckpoint checkpoint;
@@ -28,12 +32,13 @@ final class Replay {
     private final NeededCommands needed;
     private final ReportRows rows = new ReportRows();
     private final long beganMillis;
-    private final long keptReports;
+    private final int slots;
+    private final int keptReports;
 
-    /** What a replay of only each unit's last few reports would cost, in reports. */
-    private final long shortestReports;
+    /** All but the reports. */
+    private final long otherWork;
 
-    private long readReports;
+    private long doneWork;
     private int enrolledSlots;
 
     static Replay whole(
@@ -46,14 +51,15 @@ final class Replay {
         return new Replay(planner, checkpoint, inputLog, recent, nowMillis);
     }
 
-    /** It steers as well, but proves fewer of the targets that are open. */
-    static Replay ofLastFew(
+    /** Of only so many reports of each unit. It proves fewer of the targets that are open. */
+    static Replay ofLast(
+            int reports,
             Planner planner,
             PlannerCheckpoint checkpoint,
             PlannerInputLog inputLog,
             RecentReports recent,
             long nowMillis) {
-        recent.cutToLastFew(nowMillis);
+        recent.cutToLast(reports, nowMillis);
         return new Replay(planner, checkpoint, inputLog, recent, nowMillis);
     }
 
@@ -69,7 +75,9 @@ final class Replay {
         lines = new ArrayDeque<>(whole);
         beganMillis = nowMillis;
         keptReports = recent.count();
-        shortestReports = (long) recent.slots() * (RecentReports.LAST_FEW + REPORTS_FOR_A_NEW_START);
+        slots = recent.slots();
+        otherWork = slots
+                + whole.stream().mapToLong(line -> workOfCommands(line.input())).sum();
         reports = recent.new Reader();
         needed = new NeededCommands(recent, whole, nowMillis);
     }
@@ -82,12 +90,32 @@ final class Replay {
         lines.addLast(line);
     }
 
-    /** Whether it will be late at its pace so far, and one of each unit's last few reports that began now would end sooner. */
-    boolean isBetterCutShort(long nowMillis) {
+    /**
+     * How many of each unit's reports a new replay should read, if this one will be late at its pace and that would end much
+     * sooner. One report steers a little worse than a few, but each unit sends another while so slow a replay lasts.
+     */
+    OptionalInt shorterOne(long nowMillis) {
         long spentMillis = nowMillis - beganMillis;
-        return spentMillis >= JUDGED_AFTER_MILLIS
-                && spentMillis * keptReports > ALLOWED_MILLIS * readReports
-                && keptReports - readReports > shortestReports;
+        if (spentMillis < JUDGED_AFTER_MILLIS) {
+            return OptionalInt.empty();
+        }
+        double millisEach = (double) spentMillis / (double) Math.max(1, doneWork);
+        double leftMillis = millisEach * (double) (otherWork + keptReports - doneWork);
+        OptionalInt shorter = OptionalInt.empty();
+        for (int reports : new int[] {RecentReports.LAST_FEW, 1}) {
+            double millis = millisEach * (double) (otherWork + Math.min(keptReports, (long) reports * slots));
+            if (spentMillis + leftMillis > ALLOWED_MILLIS && millis < leftMillis - WORTH_SAVING_MILLIS) {
+                shorter = OptionalInt.of(reports);
+                leftMillis = millis;
+            }
+        }
+        return shorter;
+    }
+
+    private static long workOfCommands(PlannerInput input) {
+        return input instanceof PlannerInput.Commanded revision
+                ? revision.setpoints().getSlotsCount() / COMMANDS_FOR_A_REPORT
+                : 0;
     }
 
     /** False if there was nothing left to do. */
@@ -121,14 +149,16 @@ final class Replay {
         for (int read = 0; read < REPORTS_AT_ONCE && report != null; read++, report = nextReport()) {
             planner.heard(report.decode(rows), report.heardMillis());
             report.advance();
-            readReports++;
+            doneWork++;
         }
     }
 
     private void tell(PlannerInput input) {
         (input instanceof PlannerInput.Commanded commanded ? needed.of(commanded) : input).tell(planner);
+        doneWork += workOfCommands(input);
         if (input instanceof PlannerInput.Enrolled enrolled && enrolled.slots() > enrolledSlots) {
             pieces.addAll(checkpoint.piecesOf(enrolledSlots, enrolled.slots()));
+            doneWork += enrolled.slots() - enrolledSlots;
             enrolledSlots = enrolled.slots();
         }
     }

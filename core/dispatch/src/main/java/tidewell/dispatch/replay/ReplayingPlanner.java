@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidewell.planner.Planner;
@@ -77,8 +78,10 @@ public final class ReplayingPlanner implements Planner {
         }
         while (replay.step()) {
             long nowMillis = clock.nowMillis();
-            if (replay.isBetterCutShort(nowMillis)) {
-                replay = Replay.ofLastFew(planners.get(), checkpoint, inputLog, reports, nowMillis);
+            OptionalInt reportsOfEach = replay.shorterOne(nowMillis);
+            if (reportsOfEach.isPresent()) {
+                replay = Replay.ofLast(
+                        reportsOfEach.getAsInt(), planners.get(), checkpoint, inputLog, reports, nowMillis);
             }
             if (nowMillis >= untilMillis) {
                 return false;
