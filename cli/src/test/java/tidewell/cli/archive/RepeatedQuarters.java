@@ -35,8 +35,8 @@ import tidewell.settlement.wire.SigningKey;
 
 /**
  * Makes a long record for timing: one simulated quarter-hour of real units, sealed again and again at later times. The
- * arguments are a folder that keeps that quarter-hour, the units, a new archive, and the number of quarter-hours. The
- * command is in journal/decisions/one-reading-of-a-day.md.
+ * arguments are a folder that keeps that quarter-hour, the units, a new archive, the number of copies, and the
+ * quarter-hours from each to the next. The command is in journal/decisions/one-reading-of-a-day.md.
  */
 public final class RepeatedQuarters {
     private static final int MINUTES = 15;
@@ -62,8 +62,8 @@ public final class RepeatedQuarters {
         }
         var folder = new SegmentFolder(Path.of(arguments[2], POOL));
         Link head = Link.origin(POOL);
-        for (int later = 0; later < Integer.parseInt(arguments[3]); later++) {
-            head = append(drafts, later, head, folder);
+        for (int copy = 0; copy < Integer.parseInt(arguments[3]); copy++) {
+            head = append(drafts, copy * Integer.parseInt(arguments[4]), head, folder);
         }
         var pair = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
         var key = SigningKey.newBuilder()
@@ -139,7 +139,7 @@ public final class RepeatedQuarters {
                     plain.with(contents.toBuilder().setRowsHash(digests.rows()).build(), draft.names());
             Link link = copy.link();
             long stamps = Stamp.of(later * EPOCHS, 0);
-            long micros = later * MINUTES * 60_000_000L;
+            long micros = (long) later * MINUTES * 60_000_000L;
             return new Copy(
                     new Link(
                             POOL,

@@ -18,6 +18,8 @@ final class Outline {
 
     private int steps;
     private long endMillis;
+    private long upMicrojoules;
+    private long downMicrojoules;
 
     void begin(long fromMillis, long toMillis, long levelMilliwatts) {
         steps = 0;
@@ -39,15 +41,22 @@ final class Outline {
         milliwatts[place] = changeMilliwatts;
     }
 
-    /** Without a sign, in microjoules. */
-    private long energy(int sign) {
-        long energy = 0;
+    /** After its last step. */
+    Outline end() {
+        upMicrojoules = 0;
+        downMicrojoules = 0;
         long level = 0;
         for (int i = 0; i < steps; i++) {
             level += milliwatts[i];
-            energy += Math.max(0, sign * level) * lengthMillis(i);
+            upMicrojoules += Math.max(0, level) * lengthMillis(i);
+            downMicrojoules += Math.max(0, -level) * lengthMillis(i);
         }
-        return energy;
+        return this;
+    }
+
+    /** Without a sign, in microjoules. */
+    private long energy(int sign) {
+        return sign > 0 ? upMicrojoules : downMicrojoules;
     }
 
     long netMicrojoules() {

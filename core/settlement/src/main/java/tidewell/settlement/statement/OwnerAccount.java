@@ -20,6 +20,9 @@ final class OwnerAccount extends BoundedEnergy {
     record Payee(OwnerAccount account, double scheduledShare, Command.Payee pool) implements Command.Payee {
         @Override
         public void pay(long wattMillis, boolean modelled) {
+            if (wattMillis == 0) {
+                return;
+            }
             pool.pay(wattMillis, modelled);
             account.modelledWattMillis += modelled ? Math.abs(wattMillis) : 0;
             long scheduledWattMillis = Math.round(wattMillis * scheduledShare);

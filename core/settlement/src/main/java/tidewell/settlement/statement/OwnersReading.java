@@ -39,6 +39,25 @@ final class OwnersReading {
         final Map<String, Following> followings = new HashMap<>();
         Map<String, OwnerAccount> before = new HashMap<>();
         Map<String, OwnerAccount> accounts = new HashMap<>();
+
+        /** An owner's rows mostly come one after another. */
+        private String lastOwner = "";
+
+        private @Nullable OwnerAccount lastAccount;
+
+        OwnerAccount accountOf(String owner) {
+            if (lastAccount == null || !owner.equals(lastOwner)) {
+                lastOwner = owner;
+                lastAccount = accounts.computeIfAbsent(owner, _ -> new OwnerAccount());
+            }
+            return lastAccount;
+        }
+
+        void turn() {
+            before = accounts;
+            accounts = new HashMap<>();
+            lastAccount = null;
+        }
     }
 
     /** What the rows of one segment share, by revision. */
@@ -67,7 +86,7 @@ final class OwnersReading {
             Following following = lane.followings.computeIfAbsent(name, _ -> new Following());
             return (slice, unit, row, outcome) -> {
                 int revision = slice.block().revision()[row];
-                OwnerAccount account = lane.accounts.computeIfAbsent(slice.owner(unit, row), _ -> new OwnerAccount());
+                OwnerAccount account = lane.accountOf(slice.owner(unit, row));
                 var payee = new OwnerAccount.Payee(account, scheduledShares[revision], pool.payee(revision));
                 Command command = Command.of(slice, unit, row, outcome, delays[revision], payee);
                 account.count(command, slice.impossible(row).isPresent());
@@ -108,10 +127,7 @@ final class OwnersReading {
 
     /** Further rows are of the next quarter-hour. */
     void turn() {
-        for (Lane lane : lanes) {
-            lane.before = lane.accounts;
-            lane.accounts = new HashMap<>();
-        }
+        lanes.forEach(Lane::turn);
     }
 
     /** Hands on the quarter-hour before the one that has just been read. */

@@ -59,10 +59,11 @@ final class SlowFall {
     void counted(long modelWatts, long wattMillis, long fromMillis, long toMillis) {
         owedWattMillis -= (double) wattMillis;
         if (toMillis > fromMillis + COUNTED_MILLIS) {
-            owedWattMillis = upTo(owedWattMillis, restAfter(wattMillis, meanWatts));
+            double afterMean = restAfter(wattMillis, meanWatts);
+            owedWattMillis = upTo(owedWattMillis, afterMean);
             double likely = setpointWatts == 0
                     ? 0
-                    : restAfter(wattMillis, Math.abs(modelWatts) > Math.abs(meanWatts) ? modelWatts : meanWatts);
+                    : Math.abs(modelWatts) > Math.abs(meanWatts) ? restAfter(wattMillis, modelWatts) : afterMean;
             restWattMillis = Math.abs(likely) > Math.abs(owedWattMillis) ? likely : owedWattMillis;
             restMostWatts = (double) wattMillis / COUNTED_MILLIS;
             restFromMillis = fromMillis + COUNTED_MILLIS;
@@ -71,6 +72,9 @@ final class SlowFall {
 
     /** Passes on the doubt of any fall until then. */
     void endAt(long untilMillis, UnitPower.Sink sink) {
+        if (restWattMillis == 0) {
+            return;
+        }
         double share = Math.min(1, Math.abs(restMostWatts * COUNTED_MILLIS / restWattMillis));
         for (long from = restFromMillis;
                 from < untilMillis && Math.abs(restWattMillis * share) >= COUNTED_MILLIS;

@@ -21,7 +21,7 @@ final class Steps {
     Steps(long fromMillis, int ticks) {
         this.fromMillis = fromMillis;
         lastMillis = ticks * TICK_MILLIS;
-        pages = new long[(ticks + 1) / PAGE_TICKS + 1][];
+        pages = new long[ticks / PAGE_TICKS + 1][];
         Arrays.fill(pages, EMPTY);
     }
 
@@ -29,18 +29,15 @@ final class Steps {
         if (milliwatts != 0) {
             int millis = Math.clamp(atMillis - fromMillis, 0, lastMillis);
             int lateMillis = millis % TICK_MILLIS;
-            addTo(millis / TICK_MILLIS, milliwatts * (TICK_MILLIS - lateMillis));
-            addTo(millis / TICK_MILLIS + 1, milliwatts * lateMillis);
+            int tick = millis / TICK_MILLIS;
+            long[] page = pages[tick / PAGE_TICKS];
+            if (page.length == 0) {
+                page = new long[PAGE_TICKS + 1];
+                pages[tick / PAGE_TICKS] = page;
+            }
+            page[tick % PAGE_TICKS] += milliwatts * (TICK_MILLIS - lateMillis);
+            page[tick % PAGE_TICKS + 1] += milliwatts * lateMillis;
         }
-    }
-
-    private void addTo(int tick, long change) {
-        long[] page = pages[tick / PAGE_TICKS];
-        if (page.length == 0) {
-            page = new long[PAGE_TICKS];
-            pages[tick / PAGE_TICKS] = page;
-        }
-        page[tick & (PAGE_TICKS - 1)] += change;
     }
 
     void add(long startMillis, long endMillis, long milliwatts) {
@@ -67,6 +64,9 @@ final class Steps {
     double nextWatts(int tick) {
         long[] page = pages[tick / PAGE_TICKS];
         level += page.length == 0 ? 0 : page[tick % PAGE_TICKS];
-        return (double) level / TICK_MILLIS / 1_000;
+        double watts = (double) level / TICK_MILLIS / 1_000;
+        // A page ends with what it has for the next one's first tick.
+        level += page.length > 0 && tick % PAGE_TICKS == PAGE_TICKS - 1 ? page[PAGE_TICKS] : 0;
+        return watts;
     }
 }

@@ -3,6 +3,7 @@ package tidewell.settlement.statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import tidewell.protocol.Counted;
 import tidewell.settlement.segment.Revisions;
 
 /**
@@ -81,11 +82,12 @@ final class UnitStream {
 
     /** An agent learns its counter's lead only from its first loads, and that then holds for them too. */
     private boolean isFoundPrompt() {
-        return waiting.reversed().stream()
-                .map(Command::counted)
-                .filter(counted -> counted.hasCounters() && !counted.isBridged())
-                .findFirst()
-                .filter(counted -> counted.mostLateMillis() == 0)
-                .isPresent();
+        for (int i = waiting.size() - 1; i >= 0; i--) {
+            Counted counted = waiting.get(i).counted();
+            if (counted.hasCounters() && !counted.isBridged()) {
+                return counted.mostLateMillis() == 0;
+            }
+        }
+        return false;
     }
 }
