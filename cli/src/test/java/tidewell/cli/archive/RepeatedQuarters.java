@@ -21,6 +21,7 @@ import tidewell.settlement.proof.Checkpoint;
 import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.Draft;
+import tidewell.settlement.segment.Hash;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.MerkleTree;
 import tidewell.settlement.segment.Revisions;
@@ -135,8 +136,11 @@ public final class RepeatedQuarters {
             var plain = new Draft(
                     contents, Revisions.of(contents.getRevisionsList()), evidence.build(), draft.names(), draft.rows());
             var digests = new SegmentHasher(plain).digests();
-            Draft whole =
-                    plain.with(contents.toBuilder().setRowsHash(digests.rows()).build(), draft.names());
+            Draft whole = plain.with(
+                    contents.toBuilder().setRowsHash(digests.rows()).build(),
+                    block -> draft.names(block).toBuilder()
+                            .setRoot(rootOf(digests.leaves(), block))
+                            .build());
             Link link = copy.link();
             long stamps = Stamp.of(later * EPOCHS, 0);
             long micros = (long) later * MINUTES * 60_000_000L;
@@ -157,6 +161,13 @@ public final class RepeatedQuarters {
         } catch (IOException problem) {
             throw new UncheckedIOException(problem);
         }
+    }
+
+    private static ByteString rootOf(List<Hash> leaves, int block) {
+        int end = Math.min(leaves.size(), (block + 1) * Block.MAX_UNITS);
+        return new MerkleTree(leaves.subList(block * Block.MAX_UNITS, end))
+                .root()
+                .toByteString();
     }
 
     private static Message moved(Message message, int later) {

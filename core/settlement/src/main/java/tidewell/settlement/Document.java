@@ -7,10 +7,9 @@ import tidewell.settlement.export.AlarmTable;
 import tidewell.settlement.export.CsvExport;
 import tidewell.settlement.export.EpochJson;
 import tidewell.settlement.export.ParquetExport;
-import tidewell.settlement.query.GroundsTable;
 import tidewell.settlement.query.Scanner;
-import tidewell.settlement.query.Selection;
 import tidewell.settlement.series.Series;
+import tidewell.settlement.statement.DayStatements;
 import tidewell.settlement.statement.Edition;
 import tidewell.settlement.statement.EnergyTable;
 import tidewell.settlement.statement.OwnerStatement;
@@ -88,11 +87,7 @@ public enum Document {
             case ENERGY ->
                 new EnergyTable(scanner, question.day(), question.stepMinutes(), question.keys())
                         .write(question.text("by").orElse("unit"), out);
-            case GROUNDS ->
-                GroundsTable.write(
-                        scanner.scan(Selection.period(
-                                question.day().fromMicros(), question.day().toMicros())),
-                        out);
+            case GROUNDS -> DayStatements.writeGrounds(scanner, question.day(), out);
             case EPOCH -> epoch(scanner, question, out);
         }
     }

@@ -18,6 +18,7 @@ import tidewell.settlement.wire.Revision;
  */
 public final class GroundsTable {
     private final TableWriter table;
+    private final long fromMicros;
 
     /** Of the part whose blocks are being visited. */
     private Digests open = new Digests(List.of());
@@ -33,14 +34,9 @@ public final class GroundsTable {
         }
     }
 
-    public GroundsTable(OutputStream out) {
+    public GroundsTable(long fromMicros, OutputStream out) {
+        this.fromMicros = fromMicros;
         table = TableWriter.to(out, "epoch,revision,proposed_us,digest,unit_without_record");
-    }
-
-    public static void write(Scan scan, OutputStream out) throws IOException {
-        var grounds = new GroundsTable(out);
-        scan.slices(grounds::begin);
-        grounds.finish(scan);
     }
 
     /** Once each part of this period has been {@link #begin begun}, and its slices visited. */
@@ -49,19 +45,18 @@ public final class GroundsTable {
         scan.poolRevisions(revision -> writeRequest(revision.getAllocation()));
         // A record that has this one has every order and trade that stood while the pool made none.
         new RevisionFinder(scan.own()).firstFrom(scan.selection().toMicros()).ifPresent(this::writeRequest);
-        scan.rowsThatBearOnOtherTimes((_, _, _) -> {}, (slice, unit, row, _) -> {
-            if (slice.proposedMicros(row) >= scan.selection().fromMicros()) {
-                writeDoubt(slice, unit, row);
-            }
-        });
         table.flush();
     }
 
-    /** It may be of the next day. A record that only stands in for its unit's own may yet be replaced. */
-    private void writeDoubt(Slice slice, int unit, int row) {
+    /**
+     * Takes each of the {@link Scan#rowsThatBearOnOtherTimes}, which may be of the next day. A record that only stands in
+     * for its unit's own may yet be replaced.
+     */
+    public void addDoubt(Slice slice, int unit, int row, Outcome outcome) {
         Block block = slice.block();
         Counted counted = block.counters().get(row);
-        if (!counted.isAsLastHeard()
+        if (slice.proposedMicros(row) >= fromMicros
+                && !counted.isAsLastHeard()
                 && RecordLimits.bearsOnOtherTimes(slice.spanWatts(unit, row), block.inForceMillis()[row], counted)) {
             long digest = scrambled(scrambled(slice.name(unit).hashCode()) + counted.doubtJoules());
             beginRow(slice.revisions().all().get(block.revision()[row]).getAllocation())

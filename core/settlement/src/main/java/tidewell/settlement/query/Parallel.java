@@ -5,6 +5,7 @@ import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
@@ -18,7 +19,19 @@ public final class Parallel {
         R run(T item) throws IOException, InterruptedException;
     }
 
+    /** A node never starts them. */
+    private static final class AllCores {
+        static final ExecutorService THREADS = Executors.newFixedThreadPool(
+                Runtime.getRuntime().availableProcessors(),
+                Thread.ofPlatform().name("statement-", 0).daemon().factory());
+    }
+
     private Parallel() {}
+
+    /** A thread for each core, for work that never waits. */
+    public static ExecutorService allCores() {
+        return AllCores.THREADS;
+    }
 
     /** In the order of the items. The first failure in that order is thrown, and ends the rest. */
     public static <T, R> List<R> map(List<T> items, Task<T, R> task) throws IOException {

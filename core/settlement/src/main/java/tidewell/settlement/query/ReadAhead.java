@@ -17,15 +17,22 @@ public final class ReadAhead<T> {
     private static final ExecutorService DECODERS = Executors.newFixedThreadPool(
             THREADS, Thread.ofPlatform().name("archive-decoder-", 0).daemon().factory());
 
+    private static final ScopedValue<ExecutorService> OTHER_DECODERS = ScopedValue.newInstance();
+
     private record Awaited<T>(Future<T> result, Scan.Visitor<T> visitor) {}
 
     private final Deque<Awaited<T>> awaited = new ArrayDeque<>();
+
+    /** For a command on a machine of its own. Whatever this thread reads meanwhile is decoded on {@link Parallel#allCores}. */
+    public static <R> R onAllCores(ScopedValue.CallableOp<R, IOException> reading) throws IOException {
+        return ScopedValue.where(OTHER_DECODERS, Parallel.allCores()).call(reading);
+    }
 
     public void add(Callable<T> decoding, Scan.Visitor<T> visitor) throws IOException {
         if (awaited.size() == MAX_BLOCKS) {
             handOver();
         }
-        awaited.add(new Awaited<>(DECODERS.submit(decoding), visitor));
+        awaited.add(new Awaited<>(OTHER_DECODERS.orElse(DECODERS).submit(decoding), visitor));
     }
 
     public void finish() throws IOException {

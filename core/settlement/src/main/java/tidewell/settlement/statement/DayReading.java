@@ -53,7 +53,9 @@ final class DayReading {
     /** Gives the pool's day with its rows, and none of its targets yet. */
     PoolDay read() throws IOException {
         day.readDoubts(
-                scanner.scan(PoolDay.selection(quarters)), owners == null ? (_, _) -> {} : owners.uncounted::add);
+                scanner.scan(PoolDay.selection(quarters)),
+                owners == null ? (_, _) -> {} : owners.uncounted::add,
+                grounds == null ? Slice.RowVisitor.NONE : grounds::addDoubt);
         for (int quarter = -PoolDay.MARGIN_QUARTERS; quarter <= quarters.count(); quarter++) {
             read(quarter);
             if (owners != null) {

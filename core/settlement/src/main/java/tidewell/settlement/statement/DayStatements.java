@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.DoubleConsumer;
 import tidewell.settlement.query.GroundsTable;
+import tidewell.settlement.query.ReadAhead;
 import tidewell.settlement.query.Scanner;
 import tidewell.settlement.query.Selection;
 
@@ -25,17 +26,16 @@ public record DayStatements(OutputStream pool, OutputStream owners, OutputStream
     /** @param scratch a new file. Under a schedule the owners' accounts wait there until the pool's whole day is known */
     public void write(Scanner scanner, Quarters quarters, Path scratch, DoubleConsumer progress) throws IOException {
         var ofOwners = new OwnerStatement(scanner, quarters, Optional.empty(), owners);
-        var ofGrounds = new GroundsTable(grounds);
+        var ofGrounds = new GroundsTable(quarters.fromMicros(), grounds);
         try (var file = FileChannel.open(scratch, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE)) {
             var waiting = CodedOutputStream.newInstance(Channels.newOutputStream(file), 1 << 16);
             OwnersReading.Taker taker = ofOwners.needsPool()
                     ? (_, accounts) -> store(accounts, waiting)
                     : (quarter, accounts) -> ofOwners.write(quarter, accounts, Optional.empty());
-            PoolDay day = new DayReading(scanner, quarters, Lanes.onAllCores())
+            PoolDay day = ReadAhead.onAllCores(new DayReading(scanner, quarters, Lanes.onAllCores())
                     .alsoFor(ofOwners.reading(taker))
                     .alsoFor(ofGrounds)
-                    .reportingTo(progress)
-                    .read();
+                    .reportingTo(progress)::read);
             var ofPool = new PoolStatement(scanner, quarters, day);
             ofPool.write(ofOwners.unmatched(), pool);
             waiting.flush();
@@ -45,7 +45,19 @@ public record DayStatements(OutputStream pool, OutputStream owners, OutputStream
             }
         }
         ofOwners.finish();
-        ofGrounds.finish(scanner.scan(Selection.period(quarters.fromMicros(), quarters.toMicros())));
+        ofGrounds.finish(scanner.scan(period(quarters)));
+    }
+
+    /** That table alone, which needs no unit's power. */
+    public static void writeGrounds(Scanner scanner, Quarters quarters, OutputStream out) throws IOException {
+        var table = new GroundsTable(quarters.fromMicros(), out);
+        scanner.scan(PoolDay.selection(quarters)).rowsThatBearOnOtherTimes((_, _, _) -> {}, table::addDoubt);
+        scanner.scan(period(quarters)).slices(table::begin);
+        table.finish(scanner.scan(period(quarters)));
+    }
+
+    private static Selection period(Quarters quarters) {
+        return Selection.period(quarters.fromMicros(), quarters.toMicros());
     }
 
     private static void store(Map<String, OwnerAccount> accounts, CodedOutputStream out) throws IOException {

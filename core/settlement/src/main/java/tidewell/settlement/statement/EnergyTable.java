@@ -68,7 +68,7 @@ public final class EnergyTable {
         // A segment that is past its retention must fail the query before its first row.
         whole.revisions(_ -> {});
         var uncounted = new UncountedByAccount(day, stepMinutes * 60_000L);
-        fleet.readDoubts(whole, true, this::keyOf, uncounted::add, _ -> {});
+        fleet.readDoubts(whole, true, this::keyOf, uncounted::add, _ -> {}, Slice.RowVisitor.NONE);
         String pool = whole.pool();
         int margin = Quarters.SECONDS / 60 / stepMinutes;
         var open = new ArrayDeque<Map<String, Account>>();

@@ -7,7 +7,6 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import tidewell.settlement.query.Parallel;
 
 /**
@@ -24,13 +23,6 @@ final class Lanes {
         void run(int lane) throws IOException;
     }
 
-    /** Shared by all pools. A node never starts them. */
-    private static final class AllCores {
-        static final Executor THREADS = Executors.newFixedThreadPool(
-                Runtime.getRuntime().availableProcessors(),
-                Thread.ofPlatform().name("statement-", 0).daemon().factory());
-    }
-
     private final Executor threads;
     private final CompletableFuture<?>[] newest = new CompletableFuture<?>[COUNT];
     private final Deque<CompletableFuture<?>> ahead = new ArrayDeque<>();
@@ -45,7 +37,7 @@ final class Lanes {
     }
 
     static Lanes onAllCores() {
-        return new Lanes(AllCores.THREADS);
+        return new Lanes(Parallel.allCores());
     }
 
     /** By name, which a unit keeps through a split or a new slot. */
