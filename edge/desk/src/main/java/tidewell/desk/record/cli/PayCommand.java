@@ -126,7 +126,8 @@ public final class PayCommand implements Subcommand, Callable<Integer> {
                     pool.getKey(), new PoolPay(pool.getValue(), issued.getOrDefault(pool.getKey(), List.of()), terms));
         }
         var pay = new MonthPay(
-                new MonthPay.Basis(YearMonth.parse(month), days.getFirst().zone(), revenue.currency(), terms, run),
+                new MonthPay.Basis(
+                        YearMonth.parse(month), days.getFirst().zone(), revenue.currency(), terms, run, interim),
                 pools,
                 paid);
         tellSums(revenue, pools);

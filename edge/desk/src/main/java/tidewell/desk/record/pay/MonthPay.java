@@ -30,7 +30,7 @@ public final class MonthPay {
     }
 
     /** What all pools are paid by. Runs count from 1. */
-    public record Basis(YearMonth month, ZoneId zone, Currency currency, Terms terms, int run) {}
+    public record Basis(YearMonth month, ZoneId zone, Currency currency, Terms terms, int run, boolean interim) {}
 
     private final Basis basis;
     private final SortedMap<String, PoolPay> pools;

@@ -112,6 +112,7 @@ public final class OwnerPage {
                 .filter(Payout::hasARow)
                 .map(payout -> "<code>" + payout.payee().id(basis.month(), basis.run()) + "</code>")
                 .collect(joining(", "));
+        text.append(basis.interim() ? " The month is not closed yet, so a later payment may correct this." : "");
         return text + (ids.isEmpty() ? "" : " Reference: " + ids);
     }
 
@@ -139,7 +140,7 @@ public final class OwnerPage {
 
     private String moves() {
         String text =
-                "This month your batteries got %s commands. They gave %s kWh to the grid, and took %s kWh from it."
+                "On the days that are listed below, your batteries got %s commands. They gave %s kWh to the grid, and took %s kWh from it."
                         .formatted(
                                 fixed(sum(day -> (double) day.commands), 0),
                                 kwh(sum(day -> day.upKwh)),
@@ -240,7 +241,7 @@ public final class OwnerPage {
     }
 
     private static String kwh(double value) {
-        return fixed(value, 2);
+        return fixed(value, 3);
     }
 
     private static String fixed(double value, int decimals) {
