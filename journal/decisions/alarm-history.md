@@ -27,6 +27,15 @@ An acknowledgement notes whether the incident was critical, so that one of a war
 
 `alarms.csv` has a row for each event and not for each alarm. A row for each alarm would need every later segment, since an acknowledgement can come at any time, and would change after it was sealed.
 
+## With no coordinator
+
+At first only a successor's own alarm was logged. So the gravest incident, a lost majority, was missing whenever a node that had restarted won the election.
+
+| option | against |
+| --- | --- |
+| Each node hands in the alarm that it raised | A node that was only cut off raises the same one. And if all were down, none did |
+| **The log shows it: a loaded revision, 15 s of nothing, and then another token** | It is found only with the next revision, and does not know which nodes were lost |
+
 ## Left out
 
-The time in which all of a pool's nodes were down is no alarm: nobody saw it. Nor is a silent operator or an order, which the notices and the changes have.
+A silent operator and an order are not in the history, since the notices and the changes have them. Nor is a time with no coordinator in which the pool had no load and no survivor went on to lead.

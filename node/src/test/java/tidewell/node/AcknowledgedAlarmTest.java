@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -79,6 +80,36 @@ class AcknowledgedAlarmTest extends BackupFixture {
                     .asString()
                     .contains(
                             ",critical,dark,maker acme,10,", ",a local client,\"called acme, \"\"at once\"\"\"," + id);
+        }
+    }
+
+    @Test
+    void aLostMajorityIsListedWithItsNodesWhileItLastsAndIsInTheHistoryAfterAllWereDown() throws Exception {
+        apply("pools", "pool,sold_kw,keep_target_ms\na,20,600000\n");
+        apply("units", UNITS + units("a", 0, 6));
+        var units = new LiveUnits(
+                "a", IntStream.of(nodes()).mapToObj(cluster::mqttPort).toList());
+        try {
+            IntStream.range(0, 6).forEach(number -> units.add("a-" + number));
+            Eventually.holds("all answer", () -> read("/v1/status").contains("\"answering\":6"));
+            cluster.accepted(0, "a", 1, 10);
+            Eventually.holds("they deliver", units::anyDelivers);
+
+            cluster.stop(1, 2);
+            Eventually.holds(
+                    "it is critical",
+                    () -> run(new AlarmsCommand(), "list").text().contains("CRITICAL  no_coordinator (nodes 1, 2)"));
+            cluster.stop(0);
+            // Until the last commands are well past their longest hold.
+            Thread.sleep(6_000);
+            cluster.start(nodes());
+            cluster.accepted(0, "a", 2, 10);
+
+            Eventually.holds(
+                    "the record has it",
+                    () -> read("/v1/pools/a/alarms.csv").contains(",ended,critical,no_coordinator,"));
+        } finally {
+            units.close();
         }
     }
 

@@ -11,6 +11,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.protocol.log.Acknowledgement;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.LoggedAlarm;
 import tidewell.settlement.export.AlarmTable;
 import tidewell.settlement.export.CsvExport;
@@ -82,6 +84,32 @@ class AlarmHistoryTest {
         books.replicas.pass(3_000);
 
         assertThat(rows(0)).hasSize(2).last().asString().contains("-7,ended,critical,short,,40,");
+    }
+
+    @Test
+    void aLoadThatNoCoordinatorRenewedIsAnAlarmThoughNoNodeRaisedIt() throws IOException {
+        revise(2, 1, 50_000, 14_000);
+        revise(3, 2, 50_000, 20_000);
+        revise(4, 2, 0, 20_000);
+        revise(5, 3, 70_000, 0);
+        assertThat(rows(0)).as("a quick failover, one coordinator, and no load").isEmpty();
+
+        books.replicas.pass(16_000);
+        books.replicas.restart(0);
+        revise(6, 4, 70_000, 5_000);
+
+        assertThat(rows(1)).singleElement().asString().contains(",ended,critical,no_coordinator,,70,");
+    }
+
+    private void revise(long epoch, long token, long watts, long thenMillis) {
+        books.replicas.commit(Entry.newBuilder()
+                .setToken(token)
+                .setAllocation(Allocation.newBuilder()
+                        .setEpoch(epoch)
+                        .setAllocatedW(watts)
+                        .setProposedUs(books.replicas.time.wallMicros()))
+                .build());
+        books.replicas.pass(thenMillis);
     }
 
     @Test

@@ -10,6 +10,7 @@ import tidewell.protocol.Clock;
 import tidewell.protocol.LoggedAlarms;
 import tidewell.protocol.log.Acknowledgement;
 import tidewell.protocol.log.AlarmEvent;
+import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.LoggedAlarm;
 
 /** Works out, on a coordinator, what its log still lacks of the pool's alarm and of the acknowledgements that have come. */
@@ -24,6 +25,7 @@ final class AlarmClerk {
 
     private final Clock clock;
     private final SequencedSet<Wanted> waiting = new LinkedHashSet<>();
+    private Lapses lapses = new Lapses();
     private Supplier<Optional<LoggedAlarm>> source = Optional::empty;
     private Optional<LoggedAlarm> worstSeen = Optional.empty();
 
@@ -33,6 +35,17 @@ final class AlarmClerk {
 
     void follow(Supplier<Optional<LoggedAlarm>> newest) {
         source = newest;
+    }
+
+    /** On every replica, since any may come to lead. */
+    void revised(Entry revision) {
+        lapses.revised(revision);
+    }
+
+    /** A snapshot skips revisions, which is no lapse. */
+    void restored(Optional<Entry> lastRevision) {
+        lapses = new Lapses();
+        lastRevision.ifPresent(lapses::revised);
     }
 
     void acknowledge(long alarm, Acknowledgement acknowledgement) {
@@ -61,6 +74,7 @@ final class AlarmClerk {
         for (AlarmEvent event : events) {
             after = after.with(event.getAlarm());
         }
+        lapses.unlogged(after, clock.wallMicros()).ifPresent(lapse -> events.add(event(AlarmEvent.Kind.ENDED, lapse)));
         while (!waiting.isEmpty()) {
             Wanted wanted = waiting.removeFirst();
             after.find(wanted.alarm)

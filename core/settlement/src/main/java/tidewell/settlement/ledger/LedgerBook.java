@@ -166,6 +166,13 @@ final class LedgerBook {
         }
     }
 
+    Optional<Entry> lastUnsealedRevision() {
+        return entries.reversed().stream()
+                .filter(Unsealed::isAllocation)
+                .findFirst()
+                .map(entry -> entry.gist().head());
+    }
+
     /** For any thread. */
     RecentAlarms alarms() {
         return alarms;
