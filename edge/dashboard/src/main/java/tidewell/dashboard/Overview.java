@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tidewell.dispatch.status.Attention;
 import tidewell.dispatch.status.PoolFinding;
 import tidewell.planner.model.Figures;
 import tidewell.web.Access;
@@ -22,6 +23,7 @@ import tidewell.web.identity.Identity;
  *
  * @param nowMs of UTC, by the clock that dates the record
  * @param makers summed over the pools that are live
+ * @param makersOut those that have an outage, which needs a call even while other units stand in
  */
 record Overview(
         int servedBy,
@@ -30,6 +32,7 @@ record Overview(
         Map<PoolFinding.Cause, Words> causes,
         List<Pool> pools,
         List<Figures.Maker> makers,
+        List<String> makersOut,
         List<Node> nodes,
         List<NoticeView> notices) {
     static final int MAX_NOTICES = 200;
@@ -93,6 +96,10 @@ record Overview(
                 CAUSES,
                 pools,
                 List.copyOf(makers.values()),
+                makers.values().stream()
+                        .filter(Attention::hasOutage)
+                        .map(Figures.Maker::name)
+                        .toList(),
                 nodes,
                 newestNotices(answers, reader::mayRead));
     }

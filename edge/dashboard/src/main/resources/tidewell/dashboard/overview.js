@@ -50,7 +50,7 @@ export function overviewPage(overview, feed) {
 }
 
 /** @param {Overview} overview */
-function headline({ pools, nodes }) {
+function headline({ pools, nodes, makers_out }) {
   const troubled = troubledFirst(pools).filter((pool) => standing(pool).level !== "calm");
   const down = nodes.filter((node) => !node.answering).length;
   const counts = [...Map.groupBy(troubled, (pool) => standing(pool).words)];
@@ -60,6 +60,7 @@ function headline({ pools, nodes }) {
       : el("h1", "No pool needs attention"),
     el("p", [
       el(down ? "span.badge.alarm" : "span.quiet", `${nodes.length - down} of ${nodes.length} nodes answering`),
+      makers_out.length ? el("span.badge.warning", ["Outage of ", makers_out.length > 1 ? `${makers_out.length} makers` : el("bdi", `maker ${makers_out[0]}`)]) : "",
       ...counts.map(([words, alike]) => link(`${words}: ${count(alike.length)}`, "pools", "state", words)),
     ]),
   ]);

@@ -20,6 +20,7 @@
  * @property {Record<string, {problem: string, action: string}>} causes
  * @property {Pool[]} pools
  * @property {Maker[]} makers
+ * @property {string[]} makers_out
  * @property {ClusterNode[]} nodes
  * @property {Notice[]} notices
  */

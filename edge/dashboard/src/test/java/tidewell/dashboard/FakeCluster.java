@@ -94,9 +94,15 @@ final class FakeCluster implements Site {
         return seen(pool, 0, 1, true, 0, 1_500_000, 1_480_000, Optional.of(doubt.build()), false, 0);
     }
 
+    /** Others stand in for the half of its units that are silent. */
+    static Seen withSilentUnits(String pool) {
+        return seen(
+                pool, 0, 1, true, 0, 1_500_000, 1_480_000, Optional.empty(), false, 0, Order.getDefaultInstance(), 90);
+    }
+
     static Seen stopped(String pool) {
         var order = Order.newBuilder().setKind(Order.Kind.STOP).setNumber(7).setGivenUs(1_799_999_000_000_000L);
-        return seen(pool, 0, 1, true, 0, 0, 0, Optional.empty(), false, 0, order.build());
+        return seen(pool, 0, 1, true, 0, 0, 0, Optional.empty(), false, 0, order.build(), 10);
     }
 
     /** Its sums lack power. */
@@ -109,7 +115,7 @@ final class FakeCluster implements Site {
                 .setUntilUs(1_800_000_000_000_000L)
                 .setBy("ada")
                 .setReason("by telephone, https://tickets.example/" + "x".repeat(150));
-        return seen(pool, 0, 1, true, 0, 1_500_000, 1_200_000, Optional.of(alarm), false, 0, order.build());
+        return seen(pool, 0, 1, true, 0, 1_500_000, 1_200_000, Optional.of(alarm), false, 0, order.build(), 10);
     }
 
     private static Seen seen(
@@ -134,7 +140,8 @@ final class FakeCluster implements Site {
                 alarm,
                 silent,
                 uncoveredWatts,
-                Order.getDefaultInstance());
+                Order.getDefaultInstance(),
+                10);
     }
 
     private static Seen seen(
@@ -148,7 +155,8 @@ final class FakeCluster implements Site {
             Optional<Alarm> alarm,
             boolean silent,
             long uncoveredWatts,
-            Order order) {
+            Order order,
+            int silentUnits) {
         var side = new Figures.Direction(
                 4_000_000,
                 3_000_000,
@@ -166,7 +174,7 @@ final class FakeCluster implements Site {
                 0,
                 side,
                 side,
-                List.of(new Figures.Maker(MAKER, 90, 10, 2)),
+                List.of(new Figures.Maker(MAKER, 90, silentUnits, 2)),
                 List.of(new Figures.Suspect("u9", Figures.Trouble.METER_STUCK)),
                 uncoveredWatts,
                 0,

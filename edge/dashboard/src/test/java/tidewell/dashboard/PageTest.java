@@ -466,6 +466,15 @@ class PageTest {
     }
 
     @Test
+    void aMakersOutageIsInTheHeadlineEvenWhileNoPoolNeedsAttention() throws Exception {
+        cluster.replicas.set(0, seen("a", 0, 1, true, 0));
+        cluster.replicas.add(seen("b", 0, 1, true, 0));
+        assertThat(page("/", 3)).doesNotContain("Outage");
+        cluster.replicas.set(1, FakeCluster.withSilentUnits("b"));
+        assertThat(page("/", 3)).containsSubsequence("No pool needs attention", "Outage of <bdi>maker &lt;img");
+    }
+
+    @Test
     void aStopSaysSinceWhenAndASearchOfSpacesWhatToType() throws Exception {
         cluster.replicas.add(FakeCluster.stopped("b"));
         assertThat(

@@ -217,7 +217,7 @@ final class ClusterDiagnosis {
         for (Figures.Maker maker : makers.values()) {
             int units = maker.answering() + maker.silent();
             String ofAll = " of the " + units + " units of maker " + maker.name();
-            if (Attention.areMany(maker.silent(), units)) {
+            if (Attention.hasOutage(maker)) {
                 found.add(Finding.warning(
                         maker.silent() + ofAll + " are silent",
                         "Call the maker. Other units stand in, and these are taken back as they return."));

@@ -95,9 +95,8 @@ public final class Attention {
 
     /** Of the makers that have an outage, the one with most silent units. Empty if none has. */
     private static String silentMaker(Figures figures) {
-        List<Figures.Maker> out = figures.makers().stream()
-                .filter(maker -> areMany(maker.silent(), maker.answering() + maker.silent()))
-                .toList();
+        List<Figures.Maker> out =
+                figures.makers().stream().filter(Attention::hasOutage).toList();
         if (out.size() > 1 && out.size() == figures.makers().size()) {
             return LoggedAlarms.ALL_MAKERS;
         }
@@ -107,6 +106,10 @@ public final class Attention {
                 .max(Comparator.comparingInt(Figures.Maker::silent))
                 .map(maker -> "maker " + maker.name())
                 .orElse("");
+    }
+
+    public static boolean hasOutage(Figures.Maker maker) {
+        return areMany(maker.silent(), maker.answering() + maker.silent());
     }
 
     /** Whether so many of a maker's units point to a fault of the maker. */
