@@ -805,6 +805,7 @@ paths:
         - $ref: "#/components/parameters/connectionId"
         - $ref: "#/components/parameters/group"
         - $ref: "#/components/parameters/tag"
+        - $ref: "#/components/parameters/owner"
       responses:
         "200":
           description: Streamed. It is complete as of the request, or the connection breaks.
@@ -831,6 +832,7 @@ paths:
         - $ref: "#/components/parameters/connectionId"
         - $ref: "#/components/parameters/group"
         - $ref: "#/components/parameters/tag"
+        - $ref: "#/components/parameters/owner"
       responses:
         "200":
           description: Streamed. It is complete as of the request, or the connection breaks.
@@ -857,6 +859,7 @@ paths:
         - $ref: "#/components/parameters/connectionId"
         - $ref: "#/components/parameters/group"
         - $ref: "#/components/parameters/tag"
+        - $ref: "#/components/parameters/owner"
       responses:
         "200":
           description: Streamed. It is complete as of the request, or the connection breaks.
@@ -940,6 +943,7 @@ paths:
         - $ref: "#/components/parameters/connectionId"
         - $ref: "#/components/parameters/group"
         - $ref: "#/components/parameters/tag"
+        - $ref: "#/components/parameters/owner"
       responses:
         "200":
           description: Streamed. It is complete as of the request, or the connection breaks.
@@ -1277,6 +1281,7 @@ paths:
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/seal"
         - $ref: "#/components/parameters/after"
+        - {name: through, in: query, description: "With after: the last segment to give.", schema: {type: integer}}
         - {name: shard, in: query, description: "The segments of this shard, and not the pool's own.", schema: {type: integer}}
         - {name: links, in: query, description: Lists all links in one file in the place of stubs., schema: {enum: [packed]}}
       responses:
