@@ -120,6 +120,12 @@ final class KindFit {
         leastSize = 0;
     }
 
+    /** What it was taught is a measured fit of the same units, from so many readings. That needs no search while it explains theirs. */
+    void succeeds(int itsReadings) {
+        firstSeconds = Math.min(firstSeconds, 0);
+        searchedReadings = itsReadings;
+    }
+
     /** How many readings the fit rests on, or has lately had. */
     int readings() {
         return readings;
