@@ -97,7 +97,7 @@ class OnlyTheLeaderEstimatesTest {
 
     @Test
     void oneThatIsSlowButInTimeReadsAll() {
-        assertThat(offerToASlowSuccessor(15)).singleElement().isInstanceOf(Answer.Accepted.class);
+        assertThat(offerToASlowSuccessor(10)).singleElement().isInstanceOf(Answer.Accepted.class);
 
         assertThat(follower.planner.heard).hasSizeBetween(75, 85);
     }

@@ -52,7 +52,7 @@ public final class PracticeTakeover {
 
     /** Makes a new planner, and asks it what a leader first does. Gives its plan for the power that the units have. */
     public Plan play() {
-        var replay = Replay.whole(planners.get(), checkpoint, inputLog, reports, nowMillis);
+        var replay = new Replay(planners.get(), checkpoint, inputLog, reports, nowMillis);
         while (replay.step()) {}
         Planner planner = replay.planner();
         planner.aim(1, new Aim(planner.aggregate(nowMillis).forecastWatts().getFirst(), 0), nowMillis);

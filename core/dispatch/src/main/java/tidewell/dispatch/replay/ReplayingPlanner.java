@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidewell.planner.Planner;
@@ -74,15 +73,11 @@ public final class ReplayingPlanner implements Planner {
             return true;
         }
         if (replay == null) {
-            replay = Replay.whole(planners.get(), checkpoint, inputLog, reports, clock.nowMillis());
+            replay = new Replay(planners.get(), checkpoint, inputLog, reports, clock.nowMillis());
         }
         while (replay.step()) {
             long nowMillis = clock.nowMillis();
-            OptionalInt reportsOfEach = replay.shorterOne(nowMillis);
-            if (reportsOfEach.isPresent()) {
-                replay = Replay.ofLast(
-                        reportsOfEach.getAsInt(), planners.get(), checkpoint, inputLog, reports, nowMillis);
-            }
+            replay = replay.keptInTime(planners, nowMillis);
             if (nowMillis >= untilMillis) {
                 return false;
             }

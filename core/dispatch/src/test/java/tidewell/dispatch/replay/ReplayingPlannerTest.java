@@ -3,6 +3,8 @@ package tidewell.dispatch.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,13 +33,36 @@ class ReplayingPlannerTest {
     private final VirtualTime time = new VirtualTime(0);
     private final PlannerCheckpoint checkpoint = new PlannerCheckpoint();
     private final Planner leader = Planner.create();
-    private final ReplayingPlanner replaying = new ReplayingPlanner(Planner::create, checkpoint, time);
+    private final ReplayingPlanner replaying = new ReplayingPlanner(this::watchedPlanner, checkpoint, time);
     private final List<Planner> both = List.of(leader, replaying);
+    private final List<String> calls = new ArrayList<>();
+    private int enrollingMillis;
     private int revision;
     private int enrolled;
 
     ReplayingPlannerTest() {
         enrol(2);
+    }
+
+    private Planner watchedPlanner() {
+        Planner planner = Planner.create();
+        return (Planner) Proxy.newProxyInstance(
+                Planner.class.getClassLoader(), new Class<?>[] {Planner.class}, (_, method, arguments) -> {
+                    calls.add(method.getName());
+                    time.skip(method.getName().equals("enrol") ? enrollingMillis : 0);
+                    return method.invoke(planner, arguments);
+                });
+    }
+
+    @Test
+    void aSuccessorThatIsSlowToEnrolItsUnitsGoesOnWithOneReportOfEach() {
+        load(60_000, WATTS, WATTS);
+        enrollingMillis = 400;
+
+        Figures figures = successor().figures(time.nowMillis());
+
+        assertThat(calls).containsOnlyOnce("enrol").filteredOn("heard"::equals).hasSize(2);
+        assertThat(figures.deliveredWatts()).isCloseTo(2L * WATTS, withinPercentage(1));
     }
 
     private void enrol(int count) {
