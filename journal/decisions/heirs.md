@@ -18,7 +18,12 @@ An heir turns a rival down once in 3 s, so one that is heard but hears nothing h
 
 In `ElectionsTest` the heir wins all 200 elections, and failovers keep their limits of 50 ms after a crash and 460 ms after a pause.
 
-**A wrong guess.** The heir first objected only while it was canvassing itself. After a pause it has often run out of patience but not yet of its jitter, and it lost.
+At full size two survivors then took 58 and 57, 60 and 55, and 32 and 37 logs.
+
+**Wrong guesses.** Heirs first evened out the survivors' loads. A node that led nothing then took all of its neighbour's logs, and [needed 8 s](large-logs.md) for them while the other survivor idled.
+A takeover costs what several seconds of leading do, so a lost log now counts three times, and such a node takes two thirds. The three is an estimate from that run's spare cores.
+
+The heir also at first objected only while it was canvassing itself. After a pause it has often run out of patience but not yet of its jitter, and it lost.
 
 ## Spreading them again
 

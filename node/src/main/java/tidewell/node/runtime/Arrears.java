@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A large log does its work in many slices, and a small one in a single tick. If each slice went to the back of the queue, the
  * large log would get one slice for each round of the small ones, however much it needed. Any thread may use it.
+ * See journal/decisions/large-logs.md.
  */
 final class Arrears {
     /** Where other jobs are later than this, the node is overloaded, and slices take turns with them again. */

@@ -1,0 +1,42 @@
+# Large logs on a busy node
+
+**Problem.** [At full size](where-the-time-goes.md) the largest pool delivered 54%, and all pools together 97%. Its shards on one slow machine were 1 to 3 s late, beside small pools that were on time.
+
+**How it was traced.** A third of the size has the same load on each node: 500,000 units in 333 pools, the largest with 170,000, on three nodes of 8 vCPU, with the faults of `whole-target` and seed 9831.
+[A patch](../patches/loop-times.patch) on cf42e2aa printed each large log's running and waiting times every 2 s, and had the switches below.
+
+A shard's leader proposed within 1 ms of its grant, and its plan took 2 to 10 ms in calm. So neither grants nor plans were the cause.
+A large log does its routine work in 50 to 60 slices a second, and each slice went to the back of a queue of 345 small pools' ticks.
+In a takeover that queue was about 100 ms long. The replay, in slices of 10 ms, then got 10 to 20% of a core, and needed 5 to 8 s for 1.3 s of work.
+
+## Options
+
+One run each, in this order, on the same machines. The hosts kept back more cores in the second, which makes it look worse than it is.
+
+| | as it was | **arrears** | arrears, and shards of 12,000 units |
+| --- | --- | --- | --- |
+| Cores that the hosts kept back from the median node in the pause and in the kill | 0.2, 0.1 | 2.3, 2.1 | 0.8, 0.5 |
+| Delivered, % | 98.30 | **98.53** | 97.71 |
+| In the worst pool, % | 87.4 | **91.6** | 82.1 |
+| The four largest pools' misses for the pause | 4, 0, 0, 3 | **0, 0, 0, 0** | 2, 2, 2, 2 |
+| The same for the kill | 7, 8, 0, 5 | **7, 5, 0, 1** | 6, 7, 5, 6 |
+| The last takeover after the pause and after the kill, s | 6.1, 8.9 | **2.9**, 5.3 | 6.9, **4.3** |
+| Dispatch p99 away from faults, ms | **205** | 310 | 213 |
+
+**Arrears.** A loop's next slice counts as overdue by the time that the loop has lately waited, up to 150 ms, and that fades by a quarter of the time that passes.
+So a large log gets four fifths of a core while other jobs are less than 150 ms late. Beyond that all take turns as before. Targets and commits still go first.
+The price is that the small pools' ticks now show a node's true load, so it sheds work sooner.
+
+**Smaller shards gained nothing.** The work of a takeover is the same in all, and every large pool then has a shard on the lost node. The size stays at 43,000.
+
+**Not built:** a priority by a log's size. It would starve the small pools of a node with more large logs than cores.
+
+## Wrong guesses
+
+- That a shard filled its thread. In calm it used a sixth of a core, and at most a third.
+- That [heirs](heirs.md) should even out the survivors' loads. A node that led nothing then took all 172 logs at once.
+
+## What is left
+
+The largest pool still missed 7 targets for a dead site, where the aim is 1. Six replays of 35,000 units took 1.3 s of CPU each, and all ran on one node.
+A node that sheds revisions also widens its fence to 3 s, which its successor must wait out.
