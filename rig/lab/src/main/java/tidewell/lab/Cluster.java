@@ -164,6 +164,10 @@ final class Cluster {
         groups.values().forEach(group -> group.log.advance());
     }
 
+    boolean isDead(int machine) {
+        return states[machine] == Node.State.DEAD;
+    }
+
     boolean connects(int from, int to) {
         return states[from] == Node.State.RUNNING
                 && states[to] == Node.State.RUNNING

@@ -14,8 +14,13 @@ import tidewell.protocol.ReplicatedLog;
 /** Raft, reduced to its delays: an entry takes a sync and a round trip to commit, and a lost leader an election. */
 final class IdealLog {
     private static final int LONGEST_SYNC_MILLIS = 30;
-    private static final int SHORTEST_ELECTION_MILLIS = 200;
-    private static final int LONGEST_ELECTION_MILLIS = 420;
+
+    // Elections as drills have timed them. A dead process closes its connections, and any other loss is a silence.
+    private static final int SHORTEST_AFTER_DEATH_MILLIS = 130;
+    private static final int LONGEST_AFTER_DEATH_MILLIS = 170;
+    private static final int SHORTEST_AFTER_SILENCE_MILLIS = 600;
+    private static final int LONGEST_AFTER_SILENCE_MILLIS = 900;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private static final class Stored {
@@ -79,7 +84,7 @@ final class IdealLog {
         if (hasMajority(leader)) {
             electionMillis = NEVER;
         } else if (electionMillis == NEVER) {
-            electionMillis = nowMillis + random.nextInt(SHORTEST_ELECTION_MILLIS, LONGEST_ELECTION_MILLIS);
+            electionMillis = nowMillis + electionTakesMillis();
         } else if (nowMillis >= electionMillis) {
             members.stream()
                     .filter(this::hasMajority)
@@ -98,6 +103,12 @@ final class IdealLog {
         for (; forgotten < appliedByAll; forgotten++) {
             entries.get(forgotten).bytes = ByteString.EMPTY;
         }
+    }
+
+    private int electionTakesMillis() {
+        return cluster.isDead(leader)
+                ? random.nextInt(SHORTEST_AFTER_DEATH_MILLIS, LONGEST_AFTER_DEATH_MILLIS)
+                : random.nextInt(SHORTEST_AFTER_SILENCE_MILLIS, LONGEST_AFTER_SILENCE_MILLIS);
     }
 
     private View view(int id) {
