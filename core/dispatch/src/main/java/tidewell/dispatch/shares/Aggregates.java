@@ -34,6 +34,8 @@ public final class Aggregates {
                 .setKeptMs(aggregate.stray().kept().longestMillis())
                 .setKeptUpW(aggregate.stray().kept().upWatts())
                 .setKeptDownW(aggregate.stray().kept().downWatts())
+                .setKeepableUpW(aggregate.stray().kept().seenUpWatts())
+                .setKeepableDownW(aggregate.stray().kept().seenDownWatts())
                 .setWantedFenceMs(aggregate.wantedFenceMillis());
         sums.setProofFromMs(proof.startMillis()).setProofReadMs(proof.readMillis());
         for (float value : proof.toFloats()) {
@@ -102,7 +104,12 @@ public final class Aggregates {
                 sums.getStrayDownW(),
                 sums.getDrawW(),
                 sums.getOwnW(),
-                new StrayPower.Kept(sums.getKeptUpW(), sums.getKeptDownW(), sums.getKeptMs()));
+                new StrayPower.Kept(
+                        sums.getKeptUpW(),
+                        sums.getKeptDownW(),
+                        sums.getKeptMs(),
+                        sums.getKeepableUpW(),
+                        sums.getKeepableDownW()));
     }
 
     private static Aggregate.Side read(Sums.Side side) {

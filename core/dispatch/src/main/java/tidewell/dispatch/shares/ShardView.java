@@ -284,10 +284,17 @@ final class ShardView {
         return Math.round(RunDown.wattsAfter(sums.getRunDownWList(), atMillis - summedMillis));
     }
 
-    /** The same, with what its unseen units may still keep in the direction of the sign. */
+    /** The same, with what its units may still keep in the direction of the sign. Any agent may have died since, unseen. */
     long lastingWatts(int sign, long atMillis) {
         boolean kept = atMillis < summedMillis + AT_REST_AFTER_MILLIS + sums.getKeptMs();
-        return runDownWatts(atMillis) + (kept ? sign * keptWatts(sign) : 0);
+        long holdsEndMillis = summedMillis + (long) sums.getRunDownWCount() * RunDown.STEP_MILLIS;
+        long keepableWatts = sign < 0 ? sums.getKeepableDownW() : sums.getKeepableUpW();
+        double runShare = 1
+                - Math.clamp(
+                        (double) sign * runDownWatts(atMillis) / Math.max(1, sign * runDownWatts(summedMillis)), 0, 1);
+        long outlastingWatts =
+                atMillis < holdsEndMillis + sums.getKeptMs() ? Math.round(runShare * (double) keepableWatts) : 0;
+        return runDownWatts(atMillis) + sign * (outlastingWatts + (kept ? keptWatts(sign) : 0));
     }
 
     boolean isLoaded(long nowMillis) {

@@ -18,13 +18,18 @@ public record StrayPower(long upWatts, long downWatts, long drawWatts, long ownW
      * What the inverters of unseen units may keep after their holds, whether or not it is counted on. Both are positive.
      *
      * @param longestMillis how long a setpoint on any unit may outlast its hold, if its agent dies
+     * @param seenUpWatts what the other such units would keep, if their agents died now
      */
-    public record Kept(long upWatts, long downWatts, long longestMillis) {
-        public static final Kept NONE = new Kept(0, 0, 0);
+    public record Kept(long upWatts, long downWatts, long longestMillis, long seenUpWatts, long seenDownWatts) {
+        public static final Kept NONE = new Kept(0, 0, 0, 0, 0);
 
         Kept plus(Kept other) {
             return new Kept(
-                    upWatts + other.upWatts, downWatts + other.downWatts, Math.max(longestMillis, other.longestMillis));
+                    upWatts + other.upWatts,
+                    downWatts + other.downWatts,
+                    Math.max(longestMillis, other.longestMillis),
+                    seenUpWatts + other.seenUpWatts,
+                    seenDownWatts + other.seenDownWatts);
         }
     }
 

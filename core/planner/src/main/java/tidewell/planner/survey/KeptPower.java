@@ -23,6 +23,8 @@ public final class KeptPower {
     private final Trajectory trajectory = new Trajectory();
 
     private double heldWatts;
+    private double seenUpWatts;
+    private double seenDownWatts;
     private double strayUpWatts;
     private double strayDownWatts;
 
@@ -32,12 +34,16 @@ public final class KeptPower {
 
     /** Adds the part that is counted on to a forecast. It comes once the units that are steered blind are known. */
     void take(double nowSeconds, double listenedSeconds, double aimWatts, Forecast doubtful) {
-        heldWatts = strayUpWatts = strayDownWatts = 0;
+        heldWatts = seenUpWatts = seenDownWatts = strayUpWatts = strayDownWatts = 0;
         unseen.clear();
         table.kept.forEach(unit -> {
             boolean steeredBlind = table.is(unit.slot, UnitTable.STEERED) && !unit.isAnswering(listenedSeconds);
             if (unit.kept != null && unit.kept.mayGoOn(nowSeconds, listenedSeconds) && !steeredBlind) {
                 unseen.add(new Unseen(unit, unit.kept));
+            } else if (unit.kept != null) {
+                double watts = table.value(unit.slot, UnitTable.GOAL_WATTS);
+                seenUpWatts += Math.max(0, watts);
+                seenDownWatts += Math.max(0, -watts);
             }
         });
         int sign = aimWatts > 0 ? 1 : -1;
@@ -82,7 +88,11 @@ public final class KeptPower {
 
     StrayPower.Kept sums() {
         return new StrayPower.Kept(
-                Math.round(unseenWatts(1)), Math.round(unseenWatts(-1)), Math.round(table.kept.longestSeconds() * 1e3));
+                Math.round(unseenWatts(1)),
+                Math.round(unseenWatts(-1)),
+                Math.round(table.kept.longestSeconds() * 1e3),
+                Math.round(seenUpWatts),
+                Math.round(seenDownWatts));
     }
 
     /** The setpoints that are counted on, when a plan that is made now takes effect. */
