@@ -130,6 +130,7 @@ final class TickWork {
                 shedder.readUntilMillis(feed.takeOldestMillis(), nowMillis), shedder.revisionGapMillis(nowMillis));
         target.tick(nowMillis);
         breaks.tick(nowMillis, now.peers().majorityInReach() && now.log().caughtUp(), ticks.idleMillis());
+        watchForASuccessor(now);
         // Each timer that finds no word makes a warning. Logging those would make the next word later still.
         notices.putOffLogging(shedder.turn().isSetAside() && nowMillis - plannedMillis > TOO_LATE_TO_LOG_MILLIS);
         // A share is no promise to anyone. Its pool judges the target, by all the shards' sums.
@@ -247,5 +248,14 @@ final class TickWork {
             ticks.active();
         }
         return word;
+    }
+
+    private void watchForASuccessor(RunningParts now) {
+        if (now.peers().majorityInReach()) {
+            feed.signs().inTouch();
+        } else {
+            feed.signs().cutOffAfter(state.last().getEpoch());
+            feed.signs().seenMillis(state.settings().getDeadlineMs()).ifPresent(watchdog::successorSeen);
+        }
     }
 }

@@ -3,6 +3,7 @@ package tidewell.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,23 @@ class SuccessorTest {
 
             assertThat(run.kw(28_000, 36_000).min().orElseThrow()).isGreaterThan(0.8 * run.targetKw(0));
             assertThat(run.score().overshoot()).isLessThan(0.1);
+        });
+    }
+
+    @Test
+    void theNodeThatIsCutOffLeavesAlarmsToItForTenSeconds() {
+        ManySeeds.upTo(4).allPass(seed -> {
+            String keys =
+                    "seed: %d, units: 200, duration_s: 44, events: [{at_s: %s, do: partition, node: 0, for_s: 20}]";
+            Hearing run =
+                    Hearing.of(keys.formatted(seed, 20 + seed / 2.5), _ -> 0.6).run();
+
+            List<Long> alarmsMillis = run.told.stream()
+                    .filter(told -> told.isWarning() && !told.notice().getAwaitingMeters())
+                    .map(Hearing.Told::atMillis)
+                    .toList();
+            assertThat(alarmsMillis).noneMatch(millis -> millis > 25_000 && millis < 30_000);
+            assertThat(alarmsMillis).anyMatch(millis -> millis > 30_000 && millis < 36_000);
         });
     }
 

@@ -31,6 +31,9 @@ public final class NoticeWatchdog {
     private static final int DEFERRED_MILLIS = 20;
     /** The coordinator's word that the pool is on track holds for this long, which is enough to elect a successor. */
     private static final int TRUSTED_MILLIS = 1_200;
+    /** Units show a coordinator's work for this long: a round of renewals, and the wait for their reports. */
+    private static final int SEEN_MILLIS = 1_500;
+
     /** A coordinator that still revises has spoken several times within this. */
     private static final int REVISING_MILLIS = 450;
     /** After standing still past a deadline, a node first reads what its peers have sent meanwhile. */
@@ -105,6 +108,7 @@ public final class NoticeWatchdog {
     private long heardMicros;
     private long heardMillis = NEVER;
     private long wordMillis = NEVER;
+    private long successorSeenMillis = NEVER;
     private long alarmedMillis = NEVER;
     private boolean alarmIsMild;
     private long markedMillis = NEVER;
@@ -238,6 +242,16 @@ public final class NoticeWatchdog {
         graceMillis = NEVER;
     }
 
+    /** This node is cut off, and its units show that a coordinator which the operator reaches was at work then. */
+    public synchronized void successorSeen(long atMillis) {
+        successorSeenMillis = atMillis;
+    }
+
+    /** That coordinator raises the alarms, and this timer only says that it does not know. A long cut is an alarm in itself. */
+    private boolean leavesAlarmsToASuccessor(long nowMillis) {
+        return nowMillis - successorSeenMillis < SEEN_MILLIS && !isAbandoned();
+    }
+
     /** When a coordinator last spoke. */
     public synchronized long wordMillis() {
         return wordMillis;
@@ -320,7 +334,7 @@ public final class NoticeWatchdog {
             tickedMillis = nowMillis;
             return;
         }
-        boolean trusted = heard && episode.open().isEmpty();
+        boolean trusted = (heard && episode.open().isEmpty()) || leavesAlarmsToASuccessor(nowMillis);
         owed.forEach(target -> watch(target, heard, trusted, nowMillis, leadMillis));
         findWhatIsNext(nowMillis);
 
@@ -354,10 +368,11 @@ public final class NoticeWatchdog {
         if (awaitsMeters || nowMillis + leadMillis < each.firstMillis()) {
             return;
         }
-        boolean vouchedFor = heard
-                && nowMillis - wordMillis < planHoldsMillis
-                && each.committed()
-                && word.getOnTrackEpochsList().contains(target.epoch());
+        boolean vouchedFor = leavesAlarmsToASuccessor(nowMillis)
+                || (heard
+                        && nowMillis - wordMillis < planHoldsMillis
+                        && each.committed()
+                        && word.getOnTrackEpochsList().contains(target.epoch()));
         if (!hasSpokenOf(each)) {
             if (nowMillis <= each.lastMillis()) {
                 boolean onTrack = trusted && vouchedFor;

@@ -58,6 +58,7 @@ public final class ReportFeed {
     private final OpenRecords openRecords;
     private final BootChanges boots = new BootChanges();
     private final ReportThinning thinning = new ReportThinning();
+    private final SuccessorSigns signs = new SuccessorSigns();
     private int reportGapMillis;
     private long oldestMillis = Long.MAX_VALUE;
     private boolean leading;
@@ -72,6 +73,10 @@ public final class ReportFeed {
         this.withRecords = withRecords;
         openRecords = new OpenRecords((slot, stamp) -> stamp <= state.storedThrough(slot)
                 || state.formerMakers().at(slot, stamp).isPresent());
+    }
+
+    public SuccessorSigns signs() {
+        return signs;
     }
 
     /** Only a leader logs records and renews setpoints. */
@@ -192,6 +197,8 @@ public final class ReportFeed {
     }
 
     private void pass(ReportRow report, long heardMillis) {
+        signs.applied(
+                report.getSlot(), report.getEpoch(), heardMillis - Integer.toUnsignedLong(report.getAppliedAgeMs()));
         if (!state.heirs().maySteer(report.getSlot())
                 && !state.isLeavingFormerSlot(report)
                 && !state.showsBygoneLoad(report)) {
