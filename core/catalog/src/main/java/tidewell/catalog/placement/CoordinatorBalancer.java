@@ -104,7 +104,7 @@ public final class CoordinatorBalancer {
 
     private static boolean isWorthIt(long weight, long fromLoad, long toLoad) {
         return toLoad < (1 - EVEN_WITHIN) * fromLoad
-                && NodeLoads.gain(weight, fromLoad, toLoad) >= Math.min(weight, EVEN_WITHIN / 2 * fromLoad);
+                && NodeLoads.gain(weight, fromLoad, toLoad) >= Math.min((double) weight, EVEN_WITHIN / 2 * fromLoad);
     }
 
     private Order order(Lead lead, int to, NodeCensus census, Map<Integer, Long> loads) {
