@@ -197,8 +197,7 @@ public final class Verdicts {
             }
             if (lastCall && nowMillis <= approach.deadlineMillis + METERS_AWAITED_MILLIS && isRuledOut()) {
                 return new Outlook.Shortfall(
-                        size(approach.widestGapWatts(proof)),
-                        supply.causeOr("the units do not get there by the deadline"));
+                        size(ruledOutWatts()), supply.causeOr("the units do not get there by the deadline"));
             }
             double readWatts =
                     lastCall ? proof.readGapWatts(target.watts, approach.dueMillis, approach.deadlineMillis) : 0;
@@ -255,6 +254,13 @@ public final class Verdicts {
                     ? supply.doubt()
                     : supply.causeOr("by the estimate, the pool does not get there by the deadline");
             return new Outlook.Unconfirmed(size(ShortfallSize.larger(widestWatts, strayWatts)), cause, false);
+        }
+
+        /** While no unit answers, counters and estimate only repeat the past, and all of the target lacks once the holds end. */
+        private double ruledOutWatts() {
+            return supply.side().availableWatts() == 0 && supply.side().absentWatts() > 0
+                    ? target.watts
+                    : approach.widestGapWatts(proof);
         }
 
         private ShortfallSize size(double estimateWatts) {

@@ -273,6 +273,27 @@ class VerdictsTest {
         assertThat(isOnTrack(outlook)).isFalse();
     }
 
+    /** The last that its counters said was 8 kW the other way. */
+    @Test
+    void aShortOfAPoolWhoseUnitsAreAllSilentIsItsWholeTarget() {
+        verdicts.aim(POOL, 1, new Aim(-8_000, 0), 1_000);
+        var silent = new Aggregate.Side(100_000, 100_000, 0, 100_000, 0, 100_000, 0);
+        var sums = new Aggregate(silent, silent, 0, List.of(-3_000L), List.of(), 0, 0);
+        double[] least = new double[21];
+        double[] most = new double[21];
+        double[] counted = new double[21];
+        Arrays.fill(least, -5_000);
+        Arrays.fill(most, 60_000);
+        Arrays.fill(counted, 8_000);
+        Proof proof = new Proof(0, least, most, new double[21], new double[21]).withCounted(counted);
+        standingThrough(1_000, 4_900, sums);
+
+        assertThat(verdicts.outlook(1, 5_000, true, proof, sums, 12))
+                .isInstanceOfSatisfying(
+                        Outlook.Shortfall.class,
+                        lack -> assertThat(lack.missingWatts()).isEqualTo(-8_000));
+    }
+
     /** A shard's proof is 750 ms old when the target is due, and power has fallen from 10 to 5 kW since. */
     @Test
     void aProofThatEndsBeforeATargetDoesNotBoundWhatItLacks() {

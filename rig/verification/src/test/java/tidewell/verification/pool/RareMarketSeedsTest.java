@@ -24,4 +24,9 @@ class RareMarketSeedsTest {
     void aRepeatedShortHasItsTrueSize() {
         assertKept(Check.TRUE_NOTICES, 480);
     }
+
+    @Test
+    void aUnitThatIsTakenForAsleepUnderLoadIsNotProvedTwice() {
+        assertKept(Check.TRUE_NOTICES, 7_227);
+    }
 }
