@@ -80,7 +80,7 @@ public final class RemotePoolWatchdog {
 
         /** A node may answer long before its replica speaks, so the first word is owed like any other. */
         Post(int deadlineLooks) {
-            left = deadlineLooks - UNHEARD_LOOKS;
+            left = (long) deadlineLooks - UNHEARD_LOOKS;
         }
 
         boolean isOverdue() {

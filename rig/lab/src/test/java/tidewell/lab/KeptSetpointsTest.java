@@ -124,8 +124,9 @@ class KeptSetpointsTest {
     @Test
     void agentsThatDieWhileTheirShardIsLostAreNotReplaced() {
         String events = "{at_s: 29.5, do: pause, node: [3, 4], for_s: 100}, " + DEATH.replace("0.15", "0.5");
-        String keys = "units: 200, duration_s: 130, drops_per_h: 0, shards: 5, nodes: 5, columns: {%s}, events: [%s]";
-        Hearing run = Hearing.of(keys.formatted(MINUTE, events), _ -> 0.3).run();
+        String keys = "units: 200, duration_s: 130, drops_per_h: 0, shards: 5, nodes: 5, columns: {%s}, events: [%s]"
+                .formatted(MINUTE, events);
+        Hearing run = Hearing.of(keys, _ -> 0.3).run();
 
         assertTrueAndNeverDouble(run);
         assertThat(run.kw(115_000, 125_000)).allMatch(kw -> kw > run.targetKw(0) - run.bandKw(0));
