@@ -67,17 +67,21 @@ class LinkTlsTest {
         SslHandler tls = node.linkServer(ByteBufAllocator.DEFAULT, Runnable::run);
         var server = new EmbeddedChannel(tls);
         var client = new EmbeddedChannel(new SslHandler(engine));
-        for (int flight = 0; flight < 4; flight++) {
-            pass(client, server);
+        try {
+            for (int flight = 0; flight < 4; flight++) {
+                pass(client, server);
+                pass(server, client);
+            }
+            tls.handshakeFuture().syncUninterruptibly();
+            server.writeOutbound(server.alloc().buffer().writeByte(1));
             pass(server, client);
+            return new Link(
+                    node.identify(tls.engine().getSession()),
+                    engine.getSession().getPeerCertificates()[0]);
+        } finally {
+            server.finishAndReleaseAll();
+            client.finishAndReleaseAll();
         }
-        tls.handshakeFuture().syncUninterruptibly();
-        server.writeOutbound(server.alloc().buffer().writeByte(1));
-        pass(server, client);
-        var link = new Link(
-                node.identify(tls.engine().getSession()), engine.getSession().getPeerCertificates()[0]);
-        server.finishAndReleaseAll();
-        return link;
     }
 
     private static void pass(EmbeddedChannel from, EmbeddedChannel to) {
@@ -95,6 +99,7 @@ class LinkTlsTest {
     private void assertNative() {
         SslHandler tls = node.linkServer(ByteBufAllocator.DEFAULT, Runnable::run);
         assertThat(tls.engine()).isInstanceOf(ReferenceCountedOpenSslEngine.class);
+        new EmbeddedChannel(tls).finishAndReleaseAll();
     }
 
     @Test
