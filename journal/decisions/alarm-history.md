@@ -11,7 +11,7 @@ An alarm lived in memory. Six seconds after a shortfall nothing showed that it h
 
 The changes already name people, are hashed, and are withheld from an operator's export. So the events ride in the same frame, and `verify`, backups and restores needed no new case.
 They enter the log as a step of the ledger, which the coordinator is asked for once a second anyway. Dispatch is not touched, and a pool with no alarm pays one read of a field.
-A listener on the alarm would have been exact, but a doubt comes to count by time alone, so it needed a timer too. The price is that the largest amount is that of a look each second.
+A listener on the alarm would have been exact, but a doubt comes to count by time alone, so it needed a timer too. A look each second then missed short peaks, and logged an alarm of 0 kW that was "over by the estimate". So the episode keeps its largest amount.
 
 The last 16 alarms are replicated state. A successor goes on from them, and a list of the whole cluster reads no segment: a day of 1,000 pools has 288,000.
 

@@ -3,8 +3,10 @@ package tidewell.node.pool;
 import java.util.List;
 import java.util.Optional;
 import tidewell.dispatch.PoolReplica;
+import tidewell.dispatch.notices.AlarmEpisode;
 import tidewell.dispatch.status.Attention;
 import tidewell.dispatch.wire.Alarm;
+import tidewell.protocol.LoggedAlarms;
 import tidewell.protocol.log.LoggedAlarm;
 
 /** Says what the history should have of a pool's alarm. Only the node knows which of the pool's other nodes were lost. */
@@ -14,14 +16,22 @@ record AlarmWitness(SharedPoolServices services) {
 
     /** For the ledger, on the pool's thread. It takes no status while no alarm stands. */
     Optional<LoggedAlarm> newest(PoolReplica pool, List<Integer> replicas) {
-        var episode = pool.watchdog().episode();
-        Optional<Alarm> open = episode.open();
-        if (open.isEmpty()) {
-            return episode.proposed().map(ended -> describe(ended, List.of(), ""));
+        AlarmEpisode episode = pool.watchdog().episode();
+        if (episode.open().isEmpty()) {
+            return episode.proposed().map(ended -> atItsWorst(episode, ended, List.of(), ""));
         }
         return pool.status()
                 .flatMap(status -> Attention.alarm(status)
-                        .flatMap(finding -> status.alarm().map(alarm -> describe(alarm, replicas, finding.origin()))));
+                        .flatMap(finding ->
+                                status.alarm().map(alarm -> atItsWorst(episode, alarm, replicas, finding.origin()))));
+    }
+
+    /** An amount stands for less than the second between two looks. */
+    private LoggedAlarm atItsWorst(AlarmEpisode episode, Alarm alarm, List<Integer> replicas, String silentMakers) {
+        LoggedAlarm now = describe(alarm, replicas, silentMakers);
+        return episode.largest(alarm.getId())
+                .map(largest -> LoggedAlarms.worstOf(describe(largest, List.of(), ""), now))
+                .orElse(now);
     }
 
     LoggedAlarm describe(Alarm alarm, List<Integer> replicas, String silentMakers) {

@@ -30,6 +30,7 @@ public final class AlarmEpisode {
     private final Clock clock;
     private final SequencedSet<Long> shownIds = new LinkedHashSet<>();
     private @Nullable Alarm newest;
+    private @Nullable Alarm largest;
     /** The newest that no successor will take back. */
     private @Nullable Alarm settled;
     /** That one's id on this node's stream. */
@@ -82,14 +83,30 @@ public final class AlarmEpisode {
             reason.setId(before.get().getId()).setStartUs(before.get().getStartUs());
         } else {
             restate(reason.getWatts(), _ -> reason.getDetail());
+            noteSize();
             return;
         }
         boolean known = before.isPresent() && before.equals(Optional.ofNullable(settled));
         newest = reason.build();
+        noteSize();
         causedMillis = raisedMillis;
         if (unjudged || known) {
             settle();
         }
+    }
+
+    private void noteSize() {
+        if (newest != null
+                && (largest == null
+                        || largest.getId() != newest.getId()
+                        || Math.abs(newest.getWatts()) > Math.abs(largest.getWatts()))) {
+            largest = newest;
+        }
+    }
+
+    /** That alarm as it was when most was missing, of the times that this node raised it. */
+    public synchronized Optional<Alarm> largest(long id) {
+        return Optional.ofNullable(largest).filter(alarm -> alarm.getId() == id);
     }
 
     /** Ids rise, however the clocks that they come from differ. A coordinator's are even, so none is spent by a node's own alarm. */
