@@ -25,7 +25,7 @@ Seed 2001520006, on 439d766c, had false bounds under grid limits too. Neither it
 
 | seed | what showed | what is known |
 | --- | --- | --- |
-| 1410150 | A target's first verdict came 1.4 s after its deadline. | Two of its three replicas stood still at that deadline, and the third had woken 1.3 s before. |
+| 1410150 | A target's first verdict came 1.4 s after its deadline. | Two of its three replicas stood still at that deadline, and the third had woken 1.3 s before. [N183](N183-a-replica-that-lacked-the-target-assured-it.md) fits that, and is mended. |
 | 1410138 | One alarm had two ids, 6 ms apart. | It began 0.7 s into a partition. That fits a deposed coordinator and its successor, each with a follower. [Another way to two ids](N179-a-spent-alarm-id.md) is mended. |
 
-By reading, 1410150 fits a target that a node with no replica had passed on. Such a node takes the longest time that any replica assures. One that has just woken lacks the target, and its own warning assures a whole deadline. Neither seed replays on e146ade2.
+Neither replays on e146ade2.

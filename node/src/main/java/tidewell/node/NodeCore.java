@@ -20,12 +20,14 @@ import tidewell.desk.record.http.LoggedDuties;
 import tidewell.desk.record.http.QueryPace;
 import tidewell.desk.record.http.SettlementRoutes;
 import tidewell.desk.record.http.Settler;
+import tidewell.dispatch.host.Answer;
 import tidewell.dispatch.notices.NoticeWatchdog;
 import tidewell.dispatch.overload.CpuStrain;
 import tidewell.dispatch.overload.StallWatch;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.node.alarms.IncidentRoutes;
 import tidewell.node.api.AlarmRoute;
+import tidewell.node.api.Assurances;
 import tidewell.node.api.ConditionRoute;
 import tidewell.node.api.Description;
 import tidewell.node.api.EventStreams;
@@ -155,7 +157,15 @@ public final class NodeCore implements AutoCloseable {
                 shell.credentials(),
                 shell.links()));
         StallWatch stalls = watchForStalls();
-        var targets = new Targets(pools, calls, shell.machine(), clock, stalls, metrics::answered);
+        var assurances = new Assurances(pools, calls, clock);
+        var targets = new Targets(pools, calls, shell.machine(), clock, stalls, answered -> {
+            metrics.answered(answered);
+            if (answered.answer() instanceof Answer.Accepted accepted
+                    && pools.find(answered.pool()).isEmpty()) {
+                settingsOf(answered.pool())
+                        .forEach(pool -> assurances.accepted(answered.pool(), accepted.epoch(), pool.getDeadlineMs()));
+            }
+        });
         new TargetRoute(poolFinder, targets).mount(router);
         new OrderRoute(poolFinder, pools, shell.machine()).mount(router);
         var streams = new EventStreams(this::isRemoved);
@@ -164,7 +174,8 @@ public final class NodeCore implements AutoCloseable {
                         services,
                         () -> isRemoved() ? List.of() : catalog.directory().pools(),
                         pools,
-                        calls)
+                        calls,
+                        assurances)
                 .keepLooking(loop("looking for unwatched pools"));
         new Timers(this::watchdogs, clock, parts.own(shell.machine().worker("timers"))).keepTicking();
         Loop warnings = parts.own(shell.machine().worker("warnings"));

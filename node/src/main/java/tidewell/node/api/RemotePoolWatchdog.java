@@ -114,9 +114,12 @@ public final class RemotePoolWatchdog {
     }
 
     public static RemotePoolWatchdog of(
-            SharedPoolServices services, Supplier<List<Placement>> watched, HostedPools pools, Calls calls) {
+            SharedPoolServices services,
+            Supplier<List<Placement>> watched,
+            HostedPools pools,
+            Calls calls,
+            Assurances assurances) {
         Clock clock = services.clock();
-        var assurances = new Assurances(pools, calls, clock);
         var view = new View(
                 services.node(),
                 watched,

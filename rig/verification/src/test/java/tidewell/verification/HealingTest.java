@@ -19,8 +19,11 @@ class HealingTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "aFullDiskIsReplaced", "aHungDiskIsReplaced",
-                "oneVouchServesAllNodesThatWait", "anEmptiedNodeSoonVotesAgain"
+                "aFullDiskIsReplaced",
+                "aHungDiskIsReplaced",
+                "oneVouchServesAllNodesThatWait",
+                "anEmptiedNodeSoonVotesAgain",
+                "aNodeWarnsOfATargetThatItPassedOn"
             })
     void wholeNodes(String story, @TempDir Path folder) throws ReflectiveOperationException {
         LOADER.loadClass(HealingStories.class.getName())

@@ -266,6 +266,12 @@ public final class NoticeWatchdog {
         return Math.min(nextCallMillis - LEAD_MILLIS, powerAssuredUntilMillis());
     }
 
+    /** Whether this node's log has come that far. If not, it will not speak of that target. */
+    public synchronized boolean knows(long epoch) {
+        return newest.epoch() >= epoch
+                || owed.stream().anyMatch(each -> each.target().epoch() >= epoch);
+    }
+
     private long powerAssuredUntilMillis() {
         long idleMillis = graceMillis > startedMillis + deadlineMillis ? graceMillis : NEVER;
         return Math.max(Math.max(idleMillis, unalarmedUntilMillis()), markedMillis + deadlineMillis);

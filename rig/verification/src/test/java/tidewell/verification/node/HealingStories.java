@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -18,7 +19,7 @@ import tidewell.verification.machine.Drive;
 import tidewell.web.NodeClient;
 import tools.jackson.databind.JsonNode;
 
-/** Faults from which whole nodes must recover by themselves, or by one command. Only on classes that were rewired. */
+/** Faults that whole nodes must deal with by themselves, or by one command. Only on classes that were rewired. */
 public final class HealingStories {
     private static final long HOUR_MILLIS = 3_600_000;
 
@@ -50,6 +51,31 @@ public final class HealingStories {
 
     public static void anEmptiedNodeSoonVotesAgain(Path folder) throws IOException {
         new HealingStories(folder, 3).tell(HealingStories::emptyANode);
+    }
+
+    public static void aNodeWarnsOfATargetThatItPassedOn(Path folder) throws IOException {
+        new HealingStories(folder, 4).tell(HealingStories::loseAllWhoKnowATarget);
+    }
+
+    /** The replica that is left lacks the target, and keeps warning of the one before it. */
+    private void loseAllWhoKnowATarget() {
+        var books = new Books(town, "p0");
+        town.pools.put(books.name, books);
+        var _ = new Ears(town);
+        createPools(1);
+        assertThat(logsOn(3)).isEmpty();
+        var _ = town.network.cut(Set.of(0, 1), Set.of(2));
+        user.sleep(8_000);
+
+        long dueMicros = town.timeline.nowMicros();
+        assertThat(offer(3, 0)).isTrue();
+        long passedOn = seq;
+        user.sleep(700);
+        List.of(0, 1).forEach(town.nodes::cutPower);
+        user.sleep((dueMicros - town.timeline.nowMicros()) / 1_000 + 4_000);
+
+        assertThat(books.notices)
+                .anyMatch(told -> told.atMicros() > dueMicros && (told.seq() == null || told.seq() == passedOn));
     }
 
     /** One pool is busy, and the others show nothing of the fault. */
@@ -126,11 +152,11 @@ public final class HealingStories {
 
     /** As an operator does, it tries again. */
     private boolean takesATarget(int pool) {
-        return user.waitUntil(() -> offer(pool), 3_000);
+        return user.waitUntil(() -> offer(0, pool), 3_000);
     }
 
-    private boolean offer(int pool) {
-        try (var client = new NodeClient(Nodes.address(0, ""), null)) {
+    private boolean offer(int node, int pool) {
+        try (var client = new NodeClient(Nodes.address(node, ""), null)) {
             client.post("/v1/pools/p" + pool + "/targets", Map.of("seq", ++seq, "target_kw", 0), JsonNode.class);
             return true;
         } catch (InputException _) {
