@@ -82,6 +82,19 @@ None of these has a fix or a test.
 
 ## Fresh seeds that fail
 
+The last searches of 0.8.0 mixed the node world's kinds of seeds.
+
+| commit | node seeds | market seeds | failed |
+| --- | --- | --- | --- |
+| a405aadf | 227 | | [N178](N178-a-short-of-another-time.md) |
+| with the fixes of N176 to N179 | 380 | | [P191](P191-a-shard-planned-blind.md), [N180](N180-a-lookout-trusted-a-starting-replica.md), [X46](X46-nobody-vouched-for-an-empty-founder.md) |
+| 77cc933b | 353 | | [N181](N181-stray-power-that-joined-the-forecast.md) |
+| 0d1a0e10 | 347 | | none |
+| c2675ec7, and just before it | 141 | 500 | both of [N182](N182-a-load-proved-twice.md), in the market's world |
+| 0740748d, less some commits of the same minutes | | 1,000 | market seed 8519 |
+
+Market seed 8519 breaks `STAYS_OUT`, though no revision follows its target again. Power passed a schedule of -16.6 kW by 0.7 kW, amid restarts and cuts. The check takes that for the return of a target of -0.8 kW. Neither the check nor the steering was changed.
+
 Seeds 1410138 and 1410150 are in [N176](N176-fresh-seeds-with-false-bounds.md#seen-once-and-not-replayed).
 
 Two seeds of 0.8.0 broke `PAID`: 2001520107 and 4000000105. Both were [an owner's lone turn](M19-reversals-with-no-ramp.md#an-owners-lone-turn), and pass with its fix.

@@ -24,3 +24,8 @@ A wrong guess: the first test filled a disk under one busy pool, and nothing mov
 With TLS and all nodes restarted, no node trusts an admin yet, so the first word is still given on a node's own machine.
 
 Its test showed that the node world had never redirected `Thread.startVirtualThread`, since it took the task for the receiver. No seed had asked for an overview.
+
+## An emptied node
+
+A drill of 0.7.0 on starved cores had an emptied node lack its vote in 180 logs after 30 s. No wait in the protocol explains that: in virtual time it votes in all of 60 logs within 10 s (`HealingTest`).
+In one drill of 100 pools on three nodes and four cores, an emptied node's process started, and another was paused 12 s later. Every pool accepted every target. So nothing was changed, and starved nodes were not tried.
