@@ -17,7 +17,9 @@
     <module>core/replication</module>
     <module>core/dispatch</module>
     <module>edge/web</module>
+    <module>site/link</module>
     <module>site/modbus</module>
+    <module>site/gateway</module>
     <module>core/settlement</module>
     <module>core/catalog</module>
     <module>edge/desk</module>

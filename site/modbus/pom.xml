@@ -18,13 +18,8 @@
     </dependency>
     <dependency>
       <groupId>tidewell</groupId>
-      <artifactId>tidewell-web</artifactId>
+      <artifactId>tidewell-link</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.hivemq</groupId>
-      <artifactId>hivemq-mqtt-client</artifactId>
-      <version>1.4.2</version>
     </dependency>
     <dependency>
       <groupId>com.ghgande</groupId>

@@ -70,8 +70,10 @@ class ArchitectureTest {
             entry(
                     "node",
                     "protocol common web planner dispatch replication settlement catalog desk mqtt iec104 dashboard"),
-            // What runs beside a stock inverter.
-            entry("modbus", "protocol common web agent"),
+            // What runs beside a stock inverter, or a maker's cloud.
+            entry("link", "protocol web"),
+            entry("modbus", "protocol common web agent link"),
+            entry("gateway", "protocol common web agent link"),
             // The proving ground.
             entry("scenario", "common"),
             entry("simulator", "protocol common web agent mqtt scenario"),
@@ -88,6 +90,7 @@ class ArchitectureTest {
                     "notices host state fence overload peers shares replay planning records links reports "
                             + "verdict status lead"),
             entry("catalog", "directory change placement edit sync hosting lead"),
+            entry("gateway", "journal api"),
             entry("modbus", "driver sunspec profile probe"),
             entry("replication", "model storage liveness raft"),
             entry("planner", "estimate model survey proof steer split control verdict figures"),

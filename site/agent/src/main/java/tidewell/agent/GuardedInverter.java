@@ -72,6 +72,15 @@ final class GuardedInverter {
         }
     }
 
+    double takeUncountedJoules() {
+        try {
+            return inverter.takeUncountedJoules();
+        } catch (RuntimeException e) {
+            warnings.failed("read the energy in doubt", e);
+            return 0;
+        }
+    }
+
     boolean guessesBaseline() {
         try {
             return inverter.guessesBaseline();

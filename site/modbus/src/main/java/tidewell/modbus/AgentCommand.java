@@ -1,17 +1,11 @@
 package tidewell.modbus;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -28,20 +22,18 @@ import tidewell.agent.PoolJournals;
 import tidewell.common.InputException;
 import tidewell.common.Names;
 import tidewell.common.Subcommand;
+import tidewell.link.BootClock;
+import tidewell.link.Complaints;
+import tidewell.link.NodeLinks;
 import tidewell.modbus.driver.Driver;
 import tidewell.modbus.probe.ProbeFolder;
 import tidewell.modbus.profile.Profile;
-import tidewell.web.identity.Credentials;
 
 /** {@code tidewell agent}. */
 @Command(
         name = "agent",
         description = "Runs the site agent for a battery inverter that speaks Modbus TCP, or probes its site.")
 public sealed class AgentCommand implements Subcommand, Callable<Integer> permits SunSpecCommand {
-    private static final int REPEAT_COMPLAINT_MILLIS = 60_000;
-    private static final int MAX_COMPLAINTS_KEPT = 100;
-    private static final Path UPTIME = Path.of("/proc/uptime");
-
     @Mixin
     private InverterOptions site = new InverterOptions();
 
@@ -79,27 +71,26 @@ public sealed class AgentCommand implements Subcommand, Callable<Integer> permit
     @Spec
     private CommandSpec spec;
 
-    private final Map<String, Long> complainedMillis = new ConcurrentHashMap<>();
-    private final LongSupplier clockMillis =
-            Files.isReadable(UPTIME) ? AgentCommand::uptimeMillis : () -> System.nanoTime() / 1_000_000;
+    private final LongSupplier clockMillis = BootClock.millis();
+    private final Complaints complaints = new Complaints(LoggerFactory.getLogger(Site.class), clockMillis);
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         site.check();
         if (probes) {
-            var run = new ProbeRun(site, clockMillis, spec.commandLine().getOut(), this::complain);
+            var run = new ProbeRun(site, clockMillis, spec.commandLine().getOut(), complaints);
             return (mayLoad ? run.load(probeFolder(), unit, pool) : run.read()) ? 0 : 1;
         }
         checkOptions();
         Profile profile = site.profile().orElse(null);
         if (profile == null) {
-            serve(site.sunSpecDriver(clockMillis, this::complain), site.settleMillis(0));
+            serve(site.sunSpecDriver(clockMillis, complaints), site.settleMillis(0));
             return 0;
         }
         try (var folder = new ProbeFolder(probeFolder())) {
             ProbeFolder.Passed known = folder.passed(site.setup()).orElseGet(() -> unprobed(profile));
             serve(
-                    site.profileDriver(known.revertMillis(), folder.flashFile(), clockMillis, this::complain),
+                    site.profileDriver(known.revertMillis(), folder.flashFile(), clockMillis, complaints),
                     site.settleMillis(known.settleMillis()));
         }
         return 0;
@@ -134,11 +125,8 @@ public sealed class AgentCommand implements Subcommand, Callable<Integer> permit
     }
 
     private void serve(Driver driver, int settleMillis) throws InterruptedException {
-        // The MQTT client would take BoringSSL, which is here for nodes, and cannot show an Ed25519 key.
-        System.setProperty("io.netty.handler.ssl.noOpenSsl", "true");
-        var caller = new NodeLinks.Caller(pool, unit, tls == null ? null : follow(tls));
-        var inverter =
-                new ModbusInverter(driver, site.meterBus(), site.options(settleMillis), clockMillis, this::complain);
+        var caller = new Caller(pool, unit, NodeLinks.follow(tls, complaints));
+        var inverter = new ModbusInverter(driver, site.meterBus(), site.options(settleMillis), clockMillis, complaints);
         try {
             new Startup(inverter, clockMillis, Thread::sleep).awaitFit(settleMillis);
         } catch (IOException unfit) {
@@ -158,7 +146,7 @@ public sealed class AgentCommand implements Subcommand, Callable<Integer> permit
                 caller,
                 nodes,
                 clockMillis,
-                this::complain);
+                complaints);
         journals.owed().forEach(running::handIn);
         Runtime.getRuntime().addShutdownHook(new Thread(running::close));
         running.start(sheet.leastPeriodMillis());
@@ -172,40 +160,6 @@ public sealed class AgentCommand implements Subcommand, Callable<Integer> permit
             return PoolJournals.open(Objects.requireNonNull(journal), pool, FileJournal.DEFAULT_CAPACITY);
         } catch (IOException problem) {
             throw new InputException("the journal " + journal + " cannot be opened: " + problem, problem);
-        }
-    }
-
-    /** On a thread of its own, since a slow flash must not hold up the end of a setpoint. */
-    private Credentials follow(Path folder) {
-        Credentials credentials = Credentials.load(folder);
-        var _ = Executors.newSingleThreadScheduledExecutor(
-                        Thread.ofPlatform().daemon().factory())
-                .scheduleWithFixedDelay(
-                        () -> {
-                            credentials.refresh();
-                            credentials.problem().ifPresent(this::complain);
-                        },
-                        1,
-                        1,
-                        TimeUnit.SECONDS);
-        return credentials;
-    }
-
-    /** Unlike {@link System#nanoTime}, this counts through a suspend. */
-    private static long uptimeMillis() {
-        try {
-            return Math.round(Double.parseDouble(Files.readString(UPTIME).split(" ", 2)[0]) * 1_000);
-        } catch (IOException problem) {
-            throw new UncheckedIOException(problem);
-        }
-    }
-
-    /** A retry meets the same problem many times a minute, and the log may be on flash. */
-    private void complain(String problem) {
-        long nowMillis = clockMillis.getAsLong();
-        complainedMillis.values().removeIf(millis -> nowMillis - millis > REPEAT_COMPLAINT_MILLIS);
-        if (complainedMillis.size() < MAX_COMPLAINTS_KEPT && complainedMillis.putIfAbsent(problem, nowMillis) == null) {
-            LoggerFactory.getLogger(Site.class).warn(problem);
         }
     }
 }

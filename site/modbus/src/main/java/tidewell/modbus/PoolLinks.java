@@ -6,18 +6,22 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import tidewell.agent.DirectUnit;
+import tidewell.link.Links;
+import tidewell.link.NodeLinks;
 import tidewell.protocol.Background;
 import tidewell.protocol.unit.Admission;
 import tidewell.protocol.unit.Downlink;
 
 /** Joins a unit to one pool, and keeps it linked to its holders. It belongs to the site's thread. */
-final class PoolLinks {
+final class PoolLinks implements Links.Listener {
     private static final int HELLO_MILLIS = 1_000;
     private static final int LOST_AFTER_MILLIS = 5_000;
 
     private final DirectUnit unit;
     private final List<String> firstNodes;
     private final Consumer<String> complaints;
+    private final Runnable beforeMessage;
+    private final String pool;
     private final NodeLinks links;
 
     /** The nodes that the last Welcome named, of which any can give the unit its slot. */
@@ -28,7 +32,7 @@ final class PoolLinks {
 
     PoolLinks(
             DirectUnit unit,
-            NodeLinks.Caller caller,
+            Caller caller,
             List<String> firstNodes,
             Executor thread,
             Runnable beforeMessage,
@@ -36,29 +40,37 @@ final class PoolLinks {
         this.unit = unit;
         this.firstNodes = firstNodes;
         this.complaints = problem -> complaints.accept("pool " + caller.pool() + ": " + problem);
-        links = new NodeLinks(
-                caller,
-                thread,
-                message -> Background.task("a command", () -> {
-                            beforeMessage.run();
-                            receive(message);
-                        })
-                        .run(),
-                this.complaints);
+        this.beforeMessage = beforeMessage;
+        pool = caller.pool();
+        links = new NodeLinks(caller.clientId(), caller.tls(), thread, this, this.complaints);
+    }
+
+    @Override
+    public void connected(String address) {
+        links.hello(List.of(address), pool, unit.hello());
+    }
+
+    @Override
+    public void received(String ofPool, Downlink message) {
+        Background.task("a command", () -> {
+                    beforeMessage.run();
+                    receive(message);
+                })
+                .run();
     }
 
     void report() {
-        unit.report().ifPresent(reports -> links.report(unit.holders(), reports));
+        unit.report().ifPresent(reports -> links.report(unit.holders(), pool, reports));
     }
 
     void reportLoss() {
-        unit.reportLoss().ifPresent(reports -> links.report(unit.holders(), reports));
+        unit.reportLoss().ifPresent(reports -> links.report(unit.holders(), pool, reports));
     }
 
     /** Call it again and again. */
     void keep(long nowMillis) {
         List<String> holders = unit.holders();
-        if (links.anyUp(holders)) {
+        if (holders.stream().anyMatch(links::isUp)) {
             lostMillis = nowMillis + LOST_AFTER_MILLIS;
         }
         Set<String> wanted = new LinkedHashSet<>(holders.isEmpty() ? named : holders);
@@ -66,7 +78,7 @@ final class PoolLinks {
             wanted.addAll(firstNodes);
             if (nowMillis >= helloDueMillis) {
                 helloDueMillis = nowMillis + HELLO_MILLIS;
-                links.helloToAll();
+                links.hello(wanted, pool, unit.hello());
             }
         }
         links.keep(wanted, nowMillis);

@@ -29,7 +29,7 @@ final class Site implements AutoCloseable {
             Thread.ofPlatform().name("site").factory());
     private final DirectUnit unit;
     private final ModbusInverter inverter;
-    private final NodeLinks.Caller caller;
+    private final Caller caller;
     private final List<String> firstNodes;
     private final LongSupplier clockMillis;
     private final Consumer<String> complaints;
@@ -43,7 +43,7 @@ final class Site implements AutoCloseable {
     Site(
             DirectUnit unit,
             ModbusInverter inverter,
-            NodeLinks.Caller caller,
+            Caller caller,
             List<String> firstNodes,
             LongSupplier clockMillis,
             Consumer<String> complaints) {

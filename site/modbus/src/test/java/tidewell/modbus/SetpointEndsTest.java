@@ -53,7 +53,7 @@ class SetpointEndsTest {
         bench.command(2_000, 10_000);
         bench.pass(7_000);
 
-        var caller = new NodeLinks.Caller("p01", "u0", null);
+        var caller = new Caller("p01", "u0", null);
         new Site(bench.unit, bench.inverter, caller, List.of(), () -> device.nowMillis, _ -> {}).close();
         bench.command(2_000, 10_000);
 

@@ -1,4 +1,4 @@
-package tidewell.modbus;
+package tidewell.link;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -8,7 +8,9 @@ import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.lifecycle.MqttDisconnectSource;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
 import com.hivemq.client.mqtt.mqtt5.Mqtt5Client;
+import com.hivemq.client.mqtt.mqtt5.message.publish.Mqtt5Publish;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,9 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
@@ -26,27 +30,16 @@ import tidewell.protocol.unit.Reports;
 import tidewell.web.identity.Credentials;
 import tidewell.web.identity.Distrust;
 
-/** A unit's MQTT connections. It belongs to the site's thread, and no call blocks. */
-final class NodeLinks {
+/** {@link Links} by MQTT. */
+public final class NodeLinks implements Links {
     private static final int KEEP_ALIVE_SECONDS = 15;
     private static final int MIN_REDIAL_MILLIS = 500;
     private static final int MAX_REDIAL_MILLIS = 4_000;
 
-    /** Who the unit is to a node. */
-    record Caller(
-            String pool,
-            String unit,
-            String clientId,
-            @Nullable Credentials tls) {
-        Caller(String pool, String unit, @Nullable Credentials tls) {
-            this(pool, unit, unit, tls);
-        }
+    /** A link that takes nothing for so many messages is hung, and must not fill the memory until that is noticed. */
+    private static final int MAX_UNSENT = 256;
 
-        /** A second connection to a node would push the first out if it had the same id. */
-        Caller toward(String formerPool) {
-            return new Caller(formerPool, unit, unit + "@" + formerPool, tls);
-        }
-    }
+    private static final String TOPICS = "tidewell/v1/";
 
     private record Trust(List<X509Certificate> authorities, Distrust distrust) {
         static final Trust NONE = new Trust(List.of(), Distrust.NONE);
@@ -58,6 +51,7 @@ final class NodeLinks {
         Trust trust = Trust.NONE;
 
         long redialMillis = Long.MIN_VALUE;
+        AtomicInteger unsent = new AtomicInteger();
         int backoffMillis = MIN_REDIAL_MILLIS;
 
         Link(Mqtt5AsyncClient client) {
@@ -65,21 +59,50 @@ final class NodeLinks {
         }
     }
 
-    private final Caller caller;
+    private final String clientId;
+    private final @Nullable Credentials tls;
     private final Executor thread;
-    private final Consumer<Downlink> receiver;
+    private final Listener listener;
     private final Consumer<String> complaints;
     private final Map<String, Link> links = new HashMap<>();
 
-    NodeLinks(Caller caller, Executor thread, Consumer<Downlink> receiver, Consumer<String> complaints) {
-        this.caller = caller;
+    public NodeLinks(
+            String clientId,
+            @Nullable Credentials tls,
+            Executor thread,
+            Listener listener,
+            Consumer<String> complaints) {
+        this.clientId = clientId;
+        this.tls = tls;
         this.thread = thread;
-        this.receiver = receiver;
+        this.listener = listener;
         this.complaints = complaints;
     }
 
-    /** Dials these, as host:port, and hangs up on all others. After a change of trust it dials all anew. Call it again and again. */
-    void keep(Collection<String> wanted, long nowMillis) {
+    /** Loads a folder from {@code tidewell pki}, and follows it on a thread of its own, since slow flash must hold up nothing. */
+    public static @Nullable Credentials follow(@Nullable Path folder, Consumer<String> complaints) {
+        // The MQTT client would take BoringSSL, which is here for nodes, and cannot show an Ed25519 key.
+        System.setProperty("io.netty.handler.ssl.noOpenSsl", "true");
+        if (folder == null) {
+            return null;
+        }
+        Credentials credentials = Credentials.load(folder);
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().daemon().factory())
+                .scheduleWithFixedDelay(
+                        () -> {
+                            credentials.refresh();
+                            credentials.problem().ifPresent(complaints);
+                        },
+                        1,
+                        1,
+                        TimeUnit.SECONDS);
+        return credentials;
+    }
+
+    /** After a change of trust it dials all anew. */
+    @Override
+    public void keep(Collection<String> wanted, long nowMillis) {
         wanted.forEach(address -> links.computeIfAbsent(address, _ -> new Link(client(address))));
         links.keySet().removeIf(address -> !wanted.contains(address) && isDown(address));
         links.forEach((address, link) -> {
@@ -95,7 +118,6 @@ final class NodeLinks {
     }
 
     private Trust trust() {
-        Credentials tls = caller.tls();
         return tls == null ? Trust.NONE : new Trust(tls.authorities(), tls.distrust());
     }
 
@@ -108,22 +130,24 @@ final class NodeLinks {
     private void dial(String address, Link link, long nowMillis) {
         link.trust = trust();
         link.client = client(address);
+        link.unsent = new AtomicInteger();
         link.redialMillis = nowMillis + ThreadLocalRandom.current().nextInt(link.backoffMillis / 2, link.backoffMillis);
         link.backoffMillis = Math.min(2 * link.backoffMillis, MAX_REDIAL_MILLIS);
         Mqtt5AsyncClient client = link.client;
         // A failure reaches the listener for disconnections.
-        var _ = client.connectWith().keepAlive(KEEP_ALIVE_SECONDS).send().thenRun(() -> hello(client));
+        var _ = client.connectWith()
+                .keepAlive(KEEP_ALIVE_SECONDS)
+                .send()
+                .thenRunAsync(() -> listener.connected(address), thread);
     }
 
     private Mqtt5AsyncClient client(String address) {
         int colon = address.lastIndexOf(':');
         var client = Mqtt5Client.builder()
-                .identifier(caller.clientId())
+                .identifier(clientId)
                 .serverAddress(InetSocketAddress.createUnresolved(
                         address.substring(0, colon), Integer.parseInt(address.substring(colon + 1))))
-                .sslConfig(Optional.ofNullable(caller.tls())
-                        .map(NodeLinks::sslConfig)
-                        .orElse(null))
+                .sslConfig(Optional.ofNullable(tls).map(NodeLinks::sslConfig).orElse(null))
                 .addDisconnectedListener(ended -> {
                     if (ended.getSource() != MqttDisconnectSource.USER) {
                         complaints.accept(
@@ -132,7 +156,7 @@ final class NodeLinks {
                 })
                 .buildAsync();
         // The client asks for more only as this thread takes them, and drops what then piles up.
-        client.publishes(MqttGlobalPublishFilter.ALL, message -> receive(address, message.getPayloadAsBytes()), thread);
+        client.publishes(MqttGlobalPublishFilter.ALL, message -> receive(address, message), thread);
         return client;
     }
 
@@ -145,46 +169,48 @@ final class NodeLinks {
                 .build();
     }
 
-    private void receive(String address, byte[] payload) {
+    private void receive(String address, Mqtt5Publish message) {
         try {
-            receiver.accept(Downlink.parseFrom(payload));
+            listener.received(message.getTopic().getLevels().get(2), Downlink.parseFrom(message.getPayloadAsBytes()));
         } catch (InvalidProtocolBufferException _) {
             complaints.accept("node " + address + " sent something that is no Downlink");
         }
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return links.isEmpty();
     }
 
-    boolean anyUp(Collection<String> addresses) {
-        return up(addresses).findAny().isPresent();
+    @Override
+    public boolean isUp(String address) {
+        Link link = links.get(address);
+        return link != null && link.client.getState().isConnected();
     }
 
-    void helloToAll() {
-        up(links.keySet()).forEach(this::hello);
+    @Override
+    public void hello(Collection<String> addresses, String pool, Hello hello) {
+        publish(addresses, TOPICS + pool + "/hello", hello);
     }
 
-    void report(Collection<String> holders, Reports reports) {
-        up(holders).forEach(link -> publish(link, "reports", reports));
+    @Override
+    public void report(Collection<String> addresses, String pool, Reports reports) {
+        publish(addresses, TOPICS + pool + "/reports", reports);
     }
 
-    private Stream<Mqtt5AsyncClient> up(Collection<String> addresses) {
-        return addresses.stream()
-                .flatMap(address -> Stream.ofNullable(links.get(address)))
-                .map(link -> link.client)
-                .filter(link -> link.getState().isConnected());
-    }
-
-    private void hello(Mqtt5AsyncClient link) {
-        publish(link, "hello", Hello.newBuilder().addUnits(caller.unit()).build());
-    }
-
-    /** What is lost here is repeated by the protocol. */
-    private void publish(Mqtt5AsyncClient link, String kind, MessageLite message) {
-        var _ = link.publishWith()
-                .topic("tidewell/v1/" + caller.pool() + "/" + kind)
-                .payload(message.toByteArray())
-                .send();
+    private void publish(Collection<String> addresses, String topic, MessageLite message) {
+        byte[] payload = message.toByteArray();
+        for (String address : addresses) {
+            Link link = links.get(address);
+            if (link != null && isUp(address) && link.unsent.get() < MAX_UNSENT) {
+                AtomicInteger unsent = link.unsent;
+                unsent.incrementAndGet();
+                var _ = link.client
+                        .publishWith()
+                        .topic(topic)
+                        .payload(payload)
+                        .send()
+                        .whenComplete((_, _) -> unsent.decrementAndGet());
+            }
+        }
     }
 }

@@ -1,0 +1,2 @@
+/** What a gateway keeps through a crash. */
+package tidewell.gateway.journal;

@@ -1,0 +1,279 @@
+package tidewell.gateway;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tidewell.gateway.api.Api;
+import tidewell.gateway.api.MakerFile;
+import tidewell.gateway.journal.SharedJournal;
+import tidewell.gateway.journal.Store;
+import tidewell.link.Links;
+import tidewell.protocol.unit.Admission;
+import tidewell.protocol.unit.Command;
+import tidewell.protocol.unit.Commands;
+import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.protocol.unit.Downlink;
+import tidewell.protocol.unit.Hello;
+import tidewell.protocol.unit.Report;
+import tidewell.protocol.unit.Reports;
+import tidewell.protocol.unit.ShardHolders;
+import tidewell.protocol.unit.Welcome;
+
+/** A gateway in virtual time, with its maker's cloud, a node and a disk. Unit {@code uN} is battery {@code bN}, in slot N. */
+final class World implements Api, Links, Store {
+    record Request(long millis, List<Order> orders) {}
+
+    private record Event(long millis, long number, Runnable action) {}
+
+    static final class Battery {
+        int watts;
+        long untilMillis;
+        double joules;
+        int inFlight;
+    }
+
+    final List<Battery> batteries = new ArrayList<>();
+    final List<Request> requests = new ArrayList<>();
+    final List<String> complaints = new ArrayList<>();
+    final Map<Integer, Report> reports = new HashMap<>();
+    final Map<String, Map<Integer, Map<Long, DeliveryRecord>>> records = new HashMap<>();
+    final Random chance = new Random(1);
+    private final Queue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::millis).thenComparingLong(Event::number));
+    private final List<byte[]> stored = new ArrayList<>();
+
+    long nowMillis = 1_000_000;
+    long token = 1;
+    int ownWatts;
+    long answerMillis = 100;
+    long syncMillis = 5;
+    boolean diskFull;
+    int mostInFlight;
+    long lastBatchMillis;
+
+    /** From a write until the battery has it. */
+    LongSupplier arrivalMillis = () -> 50;
+
+    /** Gives an answer in place of doing what is asked. A reading has no orders. */
+    Function<List<Order>, Optional<Answer>> fault = _ -> Optional.empty();
+
+    Optional<Gateway> gateway = Optional.empty();
+    private long timerMillis = Long.MAX_VALUE / 2;
+    private long epoch;
+    private long number;
+    private int boot;
+
+    World(int count) {
+        Stream.generate(Battery::new).limit(count).forEach(batteries::add);
+    }
+
+    /** The example's file, with each first text replaced by the one after it. */
+    static MakerFile maker(Path folder, String... changes) throws IOException {
+        String text = Files.readString(Path.of("../../examples/gateway/maker.yaml"));
+        for (int i = 0; i < changes.length; i += 2) {
+            if (!text.contains(changes[i])) {
+                throw new IllegalArgumentException(changes[i]);
+            }
+            text = text.replace(changes[i], changes[i + 1]);
+        }
+        return MakerFile.read(Files.writeString(folder.resolve("maker.yaml"), text));
+    }
+
+    /** As after a crash, if one runs. */
+    void start(MakerFile maker, String pool, int units) throws IOException {
+        boot++;
+        Integer seconds = maker.settings().timerSeconds();
+        timerMillis = seconds == null ? Long.MAX_VALUE / 2 : 1_000L * seconds;
+        List<UnitRow> rows = IntStream.range(0, units)
+                .mapToObj(i -> new UnitRow("u" + i, pool, "b" + i, 5_000, 5_000))
+                .toList();
+        var journal = new SharedJournal(this, write -> inThisBoot(syncMillis, write), Runnable::run, complaints::add);
+        gateway = Optional.of(new Gateway(
+                maker,
+                rows,
+                List.of("node:1"),
+                new Gateway.Parts(this, _ -> this, journal, () -> nowMillis, chance, complaints::add)));
+    }
+
+    private void after(long millis, Runnable action) {
+        events.add(new Event(nowMillis + millis, number++, action));
+    }
+
+    private void inThisBoot(long millis, Runnable action) {
+        int ofBoot = boot;
+        after(millis, () -> {
+            if (boot == ofBoot) {
+                action.run();
+            }
+        });
+    }
+
+    void pass(long millis) {
+        for (long passed = 0; passed < millis; passed += Gateway.TICK_MILLIS) {
+            nowMillis += Gateway.TICK_MILLIS;
+            batteries.forEach(
+                    battery -> battery.joules += (double) (watts(battery) - ownWatts) * Gateway.TICK_MILLIS / 1_000);
+            while (!events.isEmpty() && events.element().millis() <= nowMillis) {
+                events.remove().action().run();
+            }
+            gateway.ifPresent(Gateway::tick);
+        }
+    }
+
+    private int watts(Battery battery) {
+        return nowMillis < battery.untilMillis ? battery.watts : ownWatts;
+    }
+
+    List<Integer> watts() {
+        return batteries.stream().map(this::watts).toList();
+    }
+
+    Report report(int slot) {
+        return Objects.requireNonNull(reports.get(slot));
+    }
+
+    Collection<DeliveryRecord> records(String pool, int slot) {
+        return records.getOrDefault(pool, Map.of()).getOrDefault(slot, Map.of()).values();
+    }
+
+    List<Order> orders() {
+        return requests.stream().flatMap(request -> request.orders().stream()).toList();
+    }
+
+    /** To the units from the first slot up to the last, which is left out. */
+    void command(int first, int last, int watts, int holdMillis) {
+        var commands = Commands.newBuilder().setToken(token).setEpoch(++epoch);
+        IntStream.range(first, last)
+                .forEach(slot -> commands.addCommands(Command.newBuilder()
+                        .setSlot(slot)
+                        .setBootId(report(slot).getBootId())
+                        .setApplyByMs(nowMillis + 500)
+                        .setSetpointW(watts)
+                        .setHoldMs(holdMillis)));
+        gateway.orElseThrow()
+                .received("north", Downlink.newBuilder().setCommands(commands).build());
+    }
+
+    /** A command to all every 2 s. */
+    void keep(int watts, long millis) {
+        for (long passed = 0; passed < millis; passed += 2_000) {
+            command(0, batteries.size(), watts, 4_000);
+            pass(2_000);
+        }
+    }
+
+    @Override
+    public boolean isReady() {
+        return true;
+    }
+
+    /** In pages of 50, after an empty one. */
+    @Override
+    public void read(Page page, Consumer<Answer> done) {
+        requests.add(new Request(nowMillis, List.of()));
+        int end = Math.min(50 * (page.number() - 1), batteries.size());
+        List<Reading> readings = IntStream.range(Math.max(0, 50 * (page.number() - 2)), end)
+                .mapToObj(
+                        i -> new Reading("b" + i, watts(batteries.get(i)), ownWatts, 50, Double.NaN, Double.NaN, false))
+                .toList();
+        Optional<Page> next =
+                Optional.of(new Page("", page.number() + 1, "more")).filter(_ -> end < batteries.size());
+        Answer answer = fault.apply(List.of()).orElse(new Answer.Done(readings, next, Set.of()));
+        inThisBoot(answerMillis, () -> done.accept(answer));
+    }
+
+    @Override
+    public void write(List<Order> orders, long sendByMillis, Consumer<Answer> done) {
+        requests.add(new Request(nowMillis, orders));
+        Optional<Answer> failure = fault.apply(orders);
+        for (Order order : orders) {
+            Battery battery = batteries.get(Integer.parseInt(order.id().substring(1)));
+            mostInFlight = Math.max(mostInFlight, ++battery.inFlight);
+            after(answerMillis, () -> battery.inFlight--);
+            if (failure.isEmpty() || failure.get().equals(new Answer.Failed("it acted"))) {
+                after(arrivalMillis.getAsLong(), () -> {
+                    battery.watts = order.powerWatts();
+                    battery.untilMillis = order.isRelease() ? 0 : nowMillis + timerMillis;
+                });
+            }
+        }
+        inThisBoot(
+                answerMillis,
+                () -> done.accept(failure.orElse(new Answer.Done(List.of(), Optional.empty(), Set.of()))));
+    }
+
+    @Override
+    public void keep(Collection<String> wanted, long millis) {}
+
+    @Override
+    public boolean isUp(String address) {
+        return true;
+    }
+
+    @Override
+    public void hello(Collection<String> addresses, String pool, Hello hello) {
+        var welcome = Welcome.newBuilder().setLayoutVersion(1);
+        IntStream.range(0, 3)
+                .forEach(_ -> welcome.addShards(ShardHolders.newBuilder().addAddresses("node:1")));
+        hello.getUnitsList()
+                .forEach(unit -> welcome.addUnits(
+                        Admission.newBuilder().setUnit(unit).setSlot(Integer.parseInt(unit.substring(1)))));
+        inThisBoot(
+                10,
+                () -> gateway.orElseThrow()
+                        .received(
+                                pool, Downlink.newBuilder().setWelcome(welcome).build()));
+    }
+
+    @Override
+    public void report(Collection<String> addresses, String pool, Reports batch) {
+        lastBatchMillis = nowMillis;
+        for (Report report : batch.getReportsList()) {
+            if (report.getSlot() % 3 != batch.getShard()) {
+                throw new AssertionError("slot " + report.getSlot() + " is not of bucket " + batch.getShard());
+            }
+            reports.put(report.getSlot(), report);
+            report.getRecordsList()
+                    .forEach(record -> records.computeIfAbsent(pool, _ -> new HashMap<>())
+                            .computeIfAbsent(report.getSlot(), _ -> new TreeMap<>())
+                            .put(record.getEpoch(), record));
+        }
+    }
+
+    @Override
+    public List<byte[]> read() {
+        return List.copyOf(stored);
+    }
+
+    @Override
+    public void append(byte[] batch) throws IOException {
+        if (diskFull) {
+            throw new IOException("no space left");
+        }
+        stored.add(batch);
+    }
+
+    @Override
+    public void replace(byte[] batch) throws IOException {
+        append(batch);
+        stored.subList(0, stored.size() - 1).clear();
+    }
+}
