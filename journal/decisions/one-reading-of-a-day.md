@@ -67,6 +67,8 @@ On 8 cores of a quiet AMD EPYC, before that last step. The pools were twelve cop
 
 A month of twelve such pools, whose 31 days were issued and 17 of them had a quarter-hour of rows, took 4.0 s on the three cores.
 
+The record of a real cluster gave the same bytes too: three pools of 200 units for 27 minutes, with sales and a schedule. The grounds have the same rows, in another order.
+
 ## The other commands
 
 On the 14.7 million rows, on three cores, and read from a folder. `backup` and `prove` are their library calls, with no node.

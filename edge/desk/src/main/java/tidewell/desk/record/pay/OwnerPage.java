@@ -154,19 +154,23 @@ public final class OwnerPage {
 
     private String busiest() {
         String rows = days.stream()
-                .flatMap(day -> Stream.ofNullable(day.did().busiest))
-                .sorted(Comparator.comparingDouble(OwnerDay.Busiest::kwh).reversed())
+                .flatMap(day -> Stream.ofNullable(day.did().busiest).map(busiest -> Map.entry(day.pool(), busiest)))
+                .sorted(Comparator.comparingDouble(each -> -each.getValue().kwh()))
                 .limit(BUSIEST_SHOWN)
-                .map(busiest -> row(
-                        QUARTER.format(busiest.quarter().start()),
-                        asked(busiest.quarter()),
-                        kwh(busiest.upKwh()),
-                        kwh(busiest.downKwh())))
+                .map(each -> busyRow(each.getKey(), each.getValue()))
                 .collect(joining());
         return rows.isEmpty()
                 ? ""
-                : "<table class='busiest'><tr><th>Busiest quarter-hour of a day<th>The grid needed<th>Gave, kWh<th>Took, kWh"
-                        + rows + "</table>";
+                : "<table><tr><th>Busiest quarter-hour of a day<th>The grid needed<th>Gave, kWh<th>Took, kWh" + rows
+                        + "</table>";
+    }
+
+    private String busyRow(String pool, OwnerDay.Busiest busiest) {
+        return row(
+                QUARTER.format(busiest.quarter().start()) + (payouts.size() > 1 ? " in " + pool : ""),
+                asked(busiest.quarter()),
+                kwh(busiest.upKwh()),
+                kwh(busiest.downKwh()));
     }
 
     private static String asked(PoolQuarter quarter) {
