@@ -22,7 +22,7 @@ Found by: seeds 2001520107 and 4000000105 of the node world, at a405aadf. An own
 **Causes.** The margin of a turn shrinks as the unit's fitted turn gets slower, and the first unit's few records fitted a slower turn than it had. The second unit's turn had no margin, since its record was not tied to the one before.
 By reading, neither had a turn with another command between its two directions.
 
-**Fix.** The margin is that of the sharpest response which the records do not rule out, at three sigma. And a turn begins at any power that the unit may have had in the last half second, whatever lay between (`Turns`). No paid figure changes.
+**Fix.** The margin is that of the sharpest response which the records do not rule out, at two sigma. And a turn begins at any power that the unit may have had in the last half second, whatever lay between (`Turns`). No paid figure changes.
 
 **Tried.** The margin of a jump for each unit's first turn took owners' bounds to 1.14%, and one jump in each five minutes to 1.10%. `CountedEnergyTest` allows 1%.
 
@@ -32,10 +32,12 @@ By reading, neither had a turn with another command between its two directions.
 | --- | --- | --- |
 | before | 0.975% | 0.955% |
 | turns across commands and records, alone | 0.976% | 0.957% |
-| the sharpest response, alone | 1.023% | 1.069% |
+| the sharpest response at three sigma, alone | 1.023% | 1.069% |
 | both, with a least margin of 50 ms in place of 100 | 0.856% | 0.968% |
 
-On eight fresh seeds of 120 units, the meters as the test samples them lay above `_high` in 483 of 1,920 directions before and in 477 after, by 0.13 Wh at most in both. That is within the sampled noise that the test allows.
+Three sigma took a third run to 1.015% once the planner had changed, where the old margins gave 0.942%. Two sigma gives 0.947%.
+
+On eight fresh seeds of 120 units, the meters as the test samples them lay above `_high` in 483 of 1,920 directions before and in 477 after, at three sigma, by 0.13 Wh at most in both. That is within the sampled noise that the test allows.
 
 **Test.** `LoneTurnTest`, with a case for each of the three.
 

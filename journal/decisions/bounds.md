@@ -81,6 +81,8 @@ The choice was made on seeds 1 to 3, the node world's first 64 and twelve pools 
 The widest of those last two rows went from 1.3 to 1.7%, in a direction with little energy. Against the batteries' own power, and not their meters', 4 of 96 figures of 30 real units lay up to 0.15% under `_low`, where 2 lay outside before.
 Three of those seeds were run again, and held against their meters, which state no error.
 
+At a turn the high bound had the margin on power, and again the part of it that reaches across zero. It now has that part once. That takes up to 0.03 points off the width of an overloaded pool's, and 70 seeds of the node world keep `PAID`.
+
 ## On real processes
 
 The audit, with `--hardware real` unless noted, and `--load-units 300`, on a machine with a load of 80 to 250. Each row has two pools of 120 units. Widths are of the true energy of a direction.

@@ -158,8 +158,10 @@ final class Envelope {
                 Math.max(0, watts),
                 Math.max(0, watts + moreWatts)
                         + rounded
-                        + acrossZero
-                        + (turn.high() > 0 ? Math.max(turn.high(), Math.max(scatter, cancelledWatts[tick])) : 0));
+                        // The whole scatter has the part of it that reaches across zero.
+                        + (turn.high() > 0
+                                ? Math.max(scatter, acrossZero + Math.max(turn.high(), cancelledWatts[tick]))
+                                : acrossZero));
     }
 
     /**
