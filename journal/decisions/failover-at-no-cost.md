@@ -36,7 +36,17 @@ Most false alarms came from it: it hears no coordinator, so its timer speaks. Bu
 | Say nothing while any unit shows a later revision | The first trial: 11.6 to 4.3%. One faulty agent could silence the node, and an operator who reaches only that node would hear nothing. |
 | **Mark its notices while three units show a later epoch, new epochs keep coming, and the cut is under 10 s old** | Chosen. A new epoch shows that the operator's targets reach the majority. Each target still has a notice by its deadline from this node too. |
 
+One pair of drills had 1,600 real units in four pools, a sharp signal and four cuts of 8 s. False alarms fell from 23.0 to 5.2%. Neither had a silent or an unalarmed miss, and both kept all five promises.
+They delivered 87.8 and 90.4%, which is the noise of one run.
+
 The alarms that are left come in the first two seconds of a cut, before any successor may send. A pool's own log has no units if it has shards, so those pools gain nothing.
+
+## Not done
+
+- **A checkpoint every 2 s, with the overdrive's memory.** Its gain below is within its error, and it would cost about 0.4 microseconds for each unit and second.
+- **A handover with no wait.** A planned one waits out the window as any other. The leader could narrow its last windows to what the links need, and so save about 0.9 s.
+- **A successor's overshoot at full size.** Three of 1,000 pools passed a falling target by 5 to 11% of the sold power, 1.3 s after a successor's first plan. Their former leader had shed revisions, so the wait was 3 s.
+  The setpoints' sum hardly changed, so load had moved from slow units to quick ones. The lab did not show it in 240 runs of 830 real units: with a window of 3 s, a leader that sheds, a successor with no checkpoint, or commits of up to 0.7 s.
 
 ## The bridge, which is not shipped
 
