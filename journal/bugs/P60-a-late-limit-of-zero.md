@@ -28,5 +28,5 @@ It holds for every level, since a silent unit passes any. A repeat counts from t
 At first the catalog did not see a time that only an agent states, and confirmed such an area's limit too early. Each replica now tells it the longest in its log, and a limit is answered with 503 while a log is unheard.
 That is one number for each log, so it also delays the pool's other areas. A number for each area would be exact, but would put thousands of them into every poll.
 
-**Tests.** `LateLimitsTest`. In `GridLimitsTest`, `soIsOneThatIsLoadedOnlySecondsAheadFromWhenItIsConfirmed` judges as long a time as before, from then on, and `itsUnitsAreAllStoppedAtOnceAndStayStopped` has the bound.
+**Tests.** `LateLimitsTest`, and `UnreadUnitsTest` for the stated times. In `GridLimitsTest`, `soIsOneThatIsLoadedOnlySecondsAheadFromWhenItIsConfirmed` judges as long a time as before, from then on, and `itsUnitsAreAllStoppedAtOnceAndStayStopped` has the bound.
 `InverterLimitsTest.noSetpointsBringAUnitThatMustRestBackToItsBaselineSooner` has the argument's home, under 200 sequences of setpoints.

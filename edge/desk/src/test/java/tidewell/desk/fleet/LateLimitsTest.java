@@ -3,6 +3,7 @@ package tidewell.desk.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -47,6 +48,23 @@ class LateLimitsTest extends DeskFixture {
 
         assertThat(apply("F7;2027-01-05T09:07:00Z;0")).contains("holds only from 2027-01-05T09:07:30Z");
         assertThat(exitCode).isOne();
+    }
+
+    @Test
+    void noLimitIsConfirmedWhoseLogHadNotSaidWhatItsAgentsState() throws IOException {
+        cluster.stalled.add("north");
+        run("units", "change", "u2", "owner=ada");
+        var back = CompletableFuture.runAsync(() -> {
+            while (cluster.node(3).catalog().directory().pools().stream()
+                    .allMatch(pool -> pool.settings().getLimitsCount() == 0)) {
+                LockSupport.parkNanos(1_000_000);
+            }
+            cluster.stalled.clear();
+        });
+
+        assertThat(apply("F7;2027-01-05T09:06:00Z;2")).contains("the change is stored", "send it again");
+        back.join();
+        assertThat(apply("F7;2027-01-05T09:06:00Z;2")).isEqualTo("1 unchanged\n");
     }
 
     @Test
