@@ -15,6 +15,10 @@ import tidewell.protocol.unit.Standby;
 final class AbilityRules {
     private static final int READINGS_WATCHED = 10;
     private static final int TELLING_REPEATS = 3;
+    private static final int READINGS_TO_FLICKER = 60;
+    /** A meter that is slow enough to explain the telling repeats cannot change at this many reports running. */
+    private static final int TELLING_CHANGES = 4;
+
     private static final int SLOW_TURNS = 3;
     /** For a command's way to the unit, and for an agent's own timers. */
     private static final int SLACK_MILLIS = 300;
@@ -41,8 +45,31 @@ final class AbilityRules {
             }
             last = report;
         }
-        // A meter may leave a value and come back to it between two reports, but not every time.
-        require(repeats < TELLING_REPEATS || redated < repeats, "it gives a repeated reading a new date");
+        require(
+                repeats < TELLING_REPEATS || redated < repeats || flickers(probe, last),
+                "it gives a repeated reading a new date");
+    }
+
+    /** Only a quick and noisy meter leaves a value and comes back to it between two reports, time after time. */
+    private static boolean flickers(Probe probe, Report first) throws InterruptedException {
+        Report last = first;
+        int rises = 0;
+        int falls = 0;
+        for (int i = 0; i < READINGS_TO_FLICKER && last.getMeterSpanMs() < Probe.periodMillis(last); i++) {
+            Report report = probe.nextReport();
+            int change = 0;
+            if (report.hasDeliveredW() && last.hasDeliveredW()) {
+                requireDated(report, last);
+                change = Integer.compare(report.getDeliveredW(), last.getDeliveredW());
+            }
+            rises = change == 0 ? 0 : rises + Math.max(change, 0);
+            falls = change == 0 ? 0 : falls + Math.max(-change, 0);
+            if (rises > 0 && falls > 0 && rises + falls >= TELLING_CHANGES) {
+                return true;
+            }
+            last = report;
+        }
+        return false;
     }
 
     private static void requireDated(Report report, Report last) {

@@ -72,6 +72,9 @@ class ConformanceTest {
                     "it applied a command after",
                     (_, command) -> command.setApplyByMs(command.getSetpointW() < 0 ? 0 : Long.MAX_VALUE)),
             saying("meter-age", "a new date", report -> report.setMeterAgeMs(0)),
+            new Flaw("meter-age", "a new date", unit -> addFreshNoise(unit, 0, 0, 0, 2, 2)),
+            new Flaw("meter-age", "a new date", unit -> addFreshNoise(unit, 0, 0, 0, 1, 2, 2, 1)),
+            new Flaw("meter-age", "a new date", unit -> addFreshNoise(unit, 2_000, 0, 0, 0, 0, 0, 0, 1, 0, 2)),
             saying("meter-age", "from before", report -> report.setMeterAgeMs((int) report.getClockMs())),
             hearing("pace", "it states 500 and not 1500", (_, command) -> command.clearPaceMs()),
             hearing("pace", "did not bring back", (_, command) -> command.setPaceMs(1_500)),
@@ -183,6 +186,9 @@ class ConformanceTest {
                     "skips " + ability,
                     () -> assertThat(verdicts.join().get(1).result()).isEqualTo(Result.SKIPPED)));
         }
+        var noisy = new JavaUnit(folder.resolve("noisy"));
+        addFreshNoise(noisy, 0, 0, 0, 0, 0, 0, 0, 1, 0, 2);
+        tests.add(gives(Result.KEPT, "meter-age", "a quick and noisy meter", noisy));
         tests.add(gives(Result.KEPT, "meter", "a battery that waits to reverse", waking(1)));
         tests.add(gives(Result.UNTESTED, "meter", "one that waits with nothing to reverse", waking(-1)));
         for (String rule : List.of("apply", "copies", "hold", "keep-alive")) {
@@ -225,6 +231,14 @@ class ConformanceTest {
 
     private static Flaw saying(String rule, String finding, Consumer<Report.Builder> distort) {
         return new Flaw(rule, finding, unit -> unit.saying = distort);
+    }
+
+    /** Each report adds the next of these watts to its reading, and calls the reading new. */
+    private static void addFreshNoise(JavaUnit unit, int spanMillis, int... noiseWatts) {
+        int[] reports = {0};
+        unit.saying = report -> report.setMeterAgeMs(0)
+                .setMeterSpanMs(spanMillis)
+                .setDeliveredW(report.getDeliveredW() + noiseWatts[reports[0]++ % noiseWatts.length]);
     }
 
     /** It checks the token only of setpoints in the other direction. */
