@@ -53,9 +53,9 @@ class SuccessorTest {
     void theNodeThatIsCutOffLeavesAlarmsToItForTenSeconds() {
         ManySeeds.upTo(4).allPass(seed -> {
             String keys =
-                    "seed: %d, units: 200, duration_s: 44, events: [{at_s: %s, do: partition, node: 0, for_s: 20}]";
-            Hearing run =
-                    Hearing.of(keys.formatted(seed, 20 + seed / 2.5), _ -> 0.6).run();
+                    "seed: %d, units: 200, duration_s: 44, events: [{at_s: %s, do: partition, node: 0, for_s: 20}]"
+                            .formatted(seed, 20 + seed / 2.5);
+            Hearing run = Hearing.of(keys, _ -> 0.6).run();
 
             List<Long> alarmsMillis = run.told.stream()
                     .filter(told -> told.isWarning() && !told.notice().getAwaitingMeters())
