@@ -15,7 +15,7 @@ Seed 2001520006, on 439d766c, had false bounds under grid limits too. Neither it
 - The time before an unsure reading counts as anything that the unit was told in it. A learned ceiling bounds only the setpoint that the reading is of. With the ceiling on all, a peak in the interval after a short reading stayed hidden.
 - A verdict's bounds allow for power that moved up to a second before the proof has it.
 
-**Not taken.** The proof itself could allow each late unit to have followed an order at once. That takes the most settled ticks from the target before, and so would cost `met` for every fleet with such meters. The rule that was taken changes no verdict's kind.
+**A wrong guess.** At first the proof itself was left alone, since allowing for such a lag costs `met`. Seed -5070249, on 84d78b74, then had a false one: a load of 2.5 kW lingered in the proof for half a second, and the sum crossed a target that power never reached. So a register with no enrolled lag, whose dead time seems over 0.5 s, may now have followed each order at once (`UnlistedLagTest`). Fleets that enrol a lag are not affected.
 
 **Cost.** Wider bounds where power moves within a second of a target's due time or deadline. No command changes.
 
