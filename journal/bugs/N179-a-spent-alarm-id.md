@@ -9,3 +9,8 @@ Found by: node seed 3001420060, on a405aadf.
 **Rule.** A coordinator's ids are even, and those that a node makes by itself are odd.
 
 **Test.** `OneAlarmForEachEpisodeTest.theAlarmOfANodeThatWasCutOffDoesNotSpendTheIdOfTheNextEpisode`.
+
+## A replica that left and came back
+
+Overloaded seeds 1005070155 and 1005070334, on 84d78b74, had two ids too. The pool's alarm had turned to `no_coordinator`, and a replica then moved away. Its node took that alarm for its own by the cause, and ended it. When the replica came back, the alarm needed a new id there.
+A node now ends only an alarm whose id is odd too (`AlarmRouteTest.thePoolsAlarmDoesNotEndWithAReplicaThoughNoCoordinatorWasHeard`).

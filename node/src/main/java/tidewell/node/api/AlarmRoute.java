@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import tidewell.dispatch.notices.AlarmEpisode;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.protocol.Clock;
 import tidewell.web.Access;
@@ -75,7 +76,7 @@ public final class AlarmRoute {
     /** A replica that comes back does not know which alarm its leaving has ended here, and an end is final. */
     static void renameReturned(Map<String, Alarm> told, Map<String, Alarm> now, Map<String, Long> endedByLeaving) {
         told.forEach((pool, before) -> {
-            if (!now.containsKey(pool) && (before.hasEndUs() || before.getCause() == Alarm.Cause.NO_COORDINATOR)) {
+            if (!now.containsKey(pool) && (before.hasEndUs() || AlarmEpisode.isOfOneNode(before))) {
                 endedByLeaving.merge(pool, before.getId(), Math::max);
             }
         });
@@ -91,9 +92,7 @@ public final class AlarmRoute {
         told.forEach((pool, before) -> {
             Alarm after = now.get(pool);
             if (!before.hasEndUs()
-                    && (after == null
-                            ? before.getCause() == Alarm.Cause.NO_COORDINATOR
-                            : after.getId() != before.getId())) {
+                    && (after == null ? AlarmEpisode.isOfOneNode(before) : after.getId() != before.getId())) {
                 news.add(AlarmView.of(
                         pool, before.toBuilder().setEndUs(wallMicros).build()));
             }

@@ -55,6 +55,17 @@ class AlarmRouteTest {
         assertThat(now.values()).extracting(Alarm::getId).containsExactly(8L);
     }
 
+    @Test
+    void thePoolsAlarmDoesNotEndWithAReplicaThoughNoCoordinatorWasHeard() {
+        Map<String, Alarm> unjudged = north(AT_RISK.toBuilder().setId(8).setCause(Alarm.Cause.NO_COORDINATOR));
+        var ended = new HashMap<String, Long>();
+
+        AlarmRoute.renameReturned(unjudged, new HashMap<>(), ended);
+
+        assertThat(AlarmRoute.news(unjudged, Map.of(), NOW_MICROS)).isEmpty();
+        assertThat(ended).isEmpty();
+    }
+
     private static Map<String, Alarm> north(Alarm.Builder alarm) {
         return Map.of("north", alarm.build());
     }

@@ -115,6 +115,11 @@ public final class AlarmEpisode {
         return ofThisNodeAlone ? odd(Math.max(wantedId - 1, leastId)) : odd(Math.max(wantedId, leastId) - 1) + 1;
     }
 
+    /** A timer began it. The pool's alarm has that cause too, while no coordinator is heard. */
+    public static boolean isOfOneNode(Alarm alarm) {
+        return alarm.getCause() == Alarm.Cause.NO_COORDINATOR && alarm.getId() == odd(alarm.getId());
+    }
+
     private static long odd(long leastId) {
         return leastId | 1;
     }
