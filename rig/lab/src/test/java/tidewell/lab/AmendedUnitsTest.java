@@ -114,6 +114,27 @@ class AmendedUnitsTest {
         }
     }
 
+    @Test
+    void aSuspendedUnitThatLosesItsCommandsIsNotSentItsFormerLoad() {
+        Hearing run = Hearing.of(
+                "seed: 1, units: 100, duration_s: 30, "
+                        + "events: [{at_s: 19, do: silence, direction: down, units: {share: 0.4}, for_s: 6}]",
+                _ -> 0.8);
+        run.at(
+                19_200,
+                () -> run.trial.cluster.amend(unit -> unit.getSlot() % 2 == 0
+                        ? unit.toBuilder().setStanding(Unit.Standing.SUSPENDED).build()
+                        : unit));
+
+        assertThat(run.run().recording.revisions.stream()
+                        .filter(revision -> revision.atMillis() >= 19_700)
+                        .map(revision -> revision.allocation().getSetpoints())
+                        .flatMapToInt(sent -> IntStream.range(0, sent.getSlotsCount())
+                                .filter(row -> sent.getSlots(row) % 2 == 0)
+                                .map(sent::getWatts)))
+                .containsOnly(0);
+    }
+
     /** The pool is at its limit. Setpoints count from the baseline. */
     private static double highestShareOfTheFormerRating(int ratingPct) {
         Hearing run = amended(

@@ -263,7 +263,8 @@ public final class RunOut {
                 int slot = slots[i];
                 if (!commands.has(slot)
                         && table.is(slot, UnitTable.RENEWABLE)
-                        && straysAround(endStep(slot) + lagSteps, worthWatts)) {
+                        && straysAround(endStep(slot) + lagSteps, worthWatts)
+                        && table.unit(slot).isActive()) {
                     fit(slot, holds.seconds(slot, survey.nowSeconds()));
                 }
             }

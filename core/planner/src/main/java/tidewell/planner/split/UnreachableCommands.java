@@ -61,6 +61,7 @@ public final class UnreachableCommands {
                             sign * shares[survey.table.lagClass(unit.slot)] * unit.usableWatts(sign),
                             survey.nowSeconds());
                 } else if (unit.link.isDeafByAFailover(survey.nowSeconds())
+                        && unit.isActive()
                         && !target.isOpposedBy(presumption.heldWatts())) {
                     renewAgain(unit, survey.nowSeconds());
                 } else {
@@ -109,8 +110,9 @@ public final class UnreachableCommands {
 
     private void confirm(TrackedUnit unit, Survey survey, RecentTargets.Target target) {
         double arrivesSeconds = presumption.arrivesSeconds();
-        double watts = presumption.wattsOnArrival();
-        boolean agrees = presumption.isOrdered();
+        // A unit that is out of service is sent no load, not even the one that it is presumed to have.
+        double watts = unit.isActive() ? presumption.wattsOnArrival() : 0;
+        boolean agrees = unit.isActive() ? presumption.isOrdered() : unit.commands.newestWatts(arrivesSeconds) == 0;
         boolean send;
         if (survey.unreachable.isAnswering(unit.slot)) {
             if (target.isOpposedBy(watts)) {
