@@ -15,7 +15,7 @@ Real units get 0.16 commands a second, so that day has 847 million rows, and 5 m
 | placing it in time | 0.15 | a guess: some 25 additions to the curve, and as many multiplications |
 | the fit | 0.06 | 0.9 ms for each unit and day |
 
-So the floor is about 0.75 µs, and the result is 2.1. The rest is spread thinly: no method outside the decoder has 5%. Going further needs the model over flat arrays in place of an object for each command, which was not tried.
+So the floor is about 0.75 µs, and the result is 1.9 to 2.1. The rest is spread thinly: no method outside the decoder has 5%. Going further needs the model over flat arrays in place of an object for each command, which was not tried.
 
 ## Options
 
@@ -64,6 +64,8 @@ On 8 cores of a quiet AMD EPYC, before that last step. The pools were twelve cop
 | a day of 60,000 units from nothing, one run | 330 | 2,114 |
 | a day of 5,000, three runs | 40 to 45 | 191 to 219 |
 | the day of 60,000 again, two runs | 1.1 | 3 |
+
+That missed the aim by a tenth, with a fifth of the cores idle. After the last step, four such pools took 191 s on the three cores, and 540 s of processor. With the same units for each core, 60,000 on 8 would take 215 s. That was not run.
 
 A month of twelve such pools, whose 31 days were issued and 17 of them had a quarter-hour of rows, took 4.0 s on the three cores.
 
