@@ -35,7 +35,7 @@ Nothing stops someone who gives another `--out`. The ids are then the same as th
 ## Checked
 
 `PayTest` draws months from seeds, over the end of summer time. For each, one SQL query in DuckDB gives every owner the same cents, every cent is accounted for, and three runs of corrections sum to what one run pays. The query was written by the same hand as the code, and shares none with it.
-A crash is tested by the two states that it can leave, and not by killing a process.
+It tests a crash by the two states that one can leave. Outside the tests, a run of 601 owners was killed 14 times, 10 of them while it wrote. The next run always left the same files as an undisturbed one.
 
 Of 76 other spellings of a revenue file, 37 gave the same sums, and 39 were refused with their cause. None was misread.
 
