@@ -17,7 +17,8 @@ class UnaskedPowerOfFamiliesTest {
         "each-reversal-20s, 2, readied units end their rests together",
         "tiny-outage, 9, a large silent unit got its renewal",
         "tiny-outage, 110, the silence of a few units is dated early",
-        "outage-in-steps, 102, a reversal reached units as they were cut off"
+        "outage-in-steps, 102, a reversal reached units as they were cut off",
+        "unasked-power, 117, inverters that their agents have lost go on"
     })
     void noneComesThough(String family, int seed, String cause) {
         assertThat(GateRun.of(family, seed).value(Measure.UNASKED_PCT))

@@ -238,6 +238,11 @@ public final class UnaskedPower {
         return unread && isAstray();
     }
 
+    /** The load that its inverter was seen to have when the readings ended. One that only the log knows of may have ended first, and the inverter behind a frozen meter still follows. */
+    public double goingOnWatts(int sign) {
+        return readHere && mayGoOnUnread() && unit.meter.health() != Meter.Health.STUCK ? doubtfulWatts(sign) : 0;
+    }
+
     boolean isRead() {
         return !unread;
     }

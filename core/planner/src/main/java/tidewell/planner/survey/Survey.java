@@ -365,6 +365,17 @@ public final class Survey {
                 + (sign > 0 ? answeringUpWatts : answeringDownWatts);
     }
 
+    /** By how much more than a bearable amount the inverters that their agents cannot read may go on, in the direction of the sign. */
+    public double goingOnWatts(int sign, double bearableWatts) {
+        if (totals.watts(sign > 0 ? Totals.UP_STRAY : Totals.DOWN_STRAY) <= bearableWatts) {
+            return 0;
+        }
+        double watts = table.with(UnitTable.SET_ASIDE).stream()
+                .mapToDouble(slot -> table.unit(slot).unasked.goingOnWatts(sign))
+                .sum();
+        return Math.max(0, watts - bearableWatts);
+    }
+
     /** Some unit cannot wait for the next round of renewals. */
     public boolean isUrgent() {
         return !overdue().isEmpty();
