@@ -7,7 +7,7 @@ Shared among all pools, too little processor brings each target most of its way,
 | Targets go first in each pool's queue | Not built. They wait for threads that all pools share, and behind each other. Planned on reports that nobody has read, they also give wrong power. |
 | Each node chooses among all its replicas | A follower that left reports unread would hide units from a coordinator that has room. |
 | **The coordinator chooses, by an order that all nodes share** | Chosen. Its summaries tell the followers, which then refuse at the door too. |
-| Serve the largest pools first | A change of `sold_kw` would shuffle the subset. Names are steady, and a person can foresee them. |
+| Serve the largest pools first | At first rejected for names, since a change of `sold_kw` would shuffle the subset. [Now chosen](when-a-replica-works.md#overload), after a stated priority. |
 
 `Triage` counts what became of the targets of the pools that are served. It cuts when a starved node has lost over a third of them in two rounds running, and adds pools while none is slow.
 The lateness of ticks alone would not do: large pools at half their processor tick late, and still deliver most targets.
