@@ -49,7 +49,10 @@ Those pools reach their targets, and then leave the corridor. A large quick unit
 | and the silence dated by the cloud's last heartbeat | 96 | 88.2 | 4.2 |
 | 400 ms, with that dating alone | 100 | 89.1 | 7.1 |
 
-None was kept. What could help is a hold that ends in a ramp, which changes the unit protocol, or less load on each large unit. The higher unasked power with long ticks is the worst of 100 pools, and was not traced.
+The whole of `crowded-sites` on five cores now delivers 94.1%, and 56% at the worst moment of the outage, with 4.8% of unasked power. Over half of its misses are in the cold start.
+The earlier 96.6% was on seven cores. From 40 s on it delivers 97.1%.
+
+None of these trials was kept. What could help is a hold that ends in a ramp, which changes the unit protocol, or less load on each large unit. The higher unasked power with long ticks is the worst of 100 pools, and was not traced.
 
 ## The ticks
 
@@ -59,7 +62,8 @@ None was kept. What could help is a hold that ends in a ramp, which changes the 
 | a small pool on a crowded node, with no target for 15 s | 400 ms | 1 s, whether or not its units report |
 | one that has just been elected | its next tick | at once |
 
-The long tick for large logs saved a fifth of their cost in the survey's drills, and was not timed again alone. In the lab (five families, six seeds, 2,000 units) it delivers 93.2% against 92.5%.
+The long tick for large logs saved a fifth of their cost in windows of one drill at d09c1768. One pair of later drills (120,000 units in six pools, 36 to 50 s) did not confirm that:
+the loops took 0.84 cores against 0.86, and wake-ups fell by a third. In the lab (five families, six seeds, 2,000 units) it delivers 93.2% against 92.5%.
 False alarms rose from 3.0 to 4.1%, all in `real-failovers`: the other nodes' timers trust a coordinator's last word for 1.2 s, and longer ticks use that up at both ends.
 There they were 11.4% against 7.1%. With the quick ticks in a failover they are 9.2% against 7.3%, on ten seeds, in 26 episodes against 27. The rest is the older last word.
 
@@ -85,7 +89,7 @@ The plan was that a pool on course works only when a target, a reading or a time
 | The coordinator skips ticks that have nothing due | 3% | Three of its five ticks in a period revise. The other two are how it notices a loss. |
 | Followers tick when the leader's summary comes | 2 to 3% | Reports of direct units would reach the planner 360 ms later. |
 | The follower that holds no links ticks once a second | 2.5% | A leader that is cut off would take 0.6 s longer to notice. |
-| All followers tick once a second | 5 to 8% | Their echoes would be too old to send commands by, so each unit would depend on one link. The survey measured no gain. |
+| All followers tick once a second | 5 to 8% | Their echoes would be too old to send commands by, so each unit would depend on one link. A trial at d09c1768 measured no gain. |
 | Several pools in one log | 25 to 35% | It shares only the entries, summaries and ticks. It needs new formats for the catalog, the record and the fence, and pools would fail together. |
 
 So a pool's cost follows its revisions and its readings, and not its ticks. A revision every 0.6 s is what holds of 1.5 to 3.75 s need, whatever the pool's period. That is why a pool with a long period is no cheaper.
@@ -123,6 +127,11 @@ All pools are accepted again within 6 s of the end, where that took over 10. Hal
 
 **The overshoot is lateness.** In the first row's worst pool, the targets of 52 and 54 s were refused while the signal crossed zero. Holds from before the overload kept 9 kW for a few seconds, which is 36% of a tenth of its sold power.
 Unasked power, which excuses lateness, was 0.6 to 2.1% in all five runs.
+
+**A few large pools now fail at half their processor too.** `overload` delivered 3% in the 60 s, and 8% with the earlier rules for strain, triage and ticks put back, where 0c297662 had 89%.
+The nodes now need 1.5 cores, and needed about 2.4 with followers' planners, which were the first work to shed. That is not the whole cause: at 0.8 of their need, which is 1.07 cores, they still delivered only 17%.
+The compilers then took 0.30 cores and sealing 0.10, so the loops got 0.36 of the 0.74 that they need. The lightest node had a ration of 0.23. A second such run measured the need during a seal, so it got 1.67 cores, and delivered 80%. Its profile shows no hot spot. d09c1768 was not run beside these.
+Triage then keeps only the largest pool, which alone is too much for its leader. It should pass over a pool that cannot be served even alone.
 
 Pools are now served by their `priority`, and then by sold power. [The earlier objection](triage.md) was that a change of `sold_kw` shuffles them, but that is rare, and a name says nothing of what a miss costs.
 

@@ -31,7 +31,7 @@ public final class PoolTriage {
     /** And all of them, if none takes this long. */
     private static final int AT_EASE_MILLIS = 200;
 
-    /** A pool that is set aside may wait so many times as long. It must still take orders, and log its warnings. */
+    /** A pool that is set aside may wait so many times as long. It must still take orders, but each further cut adds refusals. */
     private static final int SET_ASIDE_PATIENCE = 10;
 
     private static final double MOST_GROWTH = 2;

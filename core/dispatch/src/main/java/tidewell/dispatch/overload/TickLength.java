@@ -15,7 +15,7 @@ public final class TickLength {
     /** From here on, a pool's reports cost more than its ticks. */
     static final int LARGE_POOL_UNITS = 2_000;
 
-    /** Quicker ticks cost such a pool a fifth more, and it delivers no better. See journal/decisions/when-a-replica-works.md. */
+    /** Quicker ticks cost such a pool up to a fifth more, and it delivers no better. See journal/decisions/when-a-replica-works.md. */
     static final int LARGE_POOL_MILLIS = 200;
 
     private static final int TICKS_PER_SECOND = 500;
