@@ -1,6 +1,6 @@
 # L62: A takeover of many large logs outlasts the fence's wait (partly open)
 
-Found by: the drill `large-fleet` (K16).
+Found by: the drill `large-fleet` (K16). The fix below was [later replaced](../decisions/quick-takeovers.md).
 
 **Showed.** Warm nodes that took over a lost site needed 3 s for their largest logs. A failover should take a second or two.
 
@@ -20,4 +20,4 @@ Found by: the drill `large-fleet` (K16).
 | Accept the target with no plan | Not built. No battery would move sooner, and the operator would hear `accepted` for a target that is lost all the same. |
 | Plan from a part of the replay | Not built. Units whose commands are not yet replayed would count as idle, and be loaded twice. |
 
-**Test.** `OnlyTheLeaderEstimatesTest.aFollowerOnANodeWithManyUnits...`, and the two after it. With no planner in advance, the target is answered within 3 s, and the next is taken: `oneThatNeedsOverThreeSeconds...`. The test after that one is expected to fail.
+**Test.** `OnlyTheLeaderEstimatesTest.oneThatWouldNeedOverThreeSeconds...`. `andItTakesTheTargetThatCameFirstToo`, with a successor that is four times slower still, is expected to fail.

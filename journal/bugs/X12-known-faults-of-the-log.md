@@ -48,7 +48,7 @@ Found by: a reader of the documents, the journal and the tests, and the testers 
 | row | what was tried |
 | --- | --- |
 | K14: "Too many open files" with a thousand pools | Not reproduced. Three nodes with 1,300 idle replicas each had about 112 files open. The drill itself needs ten cores, and was not run. |
-| K16: a takeover of many large logs can need 3 s | Fixed for nodes with processor to spare: [L62](L62-slow-takeover.md). |
+| K16: a takeover of many large logs can need 3 s | Narrowed: [L62](L62-slow-takeover.md). |
 | K52: targets and setpoints refused away from faults | Not reproduced. Audit run 13012 had all 327 periods and 141 setpoints accepted, on four cores that it shared with another cluster. So had run 13010 its 16 and 7. |
 | [L20](L20-wrong-clock-at-a-start.md): an alarm of a node that has just started, and a restore's leap over HTTP with none given, go by the machine's clock | Not changed. An alarm cannot wait for the time, and `tidewell restore` always gives the leap. |
 | A snapshot's install does not write again the entries behind it | Not reached, in the log's seeds or at 150 moments of a disk that was taken away and put back. |

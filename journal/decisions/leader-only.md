@@ -1,6 +1,6 @@
 # Only the leader estimates
 
-On a node with many units, followers [estimate again](../bugs/L62-slow-takeover.md) while it has processor to spare.
+For one release, followers on large nodes [estimated again](../bugs/L62-slow-takeover.md). Now [a slow successor reads less](quick-takeovers.md) instead.
 
 ## The problem
 

@@ -1,0 +1,78 @@
+# What a node spends on a unit
+
+**Aims.** 80,000 units for each warm core in `./tidewell bench`, 200,000 at full size, a peak of 0.8 GB at 60,000 units, and delivery 10 s after a restart of all. **All four are missed.**
+
+The two builds took turns on 32 vCPU of an AMD EPYC. The bench had 14 of them, and two other drills had the rest. In the runs marked *, the host withheld 290 to 560 CPU-seconds.
+
+| `./tidewell bench` | d09c1768 | 891a79b7 |
+| --- | --- | --- |
+| thousand units for each warm core | 27.7, 29.4, 23.5* | 37.8, 31.2*, 30.9* |
+| peak memory of a node, GB | 1.56, 1.40, 1.43* | 1.19, 1.18*, 1.22* |
+| the same, of the two that are not paused | 1.16 to 1.21 | 1.02 to 1.07 |
+| delivered, % | 98.2, 98.2, 97.9* | 98.2, 98.2*, 98.2* |
+| p99 dispatch away from faults, ms | 31, 29, 66* | 28, 85*, 53* |
+
+Like against like, that is about 30% more units. It includes others' changes between those commits.
+
+## What each change gained
+
+| change | by itself |
+| --- | --- |
+| [No planners on followers](quick-takeovers.md) | About 4 µs a unit-second on nodes with large logs |
+| [A sudden loss is judged by turns](../bugs/P70-a-judgement-for-each-report.md) | Up to 1.6 µs in the bench's drill on four cores. Nothing on a node that keeps up |
+| `LastRevisionRestraint` reads each unit once, and not in six passes | Revisions and plans of a strained log of 30,000 fell from 3.2 to 1.5 µs a unit-second, with the same plans, outlooks and figures |
+| Each slot's newest run of records is in a flat row, which is fetched ahead | `StoredRecords` fell from 0.31 to 0.09 µs, in two different drills. Fetching takes about 0.05 of that back. It gave the old class's answers and snapshots in 1.8 million random steps |
+| A heap under 1 GB grows only if markings are 20 s apart, and not 60 | Peaks of 1.21, 1.06 and 1.00 GB, against 1.46, 1.18 and 1.12. Collecting took 0.7 µs against 0.6 |
+
+## Where the time goes, and the floor
+
+120,000 real units in seven logs, on three nodes and four cores of a busy machine, from 35 to 120 s, at 3df2054b. A unit makes about 0.75 reports, 0.24 commands and 0.3 keep-alives a second.
+The floors are estimates, from a fetched cache line at 10 ns, a small send at 4.6 µs, SHA-256, and the [instructions of the estimator's rules](one-row.md#the-roofline).
+
+| µs a unit-second, on all three replicas | measured | floor |
+| --- | --- | --- |
+| estimator | 1.8 | 0.7 |
+| survey, split and proof | 2.3 | 0.4 |
+| decoding, merging, relaying and keeping reports; entries | 2.2 | 0.8 |
+| commands and records | 0.8 | 0.2 |
+| sealing | 1.3 | 0.3 |
+| sockets, peers, waking and the log | 2.0 | 0.8 |
+| collecting, status and the rest | 0.6 | 0.2 |
+| **all that** | **11.0** | **3.4** |
+| compiling, which ends after some minutes | 3.7 | |
+
+The aim of 5 µs would need every row within half again of its floor. The profile is flat: `send` has 3.4% of that sum, `Motion.swing` 2.5%, and no other method over 2%.
+In the bench the compilers took 7 of 27 µs on those cores, since its two minutes end before they do.
+
+**The long way is mostly taken for a reason.** Of 30,000 real units' reports, through an activation, 57% went the short way. Of the rest, two thirds came within 5 s of a new setpoint, and an eighth more within 10 s.
+Lessons of the gain and idle units that may fall asleep had 2% of all reports each. A short way for those would save under 0.05 µs.
+
+**Shards' proofs** take 0.14 µs, so their being 2.4 times as many since 57ae8377 costs under 1%.
+
+## What failed, or was left
+
+| idea | result |
+| --- | --- |
+| `PerMethodTrapLimit=2`, since after 30 s half of the optimiser's time goes to methods that it has compiled before, one of them 14 times | Compiling took 6.8 µs against 7.3, and the whole was no less. |
+| No traps at all | Compiling took 5.3 against 7.7. [It costs a tenth for ever](cold-start.md), so it would only flatter a short benchmark. |
+| The sampled pace of reports for all pools | Not run again. [It costs delivery](report-pace.md), and real clouds report too seldom to gain much. |
+| Rarer censuses, lessons and redrawn paths | Each is 1 to 2%, and changes decisions or figures. Not built. |
+
+Only fewer events would halve the cost. Nearly all units carry some load at all times, and each loaded unit is renewed, recorded and sealed. Putting a low target on fewer units would change wear and readiness, and was not tried.
+
+**Memory.** Up to 320 MB are live at 60,000 units. Half is bytes, which by estimate are mostly followers' recent reports and the unsealed record. The young generation has 128 MB, and 280 lie outside the heap. That makes 0.73 GB with no room for garbage.
+In calm a node now stays at 0.81 to 0.85 GB.
+
+## Cold starts
+
+We had guessed that a restart of all is slow because the checkpoint is lost. With 12,000 real units, the whole target was allocated 5.5 s after the restart, and power was there at 8.1 s, which is the homes' own lag.
+The target of 9.7 s and all later ones were delivered. So a checkpoint on disk could gain two targets at most, and was not built.
+
+With 60,000 real units in 12 pools, on 10 vCPU in the runs above:
+
+| pools that delivered the target which came so long after the restart | 7.7 s | 9.7 s | 11.7 s | 13.7 s |
+| --- | --- | --- | --- | --- |
+| d09c1768 | 3, 3, 0* | 7, 5, 1* | 10, 12, 4* | 12, 12, 8* |
+| 891a79b7 | 6, 0*, 4* | 11, 6*, 10* | 11, 11*, 10* | 12, 12*, 12* |
+
+The three ways of warming up were not compared again, and all stay.
