@@ -92,7 +92,7 @@ The last searches of 0.8.0 mixed the node world's kinds of seeds.
 | 0d1a0e10 | 347 | | none |
 | c2675ec7, and just before it | 141 | 500 | both of [N182](N182-a-load-proved-twice.md), in the market's world |
 | 0740748d, less some commits of the same minutes | | 1,000 | market seed 8519 |
-| 84d78b74 | 510 | | two of [N179](N179-a-spent-alarm-id.md), one of [N176](N176-fresh-seeds-with-false-bounds.md), and seeds 1005070105 and 1005070194 |
+| 84d78b74 | 643 | | two of [N179](N179-a-spent-alarm-id.md), one of [N176](N176-fresh-seeds-with-false-bounds.md), and seeds 1005070105 and 1005070194 |
 
 In seed 1005070105 an overloaded pool with a schedule gave a target up, since a newer one had been offered and refused. Its operator then fell silent. The pool warned no more of that target, which its keep of 300 s let stand. After a restart of all it logged it as 0 kW, so the series has a target that never stood. That has no fix.
 Seed 1005070194 breaks `PAID`: an owner gave 1.49 Wh, and its low bound is 1.56.
