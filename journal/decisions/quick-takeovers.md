@@ -48,6 +48,10 @@ A kind that the checkpoint has measured no longer counts as young. Each successo
 | One report of each unit, when slow | By the shares above, 0.6 of a large log's work, and less to catch up with. It was not timed alone. Forced on *every* takeover in the lab, with no reports meanwhile, it costs `real-failovers` 1.7 points of delivery, 5 of false alarms and 11 of `met`. Five families of failovers then had no silent miss and no false `met`, but one miss in 120 runs had no alarm. |
 | No young search | Fits fell from 19 to 8% of the takeover of 1,000 units. Four families of failovers delivered 95.5% against 95.4%, in 110 runs. |
 
+**Two lab tests failed at 891a79b7, and passed there without the last change.** `HardwareTest`'s hidden drain missed 14 targets where 13 are allowed. In seed 18 of `UnalarmedMissTest`'s crowded failovers, an alarm came 2.0 s after its readings,
+where 1 s is allowed. Both pass at 39220ac2, after other changes, and nothing was mended for them. There the drain costs 90 targets in 40 seeds with the change and without, and 200 seeds of the other pass either way.
+So the change only drew their luck anew. The late alarm was not traced, and may still be possible.
+
 ## All together
 
 120,000 real units in three pools, on 8 vCPU. The three nodes were killed in turn, 22 s apart, so successors were 16 s old. The builds took turns, beside two other drills.
