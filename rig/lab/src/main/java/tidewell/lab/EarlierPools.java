@@ -6,10 +6,27 @@ import tidewell.planner.KindExchange;
 import tidewell.planner.Planner;
 import tidewell.protocol.Findings;
 import tidewell.protocol.kinds.KindFinding;
+import tidewell.scenario.Recipe;
 
 /** Gives a trial what the catalog would have of its hardware, if other pools had worked with the same before. */
 final class EarlierPools {
+    private static final String REAL_POOL = "{pools: 1, units: 300, duration_s: 90, shape: sharp, hardware: real}";
+
+    /** It is measured when it is first needed. */
+    private static final class Real {
+        static final Findings FINDINGS = measure(IntStream.range(9_000, 9_003)
+                .mapToObj(seed -> PoolCase.of(
+                                Recipe.parse(REAL_POOL).with("seed", seed).generate(), 0)
+                        .getFirst())
+                .toList());
+    }
+
     private EarlierPools() {}
+
+    /** What three pools of the real fleet have found in 90 s. */
+    static Findings ofTheRealFleet() {
+        return Real.FINDINGS;
+    }
 
     /** Runs each, and keeps what its planners have measured by the catalog's rules. */
     static Findings measure(List<PoolCase> pools) {

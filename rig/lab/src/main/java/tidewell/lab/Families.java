@@ -45,6 +45,14 @@ record Families(int units, int pools, @Nullable Path signal) {
         return found.isEmpty() ? List.of(name) : found;
     }
 
+    static boolean hasRealHardware(String name) {
+        Yaml family = BUILT_IN.get(name);
+        return family != null
+                && family.find("hardware")
+                        .filter(value -> value.text().equals("real"))
+                        .isPresent();
+    }
+
     /** A file is run as it is written, and only a family takes the seed, the size and the signal. */
     List<PoolCase> cases(String name, long seed) {
         Yaml family = BUILT_IN.get(name);

@@ -4,10 +4,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import tidewell.common.Table;
 import tidewell.common.TableWriter;
 import tidewell.common.Words;
+import tidewell.planner.Planner;
+import tidewell.protocol.Findings;
 
 /**
  * One family on one seed. A baseline is a table of these.
@@ -24,10 +27,13 @@ record GateRun(String family, long seed, List<Double> values, int breaches) {
                     Arrays.stream(Measure.values()).map(Words::of))
             .toList();
 
+    /** The real fleet starts from what the catalog of a running cluster has. The others stand for hardware that is new to it. */
     static GateRun of(String family, long seed) {
+        Findings known = Families.hasRealHardware(family) ? EarlierPools.ofTheRealFleet() : Findings.NONE;
         var tally = new ScoreTally();
         for (PoolCase pool : FLEETS.cases(family, seed)) {
-            Recording recording = Trial.run(pool, Contender.TIDEWELL);
+            Recording recording =
+                    Trial.run(pool, () -> Planner.create(EarlierPools.exchangeWith(known)), Optional.empty());
             tally.add(pool, recording, pool.judge(recording));
         }
         return new GateRun(

@@ -13,10 +13,7 @@ import tidewell.protocol.kinds.KindFinding;
 
 @Tag("slow")
 class KnownKindsTest {
-    private static final Findings OF_THREE_POOLS = EarlierPools.measure(IntStream.range(9_000, 9_003)
-            .mapToObj(seed ->
-                    Hearing.pool("seed: " + seed + ", units: 300, duration_s: 90, shape: sharp, hardware: real"))
-            .toList());
+    private static final Findings OF_THREE_POOLS = EarlierPools.ofTheRealFleet();
 
     private static Hearing smallPool(int seed, KindExchange exchange) {
         PoolCase pool = Hearing.pool("seed: " + seed + ", units: 40, duration_s: 40, shape: sharp, hardware: real");
