@@ -19,6 +19,7 @@ import tidewell.node.iec104.ClusterPlant;
 import tidewell.node.iec104.StationPort;
 import tidewell.node.mqtt.MqttServer;
 import tidewell.node.mqtt.Uplink;
+import tidewell.node.oncall.OnCallRoutes;
 import tidewell.node.peer.Calls;
 import tidewell.node.peer.SocketPeers;
 import tidewell.node.pool.HostedPools;
@@ -128,7 +129,7 @@ public final class Node implements AutoCloseable {
         CompletableFuture<Boolean> informed =
                 poll.map(RevocationPoll::informed).orElse(CompletableFuture.completedFuture(true));
         Uplink units = core.serveUnits();
-        Targets targets = core.serveOperators(router, informed::isDone);
+        Targets targets = core.serveOperators(router, informed::isDone, OnCallRoutes::offers);
         var plant = new ClusterPlant(catalog, core.pools(), targets, calls, clock);
         Background.watch("opening the ports of units and masters", informed.thenRun(() -> {
             mqtt.serve(units);

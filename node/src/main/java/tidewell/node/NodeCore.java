@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import tidewell.catalog.Catalog;
@@ -16,6 +17,7 @@ import tidewell.catalog.directory.Placement;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.desk.fleet.CatalogApi;
 import tidewell.desk.fleet.DeskTime;
+import tidewell.desk.fleet.Offers;
 import tidewell.desk.record.http.LoggedDuties;
 import tidewell.desk.record.http.QueryPace;
 import tidewell.desk.record.http.SettlementRoutes;
@@ -137,8 +139,9 @@ public final class NodeCore implements AutoCloseable {
      * Call it once, when operators may be served. The result takes targets that come by another way than these routes.
      *
      * @param informed whether the node knows yet which identities are revoked
+     * @param offers gathers what pools can follow. The overview does so on real threads, which a virtual machine lacks
      */
-    public Targets serveOperators(Router router, BooleanSupplier informed) {
+    public Targets serveOperators(Router router, BooleanSupplier informed, Function<OnCallRoutes, Offers> offers) {
         Catalog catalog = catalog();
         AgreedClock clock = shell.clock();
         new ClockPoll(clock, calls, this::nodes, () -> staying().size(), this::hasNoPeers)
@@ -184,7 +187,8 @@ public final class NodeCore implements AutoCloseable {
                 .keepOffering(warnings);
         new AlarmRoute(this::alarms, clock, streams, informed).mount(router);
         new ConditionRoute(pools, streams).mount(router);
-        new OnCallRoutes(selfCheck, pools, catalog, calls, clock).mount(router, deskTime);
+        var onCall = new OnCallRoutes(selfCheck, pools, catalog, calls, clock);
+        onCall.mount(router, deskTime);
         new IncidentRoutes(pools, catalog, calls, clock).mount(router);
         new TroubleRoute(catalog, poolFinder, pools, calls).mount(router);
         var backups = new BackupTimes(config.data(), catalog, calls, clock);
@@ -192,7 +196,14 @@ public final class NodeCore implements AutoCloseable {
         metrics.mount(router, selfCheck, backups);
         Description.mount(router);
         var logs = parts.own(new ClusterLogs(config, services.archive(), catalog, calls, shell.credentials()));
-        CatalogApi.mount(router, catalog, clock, stalls::unseenMillis, deskTime, new LoggedDuties(logs));
+        CatalogApi.mount(
+                router,
+                catalog,
+                clock,
+                stalls::unseenMillis,
+                deskTime,
+                new LoggedDuties(logs),
+                () -> offers.apply(onCall));
         SettlementRoutes.mount(router, logs, new QueryPace(clock::nowMillis, () -> sheds(CpuStrain.Work.READING)));
         parts.own(new Settler(services.archive(), logs, clock)).keepSettling(loop("settling the series"));
         return targets;

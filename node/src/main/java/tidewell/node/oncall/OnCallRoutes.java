@@ -6,10 +6,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.Catalog;
 import tidewell.catalog.directory.Directory;
 import tidewell.desk.fleet.DeskTime;
+import tidewell.desk.fleet.Offers;
 import tidewell.desk.fleet.Proposals;
 import tidewell.node.peer.Calls;
 import tidewell.node.pool.HostedPools;
@@ -62,6 +64,16 @@ public final class OnCallRoutes {
                         List.of("notice_minutes", "csv"),
                         new ProposalRoute(catalog, this::overview, time)::propose);
         vouching.mount(router);
+    }
+
+    /** With most units unheard, as just after a restart, a pool's figures say little. */
+    public Offers offers() {
+        return new Offers(overview().pools().stream()
+                .filter(PoolView::isMostlyHeard)
+                .collect(Collectors.toMap(
+                        PoolView::pool,
+                        view -> new Offers.Offer(
+                                view.up().inTimeKw(), view.down().inTimeKw()))));
     }
 
     private Response health() {

@@ -91,6 +91,10 @@ public record PoolView(
         findings = Objects.requireNonNullElse(findings, List.of());
     }
 
+    boolean isMostlyHeard() {
+        return ready && answering > units / 2;
+    }
+
     /** See {@link PoolFinding}. */
     public record Judged(String cause, String severity, double kw, String origin) {
         static Judged of(PoolFinding finding) {

@@ -46,8 +46,7 @@ record ProposalRoute(Catalog catalog, Supplier<Overview> overview, DeskTime time
     /** With most units unheard, as just after a restart, their charge is a guess that nobody should trade on. */
     private static Optional<Proposal.Stock> stockOf(PoolSettings pool, List<PoolView> views) {
         return views.stream()
-                .filter(view ->
-                        view.pool().equals(pool.getName()) && view.ready() && view.answering() > view.units() / 2)
+                .filter(view -> view.pool().equals(pool.getName()) && view.isMostlyHeard())
                 .findAny()
                 .map(view -> new Proposal.Stock(
                         whole(view.up().energyKwh()),

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -77,9 +78,11 @@ public final class CatalogApi {
     private final Catalog catalog;
     private final DeskTime time;
     private final Tickets tickets;
+    private final Supplier<Offers> offers;
     private final Semaphore uploads = new Semaphore(MAX_UPLOADS);
 
-    private CatalogApi(Catalog catalog, Tickets tickets, DeskTime time) {
+    private CatalogApi(Catalog catalog, Tickets tickets, DeskTime time, Supplier<Offers> offers) {
+        this.offers = offers;
         this.time = time;
         this.catalog = catalog;
         this.tickets = tickets;
@@ -93,8 +96,14 @@ public final class CatalogApi {
     }
 
     public static void mount(
-            Router router, Catalog catalog, Clock clock, LongUnaryOperator unseenMillis, DeskTime time, Duties duties) {
-        var api = new CatalogApi(catalog, new Tickets(clock, unseenMillis), time);
+            Router router,
+            Catalog catalog,
+            Clock clock,
+            LongUnaryOperator unseenMillis,
+            DeskTime time,
+            Duties duties,
+            Supplier<Offers> offers) {
+        var api = new CatalogApi(catalog, new Tickets(clock, unseenMillis), time, offers);
         router.get("/v1/pools", Access.READ_FILTERED, List.of("stale"), api::listPools)
                 .post("/v1/pools", Access.EDIT_FLEET, tableKeys("leap", "over_backup"), api::editPools)
                 .get("/v1/schedule", Access.READ_FILTERED, List.of("stale"), api::listSchedule)
@@ -226,9 +235,11 @@ public final class CatalogApi {
         var edits = ScheduleSheet.read(sheet(request, MAX_POOLS_BYTES));
         edits.setNowS(time.seconds());
         boolean energy = edits.getEditsList().stream().anyMatch(ScheduleEdit::hasScheduledW);
-        return change(
+        Changes changes = changes(
                 request,
                 energy ? question().setEnergySchedule(edits) : question().setSchedule(edits));
+        boolean sells = edits.getEditsList().stream().anyMatch(edit -> edit.getUpW() > 0 || edit.getDownW() > 0);
+        return Response.json(sells ? changes.warning(offers.get().warnings(edits)) : changes);
     }
 
     private Response listLimits(Request request) throws InterruptedException {
@@ -356,7 +367,10 @@ public final class CatalogApi {
     }
 
     private Response change(Request request, CatalogRequest.Builder change) throws IOException, InterruptedException {
+        return Response.json(changes(request, change));
+    }
 
+    private Changes changes(Request request, CatalogRequest.Builder change) throws IOException, InterruptedException {
         change.setDryRun(request.flag("dry_run"))
                 .getSignatureBuilder()
                 .setBy(request.identity().toString());
@@ -366,7 +380,7 @@ public final class CatalogApi {
             change.setTimeUnconfirmed(!time.isConfirmed());
         }
         Outcome outcome = await(catalog.change(change.build(), tickets.ageMillis(request)), source(request));
-        return Response.json(Changes.of(outcome, change.getDryRun()));
+        return Changes.of(outcome, change.getDryRun());
     }
 
     private Outcome ask(CatalogRequest.Builder question) throws InterruptedException {

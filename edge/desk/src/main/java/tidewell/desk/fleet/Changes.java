@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.wire.Outcome;
 
@@ -31,6 +32,17 @@ record Changes(
                 outcome.getChangesList(),
                 outcome.getWarningsList(),
                 outcome.hasHoldsFromS() ? Instant.ofEpochSecond(outcome.getHoldsFromS()) : null);
+    }
+
+    /** The same, with more warnings. */
+    Changes warning(List<String> more) {
+        return new Changes(
+                dryRun,
+                version,
+                counts,
+                changes,
+                Stream.concat(warnings.stream(), more.stream()).toList(),
+                holdsFrom);
     }
 
     void print(PrintWriter out) {

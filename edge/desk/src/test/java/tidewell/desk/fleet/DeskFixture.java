@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ abstract class DeskFixture {
     volatile boolean stopped;
     volatile long stalledMillis;
     volatile boolean asked;
+    volatile Offers offers = new Offers(Map.of());
     volatile Instant now = Instant.parse("2027-01-05T09:05:00Z");
 
     private final Clock clock = new Clock() {
@@ -61,7 +63,8 @@ abstract class DeskFixture {
                 clock,
                 _ -> stalledMillis,
                 new DeskTime(clock, CompletableFuture.completedFuture(true)),
-                (_, _) -> new CatalogApi.Duties.Duty(stopped, asked));
+                (_, _) -> new CatalogApi.Duties.Duty(stopped, asked),
+                () -> offers);
         server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
                 .serve(router);
         time = Thread.ofPlatform().start(() -> {

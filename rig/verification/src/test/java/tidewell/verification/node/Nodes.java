@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import tidewell.catalog.directory.StoredNodes;
 import tidewell.common.Folders;
 import tidewell.common.InputException;
+import tidewell.desk.fleet.Offers;
 import tidewell.node.NodeConfig;
 import tidewell.node.NodeCore;
 import tidewell.node.WithoutTls;
@@ -130,7 +131,7 @@ final class Nodes {
                     new NodeCore.Shell(program, clock, peers, counters, new TaskFailures(), Optional.empty(), () -> 0));
             Uplink units = core.serveUnits();
             var router = new Router();
-            core.serveOperators(router, () -> true);
+            core.serveOperators(router, () -> true, _ -> new Offers(Map.of()));
             WithoutTls.mountRevocations(core, router);
             var inboxes = new FairShare(INBOX_BYTES);
             network.listen(
