@@ -40,6 +40,6 @@ On real processes, a tester of the fix saw 200 ringing homes pass their first ta
 
 With 35%, 120 real units on a sharp signal delivered 75% of their targets, and not 94%. In the tiny pools the excess comes 4 to 9 s after the jump, when stopping short is over.
 
-**Traced once more.** [A bound on the worst case of each unread move](../decisions/worst-case-of-a-move.md) has the causes that are left, and mends most runs. It is not in. [A start from rest](P190-a-start-from-rest.md) is of the same kind.
+**Traced once more.** [A bound on the worst case of each unread move](../decisions/worst-case-of-a-move.md) has the causes that are left, and mends nearly all runs. It is a patch, and not in. Only lost inverters are mended: they gave three of the gate's runs over 3%. [A start from rest](P190-a-start-from-rest.md) is of the same kind.
 
 **Tests.** `UnaskedPowerOfFamiliesTest`, and `soDoUnitsThatRing` and `aPoolsFirstTargetBringsNoUnaskedPower` in `OvershootWithoutFaultTest`. Its `noJumpBringsUnaskedPower` is expected to fail.
