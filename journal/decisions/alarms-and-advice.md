@@ -32,7 +32,7 @@ It runs when a status is read, and costs an idle pool nothing.
 | By time alone | A maker's outage would show after 20 s |
 | **By time, or by the estimate and the meters together, or in a maker's outage** | Three rules. Under moving targets the meters trail, so a large dropout can still show |
 
-My first guess was one band. The smallest pools' figures were 1.2 to 2 bands off for seconds on end with nothing wrong, so it is two. Once an alarm has counted it does so until it ends, since its amount drops to zero between looks.
+My first guess was one band. Three of the smallest pools' four alarms were for under 1.4 bands by the estimate, and passed by themselves, so it is two. I did not compare them with the simulator's truth. Once an alarm has counted it does so until it ends, since its amount drops to zero between looks.
 A shortfall is never held back: a target of 9,000 kW for a pool of 1,071 kW showed at the next look, under a second later.
 
 ## The fleet of `local`
