@@ -39,7 +39,9 @@ Three sigma took a third run to 1.015% once the planner had changed, where the o
 
 On eight fresh seeds of 120 units, the meters as the test samples them lay above `_high` in 483 of 1,920 directions before and in 477 after, at three sigma, by 0.13 Wh at most in both. That is within the sampled noise that the test allows.
 
-**Test.** `LoneTurnTest`, with a case for each of the three.
+**A start that is not settled.** Seed -39 then lay 420 J above `_high`. The fit takes a unit to be settled at its first setpoint, and that record had lasted 26 ms. So the true jump missed the next records, and was ruled out. A model may now miss by that much more. The best fit keeps that bias, since mending it moves paid energy in time.
+
+**Test.** `LoneTurnTest`, with a case for each of the three, and that seed of `CrowdedNodesTest`.
 
 ## A modelled fall that went past zero
 
