@@ -91,3 +91,7 @@ The cores did not fall, since nodes that no longer shed do two to three times as
 That machine was 84% busy, and its small pools were on time.
 
 **The next question.** Does a large log wait for its turn on such a node, or does it fill its thread? That needs a node under the real mix of 345 logs, so it ran on a third of the cluster: [large logs](large-logs.md).
+
+## The third run
+
+**The question.** With arrears, heirs by the work of a takeover, a quicker replay and cheaper pools, does the largest pool still lose a site's worth of targets?
