@@ -100,7 +100,8 @@ public final class SerialLoop implements OwnedLoop {
     @Override
     public void executeRoutine(Runnable task) {
         long nowNanos = System.nanoTime();
-        long owedNanos = givesWay ? 0 : arrears.nanos(nowNanos);
+        // Without a thread to spare, a loop could only catch up at the cost of every tick.
+        long owedNanos = givesWay || THREADS.isCramped() ? 0 : arrears.nanos(nowNanos);
         THREADS.scheduleOverdue(new Later(this, task, nowNanos - owedNanos), owedNanos);
     }
 

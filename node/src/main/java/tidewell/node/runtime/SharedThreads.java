@@ -111,6 +111,11 @@ final class SharedThreads {
         return headroom.isStarved();
     }
 
+    /** The process gets too little processor time for a routine job on each core. */
+    boolean isCramped() {
+        return headroom.isStarved() || headroom.jobs() < mostAtWork;
+    }
+
     /** Jobs may run side by side, and must not throw. */
     void schedule(Runnable work, long delayMillis) {
         add(jobs, work, TimeUnit.MILLISECONDS.toNanos(delayMillis));
