@@ -45,6 +45,9 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [Only the installer can rule out a heater on surplus](decisions/a-house-under-load.md)
 - [A setpoint can outlive its agent](decisions/kept-setpoints.md)
 - [Kinds of hardware in the catalog](decisions/kinds-in-the-catalog.md)
+- [Makers' registers are data, and a probe stands between them and a battery](decisions/modbus-profiles.md)
+- [Testing the profiles against servers that were written without them](decisions/modbus-servers.md)
+- [One process for a maker's cloud](decisions/gateway.md)
 
 ## Verdicts and notices
 
@@ -82,6 +85,8 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [Nothing that a leader planned outlives its term](decisions/nothing-outlives-a-term.md)
 - [Who succeeds a lost leader](decisions/heirs.md)
 - [A handover ends without the catalog](decisions/unaided-handover.md)
+- [A lost coordinator should cost no target](decisions/failover-at-no-cost.md)
+- [No planners on followers, and a replay that watches its pace](decisions/quick-takeovers.md)
 
 ## Shards and scale
 
@@ -123,6 +128,8 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [Large logs on a busy node](decisions/large-logs.md)
 - [One bucket for a small pool, and what a starved node spends](decisions/one-bucket.md)
 - [Under overload, some pools are served in full](decisions/triage.md)
+- [What a node spends on a unit](decisions/cost-of-a-unit.md)
+- [When a replica works](decisions/when-a-replica-works.md)
 
 ## The record and money
 
@@ -145,6 +152,8 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [What a log remembers of stored records](decisions/runs-of-records.md)
 - [Only a failure takes a unit's capacity share](decisions/capacity-share.md)
 - [Energy that no counter dates widens every period that it may touch](decisions/uncounted-energy.md)
+- [A day is read once, on the caller's cores](decisions/one-reading-of-a-day.md)
+- [Pay is divided by quarter-hour, and rounded by month](decisions/paying-owners.md)
 
 ## Operating
 
@@ -162,6 +171,11 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [The cluster runs a test, and the clock ends it](decisions/prequalification.md)
 - [Where grid limits are kept](decisions/limits-in-the-catalog.md)
 - [Rights are those of now, and fail closed](decisions/rights-of-now.md)
+- [Healing without a person](decisions/healing.md)
+- [What needs a person, and what is advice](decisions/alarms-and-advice.md)
+- [The history of alarms](decisions/alarm-history.md)
+- [Roles for a team](decisions/team-roles.md)
+- [Backups that run by themselves](decisions/backup-timer.md)
 
 ## Interfaces
 

@@ -164,7 +164,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P3: Power strayed as a pool wound down](P3-stray-power.md)
 - [P3b: A drill exported its record while the pool still wound down](P3b-export-before-rest.md)
 - [P3c: Power strayed after a schedule had ended](P3c-end-of-a-schedule.md)
-- [P3d: With no majority after a jump, power strayed as setpoints ran out (partly open)](P3d-holds-that-end-unevenly.md)
+- [P3d: With no majority after a jump, power strayed as setpoints ran out (now a figure)](P3d-holds-that-end-unevenly.md)
 - [P3e: Power strayed when a second coordinator was lost in a wind-down (now a figure)](P3e-two-successors-in-a-wind-down.md)
 - [P4: Overshoot with no fault, and beyond the award (now a figure)](P4-overshoot-without-fault.md)
 - [P4b: Units that follow again came on top of their substitutes](P4b-units-that-follow-again.md)
@@ -255,7 +255,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M16b: The audit held its own delay against a target's date](M16b-an-age-that-was-written-late.md)
 - [M17: Today's statement booked the future as shortfall](M17-requested-in-the-future.md)
 - [M18: Late commands and agents without counters](M18-late-commands-without-counters.md)
-- [M19: A few batteries that reverse in an instant delivered more than a statement's high bound (partly open)](M19-reversals-with-no-ramp.md)
+- [M19: A few batteries that reverse in an instant delivered more than a statement's high bound](M19-reversals-with-no-ramp.md)
 - [M20: A small pool's time in band was stated 5% too low](M20-time-in-band-of-a-small-pool.md)
 - [M3j: A deposed leader had a new slot's records stored under the former one too](M3j-passed-back-by-a-deposed-leader.md)
 - [M3k: Under a target that had run out, a unit applied commands out of order](M3k-a-new-slot-under-a-target-that-ran-out.md)
@@ -700,7 +700,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M140: Rows that a wrong clock had dated did not say so](M140-rows-with-no-mark-of-time.md)
 - [M141: A battery that never moved earned a full capacity share](M141-an-idle-unit-earned-capacity.md)
 - [M142: Past energy went with a new grid connection](M142-past-energy-followed-a-new-label.md)
-- [M143: Live figures that waited long for a revision were lost in a planned move (open)](M143-live-figures-wait-for-a-revision.md)
+- [M143: Live figures that waited long for a revision were lost](M143-live-figures-wait-for-a-revision.md)
 - [M150: Units of a pool at rest held records a minute after all faults](M150-records-of-a-pool-at-rest.md)
 - [M151: After a restore, a retired slot took the records of its unit's later slot](M151-former-slot-after-a-restore.md)
 - [N110: A setpoint that outlived its agent was delivered twice, and `met`](N110-a-setpoint-outlived-its-agent.md)
@@ -711,7 +711,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N173: A `short` left out power that was read and set aside](N173-a-short-without-stray-power.md)
 - [N174: An early last call took stated limits to last](N174-an-early-last-call.md)
 - [N175: A load that came and went between two readings was proved absent](N175-a-load-between-two-readings.md)
-- [N176: A `short` can still have false bounds behind late meters (open)](N176-fresh-seeds-with-false-bounds.md)
+- [N176: A `short` had false bounds behind late meters](N176-fresh-seeds-with-false-bounds.md)
 - [N177: A proof that ended before a target bounded what it lacked](N177-an-old-proof-bounded-a-new-target.md)
 - [P120: Healthy units stayed unreachable for as long as their pool was stopped](P120-unreachable-for-as-long-as-a-stop.md)
 - [P190: A small pool that started again from rest gave far too much (open, part of P57)](P190-a-start-from-rest.md)
@@ -720,3 +720,19 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [R122: `lost+found` hid the size of the data folder](R122-lost-and-found-hid-the-disks-use.md)
 - [S111: The agents assumed a timer](S111-an-untried-timer.md)
 - [S120: A new revocation list cut off the example agent](S120-a-new-list-cut-off-the-example-agent.md)
+- [N178: A target that was met was `short` 48 s later](N178-a-short-of-another-time.md)
+- [N179: A node's own alarm spent the id of the next episode](N179-a-spent-alarm-id.md)
+- [N180: Warnings paused for 5 s while all nodes started again](N180-a-lookout-trusted-a-starting-replica.md)
+- [N181: A miss of 7.6 kW was "not known yet" at its deadline](N181-stray-power-that-joined-the-forecast.md)
+- [N182: A target was `met` by one unit's load, counted twice](N182-a-load-proved-twice.md)
+- [N183: A replica that lacked a target kept the accepting node from warning of it](N183-a-replica-that-lacked-the-target-assured-it.md)
+- [P191: A shard planned on reports that it had not read for seconds](P191-a-shard-planned-blind.md)
+- [P3e: Agents that died while their shard was lost were delivered twice](P3e-agents-that-die-in-a-lost-shard.md)
+- [P3f: A suspended unit that had lost its commands was sent its former load](P3f-a-load-for-a-suspended-unit.md)
+- [P70: A node that was behind read all units for each report](P70-a-judgement-for-each-report.md)
+- [P92: Nodes with idle cores shed revisions for good](P92-shedding-outlived-its-cause.md)
+- [S63: A noisy meter broke the rule `meter-age`](S63-a-noisy-meter-broke-the-rule-meter-age.md)
+- [S63: The example agent set no flags](S63-the-example-agent-set-no-flags.md)
+- [X45: The series had a target for seconds in which it had been replaced](X45-a-target-outlasted-a-leap-of-time.md)
+- [X46: The node world's staff never gave the word that an empty founder needs](X46-nobody-vouched-for-an-empty-founder.md)
+- [X47: Netty's LEAK in the web tests](X47-a-leak-in-a-test-of-tls.md)

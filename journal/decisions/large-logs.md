@@ -27,6 +27,9 @@ One run each, in this order, on the same machines. The hosts kept back more core
 So a large log gets four fifths of a core while other jobs are less than 150 ms late. Beyond that all take turns as before. Targets and commits still go first.
 The price is that the small pools' ticks now show a node's true load, so it sheds work sooner.
 
+**Arrears hurt a starved node.** With half the CPU, `overload` delivered 24% in the fault with them, and 51% without, in one run each on three cores.
+So a process that has too little processor time for a routine job on each core gives none. That rule was not run at full size.
+
 **Smaller shards gained nothing.** The work of a takeover is the same in all, and every large pool then has a shard on the lost node. The size stays at 43,000.
 
 **Not built:** a priority by a log's size. It would starve the small pools of a node with more large logs than cores.

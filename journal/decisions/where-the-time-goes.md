@@ -95,3 +95,43 @@ That machine was 84% busy, and its small pools were on time.
 ## The third run
 
 **The question.** With arrears, heirs by the work of a takeover, a quicker replay and cheaper pools, does the largest pool still lose a site's worth of targets?
+
+It no longer does. At b669cd9c it missed 3 targets for the pause and 3 for the kill, where it had missed 9 for each. It missed 12 more, at the start, in the maker's outage and in calm. All pools together delivered **96.6%**, which is no better than before.
+The hosts kept back more this time: 1.3 cores of the mean node, against 0.8. All five promises held, and no simulator fell 0.5 s behind.
+
+| | a405aadf | 4c05dee5 | b669cd9c | limit or aim |
+| --- | --- | --- | --- | --- |
+| Delivered, % | 92.2 | 96.9 | 96.6 | 98.5 |
+| In the largest pool, % | 78 | 54 | 81 | |
+| Dispatch: the median, and p99 away from faults, ms | 353, 1,493 | 133, 671 | 138, 468 | 57 |
+| Takeovers: half of the logs, and the last, s | 3.0, 22.6 | 1.3, 14.2 | 1.3, 8.3 | 0.6 |
+| Units for a busy core | 42,000 | 48,000 | 51,000 | 580,000 |
+| False alarms, % | 19 | 12 | 11 | |
+| Unasked power, worst pool, % | 19.9 | 11.0 | 10.7 | 3 |
+| Stray power, worst pool, % | 4.8 | 5.2 | **8.7** | 3 |
+| Overshoot, worst pool, % | 52 | 59 | **212** | |
+
+The last two rows are worse, and were not traced. Overshoot is a share of a tenth of the sold power when the target is near zero.
+
+| period | delivered, % | proposed: half, 90%, 99%, ms | last command at its unit | median node: computing, kept back, idle, cores | threads that wait |
+| --- | --- | --- | --- | --- | --- |
+| calm, 10 to 60 s | 97.0 | 35, 82, 158 | 130, 253, 391 | 2.9, 0.8, 3.3 | 1.4 |
+| a maker is silent | 89.8 | 37, 82, 221 | 123, 227, 472 | 3.3, 1.2, 2.5 | 2.5 |
+| a site is paused | 99.7 | 42, 95, 273 | 155, 322, 825 | 3.7, 0.5, 2.4 | 2.5 |
+| 10 s after that | 82.7 | 60, 142, 201 | 241, 391, 617 | 4.1, 1.9, 1.2 | 5.7 |
+| a site is dead | 98.3 | 41, 73, 1,075 | 130, 204, 1,195 | 3.4, 0.9, 3.1 | 1.8 |
+
+Disks were busy for 10 to 22% of the time on the median node, and it sent 210 to 350 Mbit/s.
+
+## What stands in the way
+
+Of the third run's 3,240 misses:
+
+| misses | when | why |
+| --- | --- | --- |
+| 1,030 | 114 to 124 s, once the paused site woke | Five of nine nodes shed revisions while the signal fell steeply through zero. The woken nodes catch up, and the hosts kept back 1.9 cores. Which of these counts most was not traced. |
+| 1,050 | 62 to 82 s, the maker's outage | Mostly pools of under 120 units, where [one silent battery is larger than the band](when-a-replica-works.md). Their substitutes also give most of the unasked power. |
+| 560 | 10 to 22 s, the start | Cold code, and kinds of hardware that no pool had measured yet. |
+
+A node's work is still ten times the limit, and its profile is flat: see [a unit's cost](cost-of-a-unit.md) and [a pool's](when-a-replica-works.md).
+So a node on a slow host sheds revisions in calm. One did so in 26 of 40 samples, and such a node's successors wait 3 s for its fence. Nothing yet moves leaders off it.
