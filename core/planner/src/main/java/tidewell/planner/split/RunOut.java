@@ -32,10 +32,10 @@ public final class RunOut {
     /** And while less than this share of it is opposed. */
     private static final double LEAST_OPPOSED_SHARE = 0.01;
 
-    /** A unit is sent a command only for its hold where power would stray by this share. */
-    private static final double WORTH_A_COMMAND_SHARE = 0.01;
+    /** Only where power would stray by this share is a hold made too short for a failover, or a setpoint repeated for its hold. */
+    private static final double SERIOUS_SHARE = 0.01;
 
-    /** And only while setpoints of this share oppose each other. With less, the moves have more need of that command. */
+    /** It is repeated only while setpoints of this share oppose each other. With less, the moves have more need of that command. */
     private static final double MUCH_OPPOSED_SHARE = 0.15;
 
     /** The forecast is off by about this share of what is opposed, so power is kept that far inside its span. */
@@ -63,6 +63,7 @@ public final class RunOut {
 
     private final double[] lowWatts = new double[STEPS];
     private final double[] highWatts = new double[STEPS];
+    private double seriousWatts;
 
     public RunOut(Survey survey, Commands commands, Holds holds) {
         this.survey = survey;
@@ -89,6 +90,7 @@ public final class RunOut {
         }
         drawSpan(targetWatts, SLACK_SHARE * soldWatts, ERROR_SHARE * opposedWatts);
         drawWhatIsUnderWay();
+        seriousWatts = SERIOUS_SHARE * soldWatts;
         // The end of a quick unit's power is known best.
         List<Load> loads = survey.usedTiers().stream()
                 .flatMap(this::loadsOf)
@@ -99,7 +101,7 @@ public final class RunOut {
                 Tier.loadedWatts(survey.usedTiers(), 1) + addedUpWatts,
                 Tier.loadedWatts(survey.usedTiers(), -1) + addedDownWatts);
         if (standingWatts > MUCH_OPPOSED_SHARE * soldWatts) {
-            loads.forEach(load -> load.fitOthers(WORTH_A_COMMAND_SHARE * soldWatts));
+            loads.forEach(Load::fitOthers);
         }
     }
 
@@ -172,9 +174,9 @@ public final class RunOut {
     }
 
     /** Just before this step, or half a second after it. */
-    private boolean straysAround(int step, double byWatts) {
-        return squaredStray(Math.clamp(step - 1, 0, STEPS - 1), 0) > byWatts * byWatts
-                || squaredStray(Math.min(step + step(0.5), STEPS - 1), 0) > byWatts * byWatts;
+    private boolean straysAround(int step) {
+        return squaredStray(Math.clamp(step - 1, 0, STEPS - 1), 0) > seriousWatts * seriousWatts
+                || squaredStray(Math.min(step + step(0.5), STEPS - 1), 0) > seriousWatts * seriousWatts;
     }
 
     /** The units of one tier whose power lies one way. They are taken to stop alike. */
@@ -258,12 +260,12 @@ public final class RunOut {
         }
 
         /** An earlier revision fitted these holds to a course that may since have changed. A unit's last command may go on this. */
-        void fitOthers(double worthWatts) {
+        void fitOthers() {
             for (int i = 0; i < loaded; i++) {
                 int slot = slots[i];
                 if (!commands.has(slot)
                         && table.is(slot, UnitTable.RENEWABLE)
-                        && straysAround(endStep(slot) + lagSteps, worthWatts)
+                        && straysAround(endStep(slot) + lagSteps)
                         && table.unit(slot).isActive()) {
                     fit(slot, holds.seconds(slot, survey.nowSeconds()));
                 }
@@ -275,7 +277,8 @@ public final class RunOut {
             double loadWatts = goalWatts(slot);
             int end = endStep(slot);
             int shortest = table.is(slot, UnitTable.IN_BUDGET) ? SHORTEST_STEPS : SHORTEST_LAST_STEPS;
-            int best = bestEnd(loadWatts, end, Math.max(shortest, step(usualSeconds) - MOST_SHORTENED_STEPS));
+            int shortened = straysAround(end + lagSteps) ? MOST_SHORTENED_STEPS : 0;
+            int best = bestEnd(loadWatts, end, Math.max(shortest, step(usualSeconds) - shortened));
             if (best != end) {
                 add(-loadWatts, end);
                 add(loadWatts, best);
