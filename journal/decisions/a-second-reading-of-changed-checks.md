@@ -131,3 +131,44 @@ These changed between 94d1a1ab and d09c1768. Only the baseline takes a breach fo
 | It excuses `unknown` seconds between two coordinators | Looser, and no wrong answer. The record must show the change of coordinator. |
 | It excuses commands of a node that was added to a starved cluster | Rightly changed. That node has no backlog, and only its own tokens are excused. |
 | It excuses a test that a restore ended | Rightly changed. The product must say that it was stopped, and its load must still end. |
+
+## The checks that changed from a405aadf to 6d4226f0
+
+New test files were not read. The gate's baseline had not been stored anew by then.
+
+### Looser
+
+| change | what can now pass | what would make it as strict |
+| --- | --- | --- |
+| The gate's 16 `real-*` families start from known kinds (49f71097) | A decline in how a new cluster learns mixed hardware. On ten seeds of `real-tiny-pools` at cb42b622, the new start alone takes delivery from 97.0 to 98.6%, and seed 2 from 3.4 to 1.0% of unasked power. The stored baseline has 0.7% for that seed. Mean overshoot rises from 2.6 to 4.2%. `real-sharp` delivers the same. So a baseline from before says little about one from after. | Keep `real-tiny-pools` and `real-sharp` without known kinds, in `GateRun.of`. |
+| The same change reaches `UnaskedPowerOfFamiliesTest` | Its case "slow homes are taken for weak" is now told how slow they are, so that fault can come back unseen. The seed passes without known kinds too. | Run that case with `Findings.NONE`. |
+| `Program.BOOT_MILLIS` went from 60 to 150 s (81b8afbb) | It was raised for an agent's start. But `TripRule` uses it too, so a program may stay out for 150 s after a trip has ended. | Give that wait its own 60 s for a program. |
+| The conformance rule `meter-age` excuses a meter that flickers (cbba8e32) | An agent that dates every reading anew, if its meter is quick and noisy and it states a short span or none. The former rule refused right agents, and slow meters still break this one. | Nothing in the reports tells the two apart, so the excuse should give "untested" and not "kept". |
+| `ClusterDiagnosisTest` lost its cases for `dark` and `refusing` (74725d84) | The status could drop a `dark` alarm. `AttentionTest` raises only `short` and `at_risk`, and only `PageTest` shows `refusing`. | Run its test of a shortfall for all three causes. |
+| [Promise 3](../../docs/concepts/promises.md) says "If none do" where it said "at the latest" (c2675ec7) | In its words only, an alarm may wait for readings that show a miss after all units have been read. `PlainMisses` still holds the former limit. The promise also gained an alarm that names the target. | Say "In any case". |
+
+The new test of units that stop behind late counters leaves out the misses that no readings show. Two of those break the promise's last clause ([N30](../bugs/N30-misses-with-no-alarm.md)), and no marked test holds them.
+
+### Justified by a change in the product
+
+| change | verdict |
+| --- | --- |
+| The lab elects in 0.13 to 0.17 s after a kill, and in 0.6 to 0.9 s after a silence (1eb0c86e) | Both took 0.2 to 0.42 s, so a kill is now kinder and a silence harsher. Drills measured both. [The earlier trial](lab-gate.md#the-timing-of-elections) added three round trips after a kill, and this does not. No seeded test of the lab now has an election of 0.2 to 0.6 s. |
+| The status, the metrics and the dashboard give a lack of reserve as advice, and leave out one dropout's alarm | The tests follow [the manual](../../docs/operating/monitoring.md#alarms-and-advice). The operator's notices and `/v1/alarms` still have every alarm. |
+| `tidewell local` has larger pools, which sell less of their nameplate (74725d84) | That fleet is kinder, and the dashboard's figure of 593 quiet seconds in 600 is measured on it. The gate's and the drills' fleets are the same. |
+| `OnlyTheLeaderEstimatesTest` lost three tests of followers' planners | They went with the feature. K16's former case passes without its mark, and the mark is on a successor that is four times slower. Its answer is `refused` where it was `unknown`, and it must still come within 3 s. |
+| `TickLengthTest` expects 200 ms for large logs, and `QueryKeysTest` refuses `owner` on another query | Each value is still exact. |
+| `PageTest` allows four polls before the data is stale, and not two | A pool's page needs a second poll. It must still look stale within the same 10 s. |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| Both marks of P3d came off | Their seeds and limits are unchanged, and a case was added. |
+| `PlainMisses` counts from the first readings, and wants an alarm that names the target | Stricter. Its limit is never later than before. |
+| Two cases of `RemotePoolWatchdogTest` have replicas that speak | As strict. Their former setup is now a test that wants a warning. |
+| The node world's staff gives `vouch --damaged` to an empty founder | As strict. No checker excuses a loss after that word. |
+| The node world's restore may turn a pool's sign | Stricter. It closes a gap that the last reading found. |
+| `CountedEnergyTest` | Its 1% is unchanged. But the product's margins were chosen to fit it, and the truth then lay outside the bounds in a seed of `CrowdedNodesTest`, which a647f517 mended. |
+| The simulator's batteries and faults, `rig/checker` and the ceilings | Unchanged. |
+| Moved Modbus tests, `UndoneFixesTest`, `PoolTriageTest`, and new wording or arguments elsewhere | As strict. |
