@@ -97,6 +97,8 @@ The last searches of 0.8.0 mixed the node world's kinds of seeds.
 In seed 1005070105 an overloaded pool with a schedule gave a target up, since a newer one had been offered and refused. Its operator then fell silent. The pool warned no more of that target, which its keep of 300 s let stand. After a restart of all it logged it as 0 kW, so the series has a target that never stood. That has no fix.
 Seed 1005070194 breaks `PAID`: an owner gave 1.49 Wh, and its low bound is 1.56.
 
+Node seed 16 breaks `TRUE_NOTICES` on 4e205881, and passes on 6d4226f0 with no fix. During a restore, a `short` had both bounds at 16.6 kW, and 6.6 lacked. The backup had no unit of that pool, and one of 10 kW had been enrolled in it since. So the bounds seem to go by the ratings of the units enrolled so far, though the restore added that one before the deadline. That is not shown.
+
 Market seed 8519 breaks `STAYS_OUT`, though no revision follows its target again. Power passed a schedule of -16.6 kW by 0.7 kW, amid restarts and cuts. The check takes that for the return of a target of -0.8 kW. Neither the check nor the steering was changed.
 
 Seeds 1410138 and 1410150 are in [N176](N176-fresh-seeds-with-false-bounds.md#seen-once-and-not-replayed).
