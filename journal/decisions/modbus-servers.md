@@ -18,11 +18,10 @@ Each was run once with `site/modbus/try-profile` on b669cd9c, all eight at once 
 
 Kostal and OpenEMS have no release. With a timer that never ends, the probe failed for both, as it must.
 
-## The broken rule is open
+## The broken rule
 
-The message was "it gives a repeated reading a new date". `MeterWatch` dates a reading anew only when it sees the value change, and all eight servers share one meter, with 2 W of noise and a refresh every 50 ms.
-So the likely cause is that [S63](../bugs/S63-a-noisy-meter-broke-the-rule-meter-age.md) is not wholly mended, and that the profile is right. That is not proven, since the run's reports were not kept.
-To measure its rate, `--only meter,meter-age` was then run 16 times for FoxESS and 8 times for Sungrow, and kept the rule each time. Those runs do not replace the failed one, so the manual does not mark FoxESS as tested.
+The message was "it gives a repeated reading a new date". The rule refused a right agent on these servers' meter about once in twenty runs, and [S63](../bugs/S63-a-noisy-meter-broke-the-rule-meter-age.md) has the cause and the fix. The failed run's reports were not kept.
+Before the fix, `--only meter,meter-age` was run 16 times for FoxESS and 8 times for Sungrow, and kept the rule each time. After it, one full run for FoxESS kept all 23 rules. The manual does not yet mark FoxESS as tested.
 
 ## What a pass does not show
 

@@ -13,77 +13,11 @@ import tidewell.protocol.unit.Standby;
 
 /** The rules that bind only an agent whose reports declare the ability. */
 final class AbilityRules {
-    private static final int READINGS_WATCHED = 10;
-    private static final int TELLING_REPEATS = 3;
-    private static final int READINGS_TO_FLICKER = 60;
-    /** A meter that is slow enough to explain the telling repeats cannot change at this many reports running. */
-    private static final int TELLING_CHANGES = 4;
-
     private static final int SLOW_TURNS = 3;
     /** For a command's way to the unit, and for an agent's own timers. */
     private static final int SLACK_MILLIS = 300;
 
     private AbilityRules() {}
-
-    static void meterAge(Probe probe) throws InterruptedException {
-        Report last = probe.nextReport();
-        if (!last.hasMeterAgeMs()) {
-            throw Finding.skipped("it sets no meter_age_ms, so its meter is taken to be always current");
-        }
-        int setpointWatts = last.getDeliveredW() > probe.watts / 2 ? 0 : probe.watts;
-        probe.send(probe.nextEpoch(0), probe.command().setSetpointW(setpointWatts));
-        last = probe.nodes.last().report();
-        int repeats = 0;
-        int redated = 0;
-        for (int i = 0; i < READINGS_WATCHED; i++) {
-            Report report = probe.nextReport();
-            if (report.hasDeliveredW() && last.hasDeliveredW()) {
-                requireDated(report, last);
-                boolean repeated = report.getDeliveredW() == last.getDeliveredW();
-                repeats += repeated ? 1 : 0;
-                redated += repeated && shownMillis(report) > last.getClockMs() ? 1 : 0;
-            }
-            last = report;
-        }
-        require(
-                repeats < TELLING_REPEATS || redated < repeats || flickers(probe, last),
-                "it gives a repeated reading a new date");
-    }
-
-    /** Only a quick and noisy meter leaves a value and comes back to it between two reports, time after time. */
-    private static boolean flickers(Probe probe, Report first) throws InterruptedException {
-        Report last = first;
-        int rises = 0;
-        int falls = 0;
-        for (int i = 0; i < READINGS_TO_FLICKER && last.getMeterSpanMs() < Probe.periodMillis(last); i++) {
-            Report report = probe.nextReport();
-            int change = 0;
-            if (report.hasDeliveredW() && last.hasDeliveredW()) {
-                requireDated(report, last);
-                change = Integer.compare(report.getDeliveredW(), last.getDeliveredW());
-            }
-            rises = change == 0 ? 0 : rises + Math.max(change, 0);
-            falls = change == 0 ? 0 : falls + Math.max(-change, 0);
-            if (rises > 0 && falls > 0 && rises + falls >= TELLING_CHANGES) {
-                return true;
-            }
-            last = report;
-        }
-        return false;
-    }
-
-    private static void requireDated(Report report, Report last) {
-        require(report.hasMeterAgeMs(), "it dates only some of its readings");
-        require(
-                report.getDeliveredW() == last.getDeliveredW()
-                        ? shownMillis(report) >= shownMillis(last) - Agent.LOOK_PERIOD_MILLIS
-                        : shownMillis(report) >= last.getClockMs() - Agent.LOOK_PERIOD_MILLIS,
-                "it dates a reading from before one that it had already reported");
-    }
-
-    private static long shownMillis(Report report) {
-        return report.getClockMs() - Integer.toUnsignedLong(report.getMeterAgeMs());
-    }
 
     static void pace(Probe probe) throws InterruptedException {
         Report first = probe.nextReport();

@@ -19,7 +19,7 @@ record Rule(String name, String statement, Test test) {
             new Rule("boot-id", "refuses a command for another boot", FenceRules::bootId),
             new Rule("hold", "ends a setpoint when its hold does, even with no link", eachWay(FenceRules::hold)),
             new Rule("meter", "meters watts above the baseline, discharge positive", RecordRules::meter),
-            new Rule("meter-age", "dates a reading by when it saw the meter change", AbilityRules::meterAge),
+            new Rule("meter-age", "dates a reading by when it saw the meter change", MeterAgeRule::meterAge),
             new Rule("pace", "reports at the pace that a command asks for", AbilityRules::pace),
             new Rule("gap", "refuses only new setpoints within its maker's gap", eachWay(AbilityRules::gap)),
             new Rule(
