@@ -28,7 +28,7 @@ So a large log gets four fifths of a core while other jobs are less than 150 ms 
 The price is that the small pools' ticks now show a node's true load, so it sheds work sooner.
 
 **Arrears hurt a starved node.** With half the CPU, `overload` delivered 24% in the fault with them, and 51% without, in one run each on three cores.
-So a process that has too little processor time for a routine job on each core gives none. That rule was not run at full size.
+So a process that has too little processor time for a routine job on each core gives none. With that rule two runs delivered 32% and 0.5%, the second on a machine that was twice overloaded, with a third of the ration. So its gain is not settled, and it was not run at full size.
 
 **Smaller shards gained nothing.** The work of a takeover is the same in all, and every large pool then has a shard on the lost node. The size stays at 43,000.
 

@@ -53,6 +53,7 @@ class LateLimitsTest extends DeskFixture {
     @Test
     void noLimitIsConfirmedWhoseLogHadNotSaidWhatItsAgentsState() throws IOException {
         cluster.stalled.add("north");
+        cluster.statedOutlastMillis = 90_000;
         run("units", "change", "u2", "owner=ada");
         var back = CompletableFuture.runAsync(() -> {
             while (cluster.node(3).catalog().directory().pools().stream()
@@ -62,9 +63,13 @@ class LateLimitsTest extends DeskFixture {
             cluster.stalled.clear();
         });
 
-        assertThat(apply("F7;2027-01-05T09:06:00Z;2")).contains("the change is stored", "send it again");
+        // The first attempt is not confirmed. The command tries again by itself if it has patience left.
+        assertThat(apply("F7;2027-01-05T09:07:00Z;0"))
+                .doesNotContain("1 changed")
+                .containsAnyOf("the change is stored", "holds only from 2027-01-05T09:07:30Z");
+        assertThat(exitCode).isNotZero();
         back.join();
-        assertThat(apply("F7;2027-01-05T09:06:00Z;2")).isEqualTo("1 unchanged\n");
+        assertThat(apply("F7;2027-01-05T09:07:00Z;0")).contains("holds only from 2027-01-05T09:07:30Z", "1 unchanged");
     }
 
     @Test
