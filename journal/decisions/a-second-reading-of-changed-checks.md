@@ -132,7 +132,7 @@ These changed between 94d1a1ab and d09c1768. Only the baseline takes a breach fo
 | It excuses commands of a node that was added to a starved cluster | Rightly changed. That node has no backlog, and only its own tokens are excused. |
 | It excuses a test that a restore ended | Rightly changed. The product must say that it was stopped, and its load must still end. |
 
-## The checks that changed from a405aadf to 6d4226f0
+## The checks that changed from a405aadf to f6befed2
 
 New test files were not read. The gate's baseline had not been stored anew by then.
 
@@ -143,7 +143,7 @@ New test files were not read. The gate's baseline had not been stored anew by th
 | The gate's 16 `real-*` families start from known kinds (49f71097) | A decline in how a new cluster learns mixed hardware. On ten seeds of `real-tiny-pools` at cb42b622, the new start alone takes delivery from 97.0 to 98.6%, and seed 2 from 3.4 to 1.0% of unasked power. The stored baseline has 0.7% for that seed. Mean overshoot rises from 2.6 to 4.2%. `real-sharp` delivers the same. So a baseline from before says little about one from after. | Keep `real-tiny-pools` and `real-sharp` without known kinds, in `GateRun.of`. |
 | The same change reaches `UnaskedPowerOfFamiliesTest` | Its case "slow homes are taken for weak" is now told how slow they are, so that fault can come back unseen. The seed passes without known kinds too. | Run that case with `Findings.NONE`. |
 | `Program.BOOT_MILLIS` went from 60 to 150 s (81b8afbb) | It was raised for an agent's start. But `TripRule` uses it too, so a program may stay out for 150 s after a trip has ended. | Give that wait its own 60 s for a program. |
-| The conformance rule `meter-age` excuses a meter that flickers (cbba8e32) | An agent that dates every reading anew, if its meter is quick and noisy and it states a short span or none. The former rule refused right agents, and slow meters still break this one. | Nothing in the reports tells the two apart, so the excuse should give "untested" and not "kept". |
+| The conformance rule `meter-age` excuses a meter that flickers (cbba8e32, 57d9f4d6) | An agent that dates every reading anew, if its noisy meter refreshes every 600 ms or sooner, and it states a short span or none. At 600 ms it was [refused 70% of the time](../bugs/S63-a-noisy-meter-broke-the-rule-meter-age.md), and now never is. The former rule refused right agents too, and slow meters still break this one. | Nothing in the reports tells the two apart, so a flicker alone should give "untested" and not "kept". |
 | `ClusterDiagnosisTest` lost its cases for `dark` and `refusing` (74725d84) | The status could drop a `dark` alarm. `AttentionTest` raises only `short` and `at_risk`, and only `PageTest` shows `refusing`. | Run its test of a shortfall for all three causes. |
 | [Promise 3](../../docs/concepts/promises.md) says "If none do" where it said "at the latest" (c2675ec7) | In its words only, an alarm may wait for readings that show a miss after all units have been read. `PlainMisses` still holds the former limit. The promise also gained an alarm that names the target. | Say "In any case". |
 
@@ -168,6 +168,7 @@ The new test of units that stop behind late counters leaves out the misses that 
 | `PlainMisses` counts from the first readings, and wants an alarm that names the target | Stricter. Its limit is never later than before. |
 | Two cases of `RemotePoolWatchdogTest` have replicas that speak | As strict. Their former setup is now a test that wants a warning. |
 | The node world's staff gives `vouch --damaged` to an empty founder | As strict. No checker excuses a loss after that word. |
+| `LateLimitsTest` allows the command's own retry beside an unheard log (f6befed2) | As strict. A first attempt that was confirmed still fails, by its "1 changed". The limit is now truly late, and the answer must give the time that the agents state. The words "send it again" are no longer checked there. |
 | The node world's restore may turn a pool's sign | Stricter. It closes a gap that the last reading found. |
 | `CountedEnergyTest` | Its 1% is unchanged. But the product's margins were chosen to fit it, and the truth then lay outside the bounds in a seed of `CrowdedNodesTest`, which a647f517 mended. |
 | The simulator's batteries and faults, `rig/checker` and the ceilings | Unchanged. |
