@@ -92,7 +92,7 @@ and after a silence first the follower's patience of 0.4 s or, two times in thre
 | `real-failovers` | 94.4, 94.3 | 11.2, 12.1 |
 | `real-three-failures` | 93.1, 95.1, with a standard error of 1.4 | 0.5, 1.2 |
 
-It costs no delivery that ten seeds can show, probably because the fence's wait is longer than either election. **It is not in**, since only six of the lab's test classes with node faults, about a third, were run to their end with it. Those passed.
+It costs no delivery that ten seeds can show, probably because the fence's wait is longer than either election. It came in with [the work on failovers](failover-at-no-cost.md). At first it was left out, since only six of the lab's test classes with node faults, about a third, were run to their end with it. Those passed.
 It is needed before that wait is shortened.
 
 ## The baseline of 0.8.0

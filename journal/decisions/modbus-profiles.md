@@ -23,7 +23,7 @@
 
 ## What is left
 
-- No profile has met hardware. Seven have passed against [servers that were written without sight of them](modbus-servers.md), and FoxESS's broke the rule `meter-age` there.
+- No profile has met hardware. Seven have passed against [servers that were written without sight of them](modbus-servers.md), and FoxESS's did once [a wrong rule](../bugs/S63-a-noisy-meter-broke-the-rule-meter-age.md) was mended.
 - A unit with a flash budget is rested within five minutes and may not take its load up again for fifteen. It needs the planner's slow units.
 - No shipped profile reads the inverter's state, so a trip shows only as a fall of power.
 - SMA's hybrids and FoxESS's older H1 and H3 were left out: two sources for their discharge were not compared.

@@ -19,6 +19,9 @@ import tidewell.protocol.Findings;
  * @param breaches silent misses and false verdicts of met
  */
 record GateRun(String family, long seed, List<Double> values, int breaches) {
+    /** These stand for a new cluster, which has measured no hardware yet. */
+    private static final List<String> COLD = List.of("real-sharp", "real-tiny-pools");
+
     /** Large enough for units' errors to average out as in a real pool, and small enough to run every family. */
     private static final Families FLEETS = new Families(800, 1, null);
 
@@ -29,7 +32,9 @@ record GateRun(String family, long seed, List<Double> values, int breaches) {
 
     /** The real fleet starts from what the catalog of a running cluster has. The others stand for hardware that is new to it. */
     static GateRun of(String family, long seed) {
-        Findings known = Families.hasRealHardware(family) ? EarlierPools.ofTheRealFleet() : Findings.NONE;
+        Findings known = Families.hasRealHardware(family) && !COLD.contains(family)
+                ? EarlierPools.ofTheRealFleet()
+                : Findings.NONE;
         var tally = new ScoreTally();
         for (PoolCase pool : FLEETS.cases(family, seed)) {
             Recording recording =

@@ -45,6 +45,18 @@ class AttentionTest {
     }
 
     @Test
+    void soDoesAPoolThatIsDarkOrRefusesTargets() {
+        raise(1, Alarm.Cause.DARK, 400_000);
+        assertThat(at(0))
+                .extracting(PoolFinding::cause, PoolFinding::severity)
+                .containsExactly(tuple(Cause.DARK, Severity.CRITICAL));
+        raise(2, Alarm.Cause.REFUSING, 0);
+        assertThat(at(1))
+                .extracting(PoolFinding::cause, PoolFinding::severity)
+                .containsExactly(tuple(Cause.REFUSING, Severity.CRITICAL));
+    }
+
+    @Test
     void aDoubtThatTheMetersShareNeedsAPersonAtOnceAndUntilItsAlarmEnds() {
         raise(1, Alarm.Cause.AT_RISK, 31_000);
         deliveredWatts = 469_000;

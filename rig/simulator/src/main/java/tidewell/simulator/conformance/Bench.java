@@ -54,6 +54,11 @@ record Bench(
     }
 
     @Override
+    public long returnMillis() {
+        return subject.returnMillis();
+    }
+
+    @Override
     public void requireRunning() {
         subject.requireRunning();
     }

@@ -13,6 +13,8 @@ final class Program implements Subject, AutoCloseable {
     /** `tidewell agent` may wait for an inverter's timer, and watch a battery that stands still for half a minute. */
     private static final long BOOT_MILLIS = 150_000;
 
+    private static final long RETURN_MILLIS = 60_000;
+
     private final List<String> command;
     private final Path folder;
     private @Nullable Process process;
@@ -58,6 +60,11 @@ final class Program implements Subject, AutoCloseable {
     @Override
     public long bootMillis() {
         return BOOT_MILLIS;
+    }
+
+    @Override
+    public long returnMillis() {
+        return RETURN_MILLIS;
     }
 
     @Override

@@ -23,6 +23,11 @@ interface Subject {
     /** How long it may take from being switched on to its first report. */
     long bootMillis();
 
+    /** How long it may stay out once a trip has ended. */
+    default long returnMillis() {
+        return bootMillis();
+    }
+
     /** Throws a finding if it is known to have stopped by itself. */
     default void requireRunning() {}
 }

@@ -29,7 +29,7 @@ final class TripRule {
             // The other rules count on the shortest period.
             probe.apply(probe.nextEpoch(0), probe.commandNow(1).setSetpointW(0));
         }
-        probe.expect(probe.subject.bootMillis(), report -> !isOut(report), "it stays out after the trip has ended");
+        probe.expect(probe.subject.returnMillis(), report -> !isOut(report), "it stays out after the trip has ended");
     }
 
     /** With a charge of 0 as well, the zeros would stand for "unknown". */
