@@ -103,6 +103,14 @@ So **the bound did not have to be tightened**. Shorter holds had failed before b
 With 7 to 11% more runs pass zero. Taking the swing of ringing homes off the cap made a fifth of the runs late, and less `SettlingMargin` gained nothing.
 **These constants were chosen with the tests' seeds in view.** A near form had 0 of 48 on those seeds and 11 of 60 on fresh ones, so expect one run in ten to be over the limit. Such a run is late, by about 1% of the sold power at most, and is told.
 
+## A pool that wakes
+
+300 sleepers that were asked for 2% passed it by 3.3% of the sold power on seed 3 of `InTimePowerTest`. The holds above were suspected, but the run is the same without `RunOut`.
+As the first units woke, steering opposed 150 kW on units that seemed ready. Some of them then counted as waiting again, the loads against them came off, and their own came late.
+So no load is now allowed to stand against others while most of a pool waits and a quarter wakes unforeseen, and for 4 s after. The rule is that narrow to leave other runs as they were.
+On 90 seeds, 30 of them the test's, seed 3 falls from 11.1 bands to 0.7, the median from 1.2 to 0.7, and the runs over 3 bands from 14 to 7.
+**The worst is still 11.1 bands, on seed 56, which is just over the test's limit.** There and on seed 5 (9.7), one waiting unit keeps a load of 40 kW until it wakes. Why it keeps it was not traced.
+
 ## The award as a bound on setpoints
 
 **It is not in.** With a target that is cut to the award, the setpoints may still sum to more than the award, to make up for slow or weak units.

@@ -42,6 +42,8 @@ public final class LoadBounds {
     private static final int SMALL_SHARDS_TAIL_STEP = 20;
     /** With this share of the units out of reach or on probation, nobody knows when the load that is cancelled will end. */
     private static final double UNSURE_SHARE = 0.25;
+    /** Sleepers that were asked together wake within so long of the first. Until then some that seem ready are not. */
+    private static final double WAKING_SECONDS = 4;
     /** A log that is being split has handed its share on once that is under this much of the sold power. */
     private static final double LEAVING_SHARE = 0.01;
 
@@ -69,6 +71,7 @@ public final class LoadBounds {
     private boolean beingSplit;
     private double standingShare;
     private double takenSeconds;
+    private double wokenSeconds = Double.NEGATIVE_INFINITY;
 
     public LoadBounds(Survey survey, RecentTargets targets) {
         this.survey = survey;
@@ -85,9 +88,13 @@ public final class LoadBounds {
     public void take() {
         List<Tier> tiers = survey.usedTiers();
         boolean unsure = isUnsure();
+        if (survey.wakesUnforeseen()) {
+            wokenSeconds = survey.nowSeconds() + WAKING_SECONDS;
+        }
+        boolean waking = survey.nowSeconds() < wokenSeconds;
         double fallenShare = standingShare - FALLING_SHARE * Math.max(0, survey.nowSeconds() - takenSeconds);
         standingShare = Math.max(
-                beingSplit || unsure ? LEAST_SHARE : allowedShare(),
+                beingSplit || unsure || waking ? LEAST_SHARE : allowedShare(),
                 Math.min(fallenShare, Tier.opposedWatts(tiers) / soldWatts));
         takenSeconds = survey.nowSeconds();
         // Units that ring would swing past the target, if their load came off in one step.

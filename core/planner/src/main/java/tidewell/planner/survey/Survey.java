@@ -241,6 +241,12 @@ public final class Survey {
         return totals.watts(Totals.UNTRIED) / Math.max(1, totals.watts(Totals.UP) + totals.watts(Totals.DOWN));
     }
 
+    /** Three quarters of the units wait, and a quarter of all wake at a time that nothing foretells. */
+    public boolean wakesUnforeseen() {
+        double quarter = table.rows() / 4.0;
+        return totals.watts(Totals.WAITING_UNITS) > 3 * quarter && totals.watts(Totals.UNFORESEEN_UNITS) > quarter;
+    }
+
     /** How much of the worst failure domain's load the other units could not take over in time. */
     public double uncoveredWatts(double targetWatts) {
         return new FailureCover(movableTiers(), targetWatts > 0 ? 1 : -1, SteeringTuning.COVER_SECONDS, coveredShare)

@@ -54,13 +54,17 @@ public final class Totals {
     /** The readings of steered units that no order explains, and that have lasted. */
     static final int OWN = 21;
 
+    // How many units wait, and how many of those wake at a time that nothing foretells.
+    static final int WAITING_UNITS = 22;
+    static final int UNFORESEEN_UNITS = 23;
+
     final Tier[] tiers = new Tier[Tier.Kind.values().length * Tier.CLASSES];
     final CountedSum counted = new CountedSum();
     final PowerPaths paths;
 
     private final UnitTable table;
     private final SetpointLeeway leeway;
-    private final RunningTally sums = new RunningTally(OWN + 1);
+    private final RunningTally sums = new RunningTally(UNFORESEEN_UNITS + 1);
 
     Totals(UnitTable table) {
         this.table = table;
@@ -140,7 +144,10 @@ public final class Totals {
         sums.add(WAKING_UP, sign, waiting && setpointWatts > 0 ? upWatts : 0);
         sums.add(WAKING_DOWN, sign, waiting && setpointWatts < 0 ? downWatts : 0);
         sums.add(UNTRIED, sign, untried ? upWatts + downWatts : 0);
-        sums.add(UNFORESEEN, sign, waiting && table.is(slot, UnitTable.UNFORESEEN) ? setpointWatts : 0);
+        boolean unforeseen = waiting && table.is(slot, UnitTable.UNFORESEEN);
+        sums.add(UNFORESEEN, sign, unforeseen ? setpointWatts : 0);
+        sums.add(WAITING_UNITS, sign, waiting ? 1 : 0);
+        sums.add(UNFORESEEN_UNITS, sign, unforeseen ? 1 : 0);
         boolean resting = waiting
                 && !table.is(slot, UnitTable.UNFORESEEN)
                 && SetpointLeeway.isLong(table.value(slot, UnitTable.REST_SECONDS));
