@@ -256,7 +256,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M17: Today's statement booked the future as shortfall](M17-requested-in-the-future.md)
 - [M18: Late commands and agents without counters](M18-late-commands-without-counters.md)
 - [M19: A few batteries that reverse in an instant delivered more than a statement's high bound](M19-reversals-with-no-ramp.md)
-- [M20: A small pool's time in band was stated 5% too low](M20-time-in-band-of-a-small-pool.md)
+- [M20: A small pool's time in band was stated 5% too low (partly open)](M20-time-in-band-of-a-small-pool.md)
 - [M3j: A deposed leader had a new slot's records stored under the former one too](M3j-passed-back-by-a-deposed-leader.md)
 - [M3k: Under a target that had run out, a unit applied commands out of order](M3k-a-new-slot-under-a-target-that-ran-out.md)
 
