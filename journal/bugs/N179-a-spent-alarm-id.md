@@ -14,3 +14,8 @@ Found by: node seed 3001420060, on a405aadf.
 
 Overloaded seeds 1005070155 and 1005070334, on 84d78b74, had two ids too. The pool's alarm had turned to `no_coordinator`, and a replica then moved away. Its node took that alarm for its own by the cause, and ended it. When the replica came back, the alarm needed a new id there.
 A node now ends only an alarm whose id is odd too (`AlarmRouteTest.thePoolsAlarmDoesNotEndWithAReplicaThoughNoCoordinatorWasHeard`).
+
+## An alarm that was over came back
+
+In node seed 65, on 6d4226f0, a node showed an alarm that it had ended once more, under a new id and with 0 kW. Two cuts had just healed, and one node had not heard of the end.
+An alarm whose trouble is over now stays ended (`OneAlarmForEachEpisodeTest.norDoesItComeBackUnderAnotherIdIfItsTroubleIsOver`).

@@ -231,6 +231,21 @@ class OneAlarmForEachEpisodeTest {
                 .doesNotReturn(ended.getId(), Alarm::getId);
     }
 
+    @Test
+    void norDoesItComeBackUnderAnotherIdIfItsTroubleIsOver() {
+        lapse(OFF_TRACK, 1_000);
+        lapse(ScriptedPlanner.ON_TRACK, 5_400);
+        bench.node(1).cutOff = true;
+        bench.run(1_000);
+        Alarm ended = streamed(2).orElseThrow();
+
+        bench.node(0).paused = true;
+        bench.node(1).cutOff = false;
+        bench.elect(1);
+        bench.run(2_000);
+        assertThat(streamed(2).orElseThrow()).returns(true, Alarm::hasEndUs).returns(ended.getId(), Alarm::getId);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {2_000, 9_000})
     void aPoolWhoseTargetsAreAllRefusedIsCriticalUntilOneIsAccepted(int gapMillis) {

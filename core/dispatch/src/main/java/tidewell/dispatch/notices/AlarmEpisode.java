@@ -187,7 +187,9 @@ public final class AlarmEpisode {
             boolean back = !newest.hasEndUs() && shownIds.contains(newest.getId());
             if (!back) {
                 shownId = newest.getId();
-            } else if (settled != null && settled.hasEndUs() && newest.getDetail().startsWith(PASSED)) {
+            } else if (settled != null
+                    && settled.hasEndUs()
+                    && newest.getDetail().startsWith(PASSED)) {
                 // Its trouble is over, so nothing is hidden if it stays ended here.
                 return;
             } else if (settled == null || settled.hasEndUs()) {
