@@ -736,3 +736,4 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [X45: The series had a target for seconds in which it had been replaced](X45-a-target-outlasted-a-leap-of-time.md)
 - [X46: The node world's staff never gave the word that an empty founder needs](X46-nobody-vouched-for-an-empty-founder.md)
 - [X47: Netty's LEAK in the web tests](X47-a-leak-in-a-test-of-tls.md)
+- [N184: A target was `met` by a load that had already ended](N184-a-lag-shown-by-the-reading-itself.md)
