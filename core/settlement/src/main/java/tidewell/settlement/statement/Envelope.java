@@ -153,10 +153,8 @@ final class Envelope {
         double acrossZero = Math.max(0, scatter - Math.abs(watts));
         double rounded = BoundedEnergy.ROUNDED_SHARE * Math.max(0, watts);
         Bounds turn = turning(tick);
-        // Scatter cannot take more of a direction from a tick than it has.
-        double lost = Math.max(Math.clamp(watts, 0, acrossZero), -turn.low());
         return new Bounds(
-                Math.max(0, watts - lessWatts) - rounded - lost,
+                Math.max(0, watts - lessWatts) - rounded - Math.max(acrossZero, -turn.low()),
                 Math.max(0, watts),
                 Math.max(0, watts + moreWatts)
                         + rounded
