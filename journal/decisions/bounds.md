@@ -82,7 +82,7 @@ The widest of those last two rows went from 1.3 to 1.7%, in a direction with lit
 Three of those seeds were run again, and held against their meters, which state no error.
 
 At a turn the high bound had the margin on power, and again the part of it that reaches across zero. It now has that part once. That takes up to 0.03 points off the width of an overloaded pool's, and 70 seeds of the node world keep `PAID`.
-The low bound took that part off a direction also in ticks that had none of it. It now takes at most what the tick has. Both were found because `CountedEnergyTest.throughOverload` went from 0.98% to 1.006% with changes of the planner, where nine seeds show no trend. It is still within a hundredth of its limit.
+The low bound takes that part off a direction also in ticks that have none of it. Taking at most what the tick has was tried, and was wrong: a doubt of earlier records no longer reached them (`UncountedEnergyTest`). Both were looked at because `CountedEnergyTest.throughOverload` went from 0.98% to 1.006% with changes of the planner, where nine seeds show no trend. It is still within a hundredth of its limit.
 
 ## On real processes
 
