@@ -115,3 +115,11 @@ Eight families have less `met`, and the baseline now allows that. In each a make
 
 Nine runs have over 3% of unasked power. **Seed 2 of `pool-silent` is new, with 4.5% for 1.0%, and is not traced.** The others have the same figure in 0.7.0: `each-setpoint-step` 26 (4.9%),
 `unasked-power` 76, 117 and 119 (3.4 to 3.9%), `pool-silent` 10 (3.6%), `each-meter-1s` 1 and `heard-blind` 3 (3.5%), and `each-sleep` 10 (3.0%).
+
+The baseline allows three more falls:
+
+- `loss-in-a-tight-fleet` has 4.5 points less `met`. Its units fall silent too, so the same rule is the likely cause.
+- False alarms in `real-late-counters` rose by 6.2 points. The middle of a proof's bounds had counted its doubts as readings, and c2675ec7 took them from 6.6 to 2.9%.
+- `polled-cloud` delivers 0.7 points less, and `each-setpoint-step` and `each-reversal-20s` 0.5. That is under half of the gate's limit, and was not traced.
+
+At 6d4226f0, with `real-sharp` and `real-tiny-pools` starting cold, no family delivers 0.5 points less than this baseline, has 3 points less `met`, or has 2 points more false alarms.
