@@ -130,7 +130,7 @@ On a46c8286, 6 of 3,039 seeds of the node world failed, from 100001 on. So did 3
 | `RECOVERS` | market 244, 2634, 3065 | A marked notice seemed to be the last word on a sound pool. | The check's fault. Meters were late, and each target ended as `unproved` after 30 s, which the check does not read. |
 | `TRUE_NOTICES` | market 3096 | A repeated `short` stated 149 kW, where at least 189 lacked. | Seven units had tripped, and one of two shards was out of reach. |
 | C11, F1, F2 | `answers`, 13004 | As in 12006, no `short` came within 10 s, and units that never followed were not listed. | Nothing more. |
-| C53 | 13005, 13016, 13017 | Power stayed 21 to 86 kW off four targets, with no alarm in time. | It may be [issue N30](../../README.md#known-issues). But no run from 12001 to 12025 had it, so a regression is not ruled out. |
+| C53 | 13005, 13016, 13017 | Power stayed 21 to 86 kW off four targets, with no alarm in time. | It may be [issue N30](../../docs/known-issues.md). But no run from 12001 to 12025 had it, so a regression is not ruled out. |
 | D84 | `moves`, 13005 | With `resettle=true`, all five nodes gave another series than the one read before. On the first, the bounds of one second in 383 differed by 3 W. | That second lay 11 s before the end, so a late record may have come between the reads. That is not shown. |
 | C50 | `local`, 13007 | One episode had two ids, 108 ms apart. | Since traced: [X41](X41-two-ids-from-a-held-up-coordinator.md). |
 | C9 | `staged`, 13010 | A `short` gave 959 kW, and power lacked 2,340. | Its bounds were 785 to 3,915. The target was five times what was sold, and was answered `unknown`. |

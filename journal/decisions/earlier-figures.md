@@ -101,7 +101,7 @@ Nothing was tuned on those seeds. One alarm is 0.2 to 2 points of a cell.
 | `failovers` | 800 | **10.1** | **14.3** | 5 |
 
 With prompt counters, most in `outages` and `blinks` come from silences that look like trips, and most in `failovers` from a node that is cut off.
-No run had a silent miss or a false `met`. With prompt counters none had an unalarmed miss, though [other seeds do](../../README.md#known-issues). With late ones, `sharp` with 40 units had three.
+No run had a silent miss or a false `met`. With prompt counters none had an unalarmed miss, though [other seeds do](../../docs/known-issues.md). With late ones, `sharp` with 40 units had three.
 
 | | measured | aim |
 | --- | --- | --- |

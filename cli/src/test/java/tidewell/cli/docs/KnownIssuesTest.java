@@ -29,6 +29,6 @@ class KnownIssuesTest {
             }
         }
 
-        assertThat(Page.read("README.md").found(ROW)).containsExactlyInAnyOrderElementsOf(marked);
+        assertThat(Page.read("docs/known-issues.md").found(ROW)).containsExactlyInAnyOrderElementsOf(marked);
     }
 }

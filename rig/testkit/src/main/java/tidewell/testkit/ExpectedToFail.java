@@ -14,7 +14,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailures.class)
 public @interface ExpectedToFail {
-    /** The bug's id in README.md. */
+    /** The bug's id in docs/known-issues.md. */
     String value();
 
     /** How the bug shows. Anything else that the test throws is a failure as usual. */
