@@ -37,9 +37,9 @@ class WalkthroughTest {
             printf 'unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh\\nu2,north,m1,cloud,5,5,10\\n' >fleet.csv
             """;
 
-    /** One node and a tenth of the fleet, with the sold power that the pages' targets need. */
+    /** One node, with the sold power that the pages' targets need. */
     private static final String SMALL_AND_IN_THE_BACKGROUND = """
-             --units 600 --nodes 1 --replicas 1 --any-ports >local.log 2>&1 &
+             --nodes 1 --replicas 1 --any-ports >local.log 2>&1 &
             until grep -q 'cluster is up' local.log; do kill -0 $! || { cat local.log; return 1; }; sleep 0.2; done
             export TIDEWELL_NODE=$(grep -o -m1 '127.0.0.1:[0-9]*' local.log)
             tidewell pools set p01 sold_kw=5000
@@ -58,9 +58,10 @@ class WalkthroughTest {
 
     @Test
     @Execution(ExecutionMode.CONCURRENT)
-    void theReadmeAndTheDailyWorkRunOnALocalCluster() throws IOException {
-        assertThat(terminal.follow("README.md", WalkthroughTest::onLocal))
-                .contains("{\"answer\":\"accepted\",\"epoch\":1}", "\"kind\":\"short\"", "\"setpoint_w\"");
+    void theTutorialAndTheDailyWorkRunOnALocalCluster() throws IOException {
+        assertThat(terminal.follow("docs/tutorial.md", WalkthroughTest::onLocal))
+                .contains("{\"answer\":\"accepted\",\"epoch\":1}", "\"kind\":\"short\"", "\"setpoint_w\"")
+                .contains("your checkpoint vouches");
         String today = dayOfTheFirstEpoch();
         UnaryOperator<String> onRecord = command -> command.replace("2027-03-28", today)
                 .replace("--epoch 7", "--epoch 1")
@@ -128,7 +129,7 @@ class WalkthroughTest {
     }
 
     private static String onLocal(String command) {
-        if (command.equals("./tidewell local")) {
+        if (command.equals("./tidewell local --units 600")) {
             return command + " " + SMALL_AND_IN_THE_BACKGROUND;
         }
         return command.replaceAll("'?http://127.0.0.1:7200([^'\\s]*)'?", "\"http://\\$TIDEWELL_NODE$1\"")
