@@ -37,6 +37,11 @@ class WalkthroughTest {
             printf 'unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh\\nu2,north,m1,cloud,5,5,10\\n' >fleet.csv
             """;
 
+    /** Makes the pool short, for the pages that follow its notices. */
+    private static final String TOO_MUCH = """
+            curl --json '{"seq": 4, "target_kw": 3000}' "http://$TIDEWELL_NODE/v1/pools/p01/targets"
+            """;
+
     /** One node, with the sold power that the pages' targets need. */
     private static final String SMALL_AND_IN_THE_BACKGROUND = """
              --nodes 1 --replicas 1 --any-ports >local.log 2>&1 &
@@ -73,6 +78,7 @@ class WalkthroughTest {
                         "docs/operating/disputes.md",
                         command -> onRecord.apply(command).replace("Europe/Berlin", "UTC")))
                 .contains("delivered_up_kwh", "setpoint_w", "commands of \"u0000002\", under pool p01");
+        terminal.type(TOO_MUCH);
         assertThat(terminal.follow(
                         "docs/reference/http-api.md",
                         command -> onLocal(command).replace("p01", "p02")))
