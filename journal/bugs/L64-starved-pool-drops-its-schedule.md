@@ -12,4 +12,6 @@ Found by: a reader of the code.
 
 **Wrong at first.** The schedule's epoch cleared the target's value, though one that is given up is still asked for until its keep ends. The series then showed a target of 0 (node seed 1000515351). A target that was given up for a full record had the same fault.
 
+It then still [fell silent about that target](N200-a-given-up-target-forgotten.md).
+
 **Test.** `SheddingTest.aScheduleIsFollowedThoughAStarvedNodeRefusesEveryTarget`.

@@ -737,3 +737,4 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [X46: The node world's staff never gave the word that an empty founder needs](X46-nobody-vouched-for-an-empty-founder.md)
 - [X47: Netty's LEAK in the web tests](X47-a-leak-in-a-test-of-tls.md)
 - [N184: A target was `met` by a load that had already ended](N184-a-lag-shown-by-the-reading-itself.md)
+- [N200: A target that was given up was forgotten while it stood](N200-a-given-up-target-forgotten.md)

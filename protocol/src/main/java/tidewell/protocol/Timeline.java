@@ -41,7 +41,26 @@ public final class Timeline {
             }
         }
         long followedWatts = Math.clamp(followedWatts(pool, revision, ageMillis), -mostWatts, mostWatts);
-        givePhase(revision, pool, followedWatts, before, wallMicros);
+        long untilMicros = untilMicros(pool, revision);
+        if (revision.getRunOut().getGivenUp() && !mayStillBeAsked(before, ageMillis)) {
+            // A longer keep does not bring it back.
+            boolean sameEpoch = revision.getEpoch() == before.getEpoch();
+            untilMicros = sameEpoch ? before.getPhase().getUntilUs() : revision.getDueUs();
+        }
+        givePhase(revision, pool, followedWatts, untilMicros, before, wallMicros);
+    }
+
+    /** A target that the pool gave up is still asked for, until the end of the keep that this revision was made under. */
+    public static boolean isAskedThoughGivenUp(AllocationOrBuilder revision, long ageMillis) {
+        long leftMicros = revision.getPhase().getUntilUs() - revision.getDueUs();
+        return revision.getRunOut().getGivenUp()
+                && leftMicros > 0
+                && ageMillis * 1_000 <= keptMicros(revision) + leftMicros;
+    }
+
+    /** False once the log shows that the operator's target has had its time. */
+    public static boolean mayStillBeAsked(AllocationOrBuilder revision, long ageMillis) {
+        return !revision.hasRunOut() || isAskedThoughGivenUp(revision, ageMillis);
     }
 
     /** What was followed of a revision's target, less what its units lacked the power or the leave for. It has no sign. */
@@ -78,11 +97,16 @@ public final class Timeline {
     }
 
     private static void givePhase(
-            Allocation.Builder revision, PoolSettings pool, long followedWatts, Allocation before, long wallMicros) {
+            Allocation.Builder revision,
+            PoolSettings pool,
+            long followedWatts,
+            long untilMicros,
+            Allocation before,
+            long wallMicros) {
         var phase = Phase.newBuilder()
                 .setState(state(revision, followedWatts))
                 .setSinceUs(before.getPhase().getSinceUs())
-                .setUntilUs(untilMicros(pool, revision))
+                .setUntilUs(untilMicros)
                 .setFollowedW(followedWatts)
                 .setBandW(Pools.bandWatts(pool, revision.getTargetW()))
                 .setDeadlineMs(pool.getDeadlineMs());
@@ -106,7 +130,8 @@ public final class Timeline {
         }
         long ageMillis = (long) revision.getAgeMs() + revision.getKeptMs();
         runOutIfDue(completed, pool, ageMillis);
-        givePhase(completed, pool, followedWatts(pool, completed, ageMillis), before, revision.getProposedUs());
+        long followedWatts = followedWatts(pool, completed, ageMillis);
+        givePhase(completed, pool, followedWatts, untilMicros(pool, completed), before, revision.getProposedUs());
         return completed.build();
     }
 

@@ -11,8 +11,10 @@ import tidewell.dispatch.host.Answer;
 import tidewell.dispatch.overload.CpuStrain;
 import tidewell.dispatch.overload.TickLength;
 import tidewell.dispatch.wire.GroupMessage;
+import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.unit.DeliveryRecord;
 import tidewell.protocol.unit.Report;
@@ -291,6 +293,80 @@ class SheddingTest {
                         revision.getSeq() == 1 && revision.getPhase().getUntilUs() > revision.getDueUs())
                 .extracting(Allocation::getTargetW)
                 .containsOnly(5_000L);
+    }
+
+    /** The operator sends one more target, which is refused, and then falls silent. The first stands for a minute. */
+    private void giveUpATargetBesideASchedule() {
+        bench = new Bench(trading(60_000));
+        leader = bench.node(0);
+        strain(0, STARVED_MILLIS);
+        accept(1);
+        bench.run(2_000);
+        leader.replica.turnedAway(2);
+        bench.run(4_000);
+    }
+
+    private static PoolSettings trading(int keepMillis) {
+        var trading = Bench.POOL.toBuilder().setScheduleRampMs(0).setKeepTargetMs(keepMillis);
+        trading.getScheduleBuilder().getEnergyBuilder().addFromS(0).addWatts(-30_000);
+        return trading.build();
+    }
+
+    private void restartAll() {
+        IntStream.range(0, 3).forEach(bench::restart);
+        bench.elect(1);
+        bench.run(4_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTargetThatWasGivenUpIsWarnedOfInEachDeadlineOfItsKeep(boolean restarted) {
+        giveUpATargetBesideASchedule();
+        if (restarted) {
+            restartAll();
+        }
+
+        for (int deadline = 0; deadline < 11; deadline++) {
+            bench.heard.clear();
+            bench.run(4_000);
+            assertThat(bench.heard).anyMatch(notice -> NoticeKinds.isAlarm(notice) && notice.getWatts() == 5_000);
+        }
+        bench.run(20_000);
+        bench.heard.clear();
+        bench.run(20_000);
+        assertThat(bench.heard).noneMatch(NoticeKinds::isAlarm);
+    }
+
+    @Test
+    void itIsRecordedWithItsValueAndItsEndAfterARestartOfAll() {
+        giveUpATargetBesideASchedule();
+        long untilMicros = bench.allocations().getLast().getPhase().getUntilUs();
+        int before = bench.allocations().size();
+
+        restartAll();
+
+        assertThat(bench.allocations().stream().skip(before)).isNotEmpty().allSatisfy(revision -> {
+            assertThat(revision.getTargetW()).isEqualTo(5_000);
+            assertThat(revision.getPhase().getUntilUs()).isEqualTo(untilMicros);
+            assertThat(revision.getAllocatedW()).isEqualTo(-30_000);
+        });
+    }
+
+    @Test
+    void aLongerKeepDoesNotBringItBackOnceItHasHadItsTime() {
+        giveUpATargetBesideASchedule();
+        bench.run(70_000);
+        int before = bench.allocations().size();
+        bench.heard.clear();
+
+        bench.nodes.forEach(node -> node.replica.define(2, trading(300_000), Bench.UNITS));
+        bench.run(10_000);
+        assertThat(bench.heard).noneMatch(NoticeKinds::isAlarm);
+        restartAll();
+
+        assertThat(bench.allocations().stream().skip(before))
+                .isNotEmpty()
+                .allMatch(revision -> revision.getPhase().getUntilUs() <= revision.getProposedUs());
     }
 
     @Test

@@ -496,7 +496,7 @@ public final class Coordinator implements Leader {
             first.setRunOut(last.getRunOut());
         }
         PoolSettings pool = Timeline.settingsFor(state.settings(), first);
-        if (state.hasHadTarget() && !target.hasRunOut(nowMillis)) {
+        if (state.hasHadTarget() && target.isAsked(nowMillis)) {
             long dueMicros = last.getDueUs() - last.getKeptMs() * 1_000L;
             first.setTargetW(last.getTargetW())
                     .setDroppedDueUs(last.getDroppedDueUs() != 0 ? last.getDroppedDueUs() : dueMicros);
@@ -547,7 +547,8 @@ public final class Coordinator implements Leader {
         // followed.
         boolean scheduled = revision.getScheduledW() != 0 || schedule.watts() != 0;
         boolean asked = revision.getRunOut().getGivenUp()
-                && ageMillis <= state.settings().getKeepTargetMs();
+                && ageMillis <= state.settings().getKeepTargetMs()
+                && Timeline.mayStillBeAsked(state.last(), ageMillis);
         if (scheduled
                 && !asked
                 && ageMillis > Pools.woundDownAfterMillis(Timeline.settingsFor(state.settings(), revision))) {

@@ -179,10 +179,16 @@ public final class TargetInForce {
         return Math.min(leastAgeMillis(nowMillis) - woundDownMillis, nowMillis - endedMillis);
     }
 
-    /** No new target has come in time, so this one is given up. */
+    /** No new target has come in time, or the pool has given this one up. */
     public boolean hasRunOut(long nowMillis) {
         return state().hasRunOut()
                 || leastAgeMillis(nowMillis) > state.settings().getKeepTargetMs();
+    }
+
+    /** The operator still counts on it, also if the pool has given it up before its time. */
+    public boolean isAsked(long nowMillis) {
+        long ageMillis = leastAgeMillis(nowMillis);
+        return ageMillis <= state.settings().getKeepTargetMs() && Timeline.mayStillBeAsked(state.last(), ageMillis);
     }
 
     /** The coordinator is steering to all of it. */

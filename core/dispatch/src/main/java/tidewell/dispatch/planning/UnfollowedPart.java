@@ -21,9 +21,27 @@ public record UnfollowedPart(long watts, String cause, boolean sure, boolean shr
     /** Power may be a band off the part that is followed, and so within a band of a target that is cut by less. */
     private static final int SURE_BANDS = 2;
 
+    /** Units may give the power of a target that was given up until their holds have run out. */
+    private static final int LINGERS_MILLIS = 15_000;
+
     public static UnfollowedPart of(Allocation revision, long watts, String cause) {
         return new UnfollowedPart(
                 watts, cause, Math.abs(watts) > SURE_BANDS * revision.getPhase().getBandW(), false);
+    }
+
+    /**
+     * Of a target that the pool gave up before its time.
+     *
+     * @param steadyMillis since its ramp down ended
+     */
+    public static Optional<UnfollowedPart> givenUp(Allocation revision, long steadyMillis) {
+        String why =
+                revision.getRunOut().getReplaced() ? "an overloaded node refused a newer one" : "the record was full";
+        String cause = "the target of seq %d was given up, since %s: send a new one".formatted(revision.getSeq(), why);
+        UnfollowedPart part =
+                of(revision, revision.getTargetW() - revision.getPhase().getFollowedW(), cause);
+        return Optional.of(new UnfollowedPart(part.watts, cause, part.sure && steadyMillis > LINGERS_MILLIS, false))
+                .filter(_ -> part.watts != 0);
     }
 
     /** Of a target that still stands. */

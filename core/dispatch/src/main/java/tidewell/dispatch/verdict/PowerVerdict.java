@@ -113,7 +113,7 @@ final class PowerVerdict {
         Outlook own = look(sitting);
         Optional<UnfollowedPart> cut = unfollowed(nowMillis);
         cutMillis = cut.isPresent() ? nowMillis + LOOK_EVERY_MILLIS : cutMillis;
-        boolean ofTheWhole = provedMillis > cutMillis + deadlineMillis || target.hasRunOut(nowMillis);
+        boolean ofTheWhole = provedMillis > cutMillis + deadlineMillis || !target.isAsked(nowMillis);
         wholeMillis = ofTheWhole ? provedMillis : Math.min(wholeMillis, provedMillis);
         Outlook whole = cut.map(part -> part.with(own)).orElse(own);
         onTrack = TargetVerdicts.isOnTrack(whole);
@@ -171,6 +171,9 @@ final class PowerVerdict {
     }
 
     private Optional<UnfollowedPart> unfollowed(long nowMillis) {
+        if (state.last().hasRunOut() && target.isAsked(nowMillis)) {
+            return UnfollowedPart.givenUp(state.last(), target.steadyForMillis(nowMillis));
+        }
         return UnfollowedPart.at(
                         state.settings(), state.last(), environment.clock().wallMicros())
                 .filter(_ -> target.dueMillis().isPresent() && !target.hasRunOut(nowMillis));
@@ -192,7 +195,7 @@ final class PowerVerdict {
         Allocation last = state.last();
         OptionalLong dueMillis = target.dueMillis();
         boolean woundDown = last.getEpoch() == 0
-                || (target.hasRunOut(nowMillis)
+                || (!target.isAsked(nowMillis)
                         && (dueMillis.isEmpty()
                                 || PoolRest.hasBegun(
                                         state, planner, last, nowMillis - dueMillis.getAsLong(), nowMillis)));
