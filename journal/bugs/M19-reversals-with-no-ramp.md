@@ -58,4 +58,7 @@ The even doubt stays, since it was calibrated to cover a fall that is slower tha
 
 **Left.** A step keeps the timing of the fit that it was drawn with. So a poor first fit still misplaces energy within records, and can draw a fall too long, which is paid but is not in `_low`.
 
+**Whose doubt.** In seed 1005070194 a unit tripped, and was sold before its next command. The fall was paid to the seller, and its doubt went to the buyer, so the seller's `_low` was 245 J above the truth.
+The doubt now goes to the account that is paid. That also mends a fall whose next command lies in another quarter-hour.
+
 **Test.** `ModelledFallTest`, with that unit's records.

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.protocol.Counted;
+import tidewell.protocol.Owners;
 
 /** A unit's last lease runs out, and no record follows whose counters would have the fall. */
 @Tag("slow")
@@ -63,6 +65,20 @@ class ModelledFallTest {
                 .sum();
 
         assertThat(books(records, sign).sum(Document.STATEMENT, delivered(sign) + "_low") * 3.6e6)
+                .isBetween(0.9 * countedJoules, countedJoules);
+    }
+
+    @Test
+    void norHasASellersThoughTheNextCommandIsTheBuyers() {
+        Books books = books(8, 1);
+        books.enrol(Books.POOL, Owners.handOver(Books.unit(0, "Ash"), "Birch", Books.micros(90_000), Books.micros(0)));
+        books.command(9, 100_000, 10_000, 0);
+        double countedJoules =
+                Arrays.stream(RECORDS, 0, 8).mapToInt(ModelledFallTest::joules).sum();
+
+        assertThat(books.sum(Document.OWNERS, "delivered_up_kwh", "owner", "Ash") * 3.6e6)
+                .isGreaterThan(countedJoules);
+        assertThat(books.sum(Document.OWNERS, "delivered_up_kwh_low", "owner", "Ash") * 3.6e6)
                 .isBetween(0.9 * countedJoules, countedJoules);
     }
 }

@@ -208,16 +208,26 @@ final class UnitDoubt {
         }
     }
 
-    /** A fall from this power was paid by the model. At each instant the bounds reach to none of it, however long it is drawn. */
-    void modelledFall(List<Outline.Level> drawn, long wattMillis, long watts, long fromMillis, long toMillis) {
+    /**
+     * A fall from this power was paid by the model. At each instant the bounds reach to none of it, however long it is drawn.
+     *
+     * @param paidTo bears the doubt, though later commands may have gone to another owner or quarter-hour
+     */
+    void modelledFall(
+            Command.Payee paidTo,
+            List<Outline.Level> drawn,
+            long wattMillis,
+            long watts,
+            long fromMillis,
+            long toMillis) {
         long millis = Math.min(toMillis - fromMillis, FALL_MILLIS);
         long leastWattMillis = watts * Math.min(millis, LEAST_FALL_MILLIS);
         long doubtWattMillis = Math.abs(wattMillis) > Math.abs(leastWattMillis) ? wattMillis : leastWattMillis;
         long moreMilliwatts = doubtWattMillis * 1_000 / Math.max(1, millis);
         sink.doubt(fromMillis, fromMillis + millis, Math.max(0, -moreMilliwatts), Math.max(0, moreMilliwatts));
         drawn.forEach(level -> towardsZero(level.milliwatts(), level.fromMillis(), level.toMillis()));
-        payee.mayBeLess(wattMillis);
-        payee.mayBeMore(doubtWattMillis);
+        paidTo.mayBeLess(wattMillis);
+        paidTo.mayBeMore(doubtWattMillis);
         slow.unseen(wattMillis + doubtWattMillis, fromMillis);
     }
 
