@@ -175,4 +175,4 @@ The new test of units that stop behind late counters leaves out the misses that 
 | Moved Modbus tests, `UndoneFixesTest`, `PoolTriageTest`, and new wording or arguments elsewhere | As strict. |
 
 Five of that reading's six findings are restored: `real-sharp` and `real-tiny-pools` start cold again, and with them `UnaskedPowerOfFamiliesTest`'s case; a trip's wait is 60 s; dark and refusing pools have a test; and promise 3 has its wording.
-The rule `meter-age` is still weaker than 0.7.0's for a noisy meter of 600 ms or quicker. The gate passes against the baseline as it was, which is not stored anew.
+The rule `meter-age` has [its strength again](../bugs/S63-a-noisy-meter-broke-the-rule-meter-age.md). The gate passes against the baseline as it was, which is not stored anew.

@@ -75,6 +75,7 @@ class ConformanceTest {
             new Flaw("meter-age", "a new date", unit -> addFreshNoise(unit, 0, 0, 0, 2, 2)),
             new Flaw("meter-age", "a new date", unit -> addFreshNoise(unit, 0, 0, 0, 1, 2, 2, 1)),
             new Flaw("meter-age", "a new date", unit -> addFreshNoise(unit, 2_000, 0, 0, 0, 0, 0, 0, 1, 0, 2)),
+            new Flaw("meter-age", "a new date", unit -> addFreshNoise(unit, 0, 0, 0, 0, 0, 0, 0, 1, 0, 2)),
             saying("meter-age", "from before", report -> report.setMeterAgeMs((int) report.getClockMs())),
             hearing("pace", "it states 500 and not 1500", (_, command) -> command.clearPaceMs()),
             hearing("pace", "did not bring back", (_, command) -> command.setPaceMs(1_500)),
@@ -186,9 +187,6 @@ class ConformanceTest {
                     "skips " + ability,
                     () -> assertThat(verdicts.join().get(1).result()).isEqualTo(Result.SKIPPED)));
         }
-        var noisy = new JavaUnit(folder.resolve("noisy"));
-        addFreshNoise(noisy, 0, 0, 0, 0, 0, 0, 0, 1, 0, 2);
-        tests.add(gives(Result.KEPT, "meter-age", "a quick and noisy meter", noisy));
         tests.add(gives(Result.KEPT, "meter", "a battery that waits to reverse", waking(1)));
         tests.add(gives(Result.UNTESTED, "meter", "one that waits with nothing to reverse", waking(-1)));
         for (String rule : List.of("apply", "copies", "hold", "keep-alive")) {

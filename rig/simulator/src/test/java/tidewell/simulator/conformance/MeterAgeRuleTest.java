@@ -2,7 +2,10 @@ package tidewell.simulator.conformance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -14,6 +17,7 @@ import tidewell.agent.Agent;
 import tidewell.agent.Inverter;
 import tidewell.agent.MemoryJournal;
 import tidewell.protocol.unit.Report;
+import tidewell.simulator.conformance.Examination.Result;
 
 /** The Java agent on a made-up clock, so that the rule can be run thousands of times. */
 @Tag("slow")
@@ -22,6 +26,7 @@ class MeterAgeRuleTest {
     private record Meter(int refreshMillis, int values, int medianOf, boolean rests) {}
 
     private static final int RUNS = 2_000;
+    private static final int FIRST_READINGS_MILLIS = 11 * Agent.REPORT_PERIOD_MILLIS;
 
     private final SplittableRandom random = new SplittableRandom(1);
 
@@ -42,25 +47,59 @@ class MeterAgeRuleTest {
         assertThat(refusals(new Meter(refreshMillis, values, 1, rests), lie)).isEqualTo(RUNS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5,3", "3,3", "3,1"})
+    void itKeepsTheRuleIfItsMeterComesToRest(int values, int medianOf) throws InterruptedException {
+        assertThat(results(new Meter(100, values, medianOf, true), _ -> {})).containsOnly(Result.KEPT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600,true", "600,false", "100,false"})
+    void oneThatStatesNoAgeIsNotExcusedByAFlicker(int refreshMillis, boolean rests) throws InterruptedException {
+        Consumer<Report.Builder> lie = report -> report.setMeterAgeMs(0).setMeterSpanMs(0);
+
+        assertThat(results(new Meter(refreshMillis, 5, 1, rests), lie))
+                .hasSizeGreaterThan(RUNS / 4)
+                .containsOnly(Result.BROKEN);
+    }
+
     @Test
-    void soIsOneThatDatesEachPollAndNowAndThenHasNoneBetweenTwoReports() throws InterruptedException {
+    void norDoesOneThatDatesEachPollKeepTheRuleByOne() throws InterruptedException {
+        Consumer<Report.Builder> lie = report ->
+                report.setMeterAgeMs((int) (report.getClockMs() % 130)).setMeterSpanMs(0);
+
+        assertThat(results(new Meter(600, 5, 1, false), lie))
+                .hasSizeGreaterThan(RUNS / 4)
+                .doesNotContain(Result.KEPT);
+    }
+
+    @Test
+    void oneThatDatesEachPollIsRefusedThoughItNowAndThenHasNoneBetweenTwoReports() throws InterruptedException {
         Consumer<Report.Builder> lie = report -> report.setMeterAgeMs((int) (report.getClockMs() % 520));
 
         assertThat(refusals(new Meter(100, 1, 1, true), lie)).isEqualTo(RUNS);
     }
 
     private int refusals(Meter meter, Consumer<Report.Builder> distort) throws InterruptedException {
-        int refusals = 0;
+        return Collections.frequency(results(meter, distort), Result.BROKEN);
+    }
+
+    /** Of the runs whose first ten readings speak against the agent. */
+    private List<Result> results(Meter meter, Consumer<Report.Builder> distort) throws InterruptedException {
+        var results = new ArrayList<Result>();
         for (int run = 0; run < RUNS; run++) {
             var unit = new Unit(meter, distort);
             try {
                 MeterAgeRule.judge(unit.next(), unit);
+                if (unit.nowMillis > FIRST_READINGS_MILLIS) {
+                    results.add(Result.KEPT);
+                }
             } catch (Finding finding) {
-                assertThat(finding).hasMessageContaining("a new date");
-                refusals++;
+                assertThat(finding).hasMessageContaining(finding.result == Result.BROKEN ? "a new date" : "steadier");
+                results.add(finding.result);
             }
         }
-        return refusals;
+        return results;
     }
 
     private final class Unit implements Inverter, MeterAgeRule.Reporter {
