@@ -94,12 +94,14 @@ The last searches of 0.8.0 mixed the node world's kinds of seeds.
 | 0740748d, less some commits of the same minutes | | 1,000 | market seed 8519 |
 | 84d78b74 | 643 | | two of [N179](N179-a-spent-alarm-id.md), one of [N176](N176-fresh-seeds-with-false-bounds.md), and seeds 1005070105 and 1005070194 |
 
-In seed 1005070105 an overloaded pool with a schedule gave a target up, since a newer one had been offered and refused. Its operator then fell silent. The pool warned no more of that target, which its keep of 300 s let stand. After a restart of all it logged it as 0 kW, so the series has a target that never stood. That has no fix.
-Seed 1005070194 breaks `PAID`: an owner gave 1.49 Wh, and its low bound is 1.56.
+Seed 1005070105 was [a target that was given up and forgotten](N200-a-given-up-target-forgotten.md), and 1005070194 [a doubt that went to the wrong owner](M19-reversals-with-no-ramp.md#a-modelled-fall-that-went-past-zero).
 
-Node seed 16 breaks `TRUE_NOTICES` on 4e205881, and passes on 6d4226f0 with no fix. During a restore, a `short` had both bounds at 16.6 kW, and 6.6 lacked. The backup had no unit of that pool, and one of 10 kW had been enrolled in it since. So the bounds seem to go by the ratings of the units enrolled so far, though the restore added that one before the deadline. That is not shown.
+Two more were faults of their checks:
 
-Market seed 8519 breaks `STAYS_OUT`, though no revision follows its target again. Power passed a schedule of -16.6 kW by 0.7 kW, amid restarts and cuts. The check takes that for the return of a target of -0.8 kW. Neither the check nor the steering was changed.
+| seed | what showed | cause | the check now |
+| --- | --- | --- | --- |
+| node 16, on 4e205881 | During a restore a `short` had both bounds at 16.6 kW, and 6.6 lacked. | The restore enrolled a unit of 10 kW after the notice, which the check allows for by that unit's first power. But it had taken the lost cluster's last command, 98 ms after the loss, for that. | Power within 3.5 s of a loss does not use that up. |
+| market 8519 | `STAYS_OUT` of a target of -0.8 kW. | All nodes died, and power fell to zero. It came back to a schedule of -16.6 kW, and passed it by 0.7 kW for 0.4 s, which is 1.2% of the sold power. No revision followed the target. | A return from under half the schedule counts as a move to it, where power must stay beyond for 2 s. And the log must show that what is followed only falls. |
 
 Seeds 1410138 and 1410150 are in [N176](N176-fresh-seeds-with-false-bounds.md#seen-once-and-not-replayed).
 

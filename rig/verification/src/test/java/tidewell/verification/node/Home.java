@@ -20,6 +20,9 @@ final class Home {
     /** A clock that counts from boot starts about here every time, so an old deadline looks good to a new boot. */
     private static final long MAX_BOOT_CLOCK_MILLIS = 5_000;
 
+    /** The widest fence, and a battery's dead time. */
+    private static final long LATEST_COMMAND_MICROS = 3_500_000;
+
     final Town town;
     final int number;
     final String name;
@@ -37,6 +40,8 @@ final class Home {
     private boolean placed;
     /** It has given no power since then, or since a later restore. */
     private boolean joins;
+    /** Until then it may take power up for a cluster that is lost. */
+    private long lastOfTheLostMicros;
 
     private final Timeline timeline;
     private final Program program;
@@ -139,6 +144,7 @@ final class Home {
 
     void dropOut() {
         joins = placed;
+        lastOfTheLostMicros = timeline.nowMicros() + LATEST_COMMAND_MICROS;
     }
 
     void hangUp() {
@@ -159,7 +165,7 @@ final class Home {
             countedFor.powerChanged(name, -watts, timeline.nowMicros());
         }
         if (joins && watts == 0 && byWatts != 0) {
-            joins = false;
+            joins = timeline.nowMicros() < lastOfTheLostMicros;
             town.books(pool).joinedMicros.add(timeline.nowMicros());
         }
         watts += byWatts;

@@ -264,6 +264,15 @@ final class NoticeChecker {
                 Check.STAYS_OUT,
                 silent,
                 "a later revision follows it again");
+        List<Long> followedWatts = scene.audit.record().allocations().stream()
+                .filter(revision -> revision.getSeq() == silent.notice().getSeq() && revision.hasRunOut())
+                .map(revision -> Math.abs(revision.getPhase().getFollowedW()))
+                .toList();
+        require(
+                followedWatts.equals(followedWatts.stream().sorted().toList().reversed()),
+                Check.STAYS_OUT,
+                silent,
+                "more of it was followed again: " + followedWatts);
         if (nextMicros != null && nextMicros > fromMicros && Math.abs(watts) > 2 * truth.bandWatts(watts)) {
             scene.audit.count("targets that ran out");
             Span schedule = schedule(fromMicros - HOLD_MICROS, nextMicros);
@@ -271,17 +280,25 @@ final class NoticeChecker {
                     (watts > 0 ? Math.max(0, schedule.highWatts()) : Math.min(0, schedule.lowWatts())) + 0.9 * watts;
             var back = watts > 0 ? new Span(edgeWatts, Double.MAX_VALUE) : new Span(-Double.MAX_VALUE, edgeWatts);
             LongSummaryStatistics power = truth.power(fromMicros, nextMicros);
-            // A move of the schedule may be overshot for a moment by more than a small target. One that is back stays.
+            // A move to the schedule may be overshot for a moment by more than a small target. One that is back stays.
             boolean backInCalm = LongStream.iterate(fromMicros, at -> at < nextMicros, at -> at + STEP_MICROS)
                     .filter(at -> back.meets(truth.power(at, Math.min(nextMicros, at + STEP_MICROS))))
-                    .mapToObj(at -> schedule(at - HOLD_MICROS, at))
-                    .anyMatch(lately -> lately.lowWatts() == lately.highWatts());
+                    .anyMatch(at -> stoodOnItsSchedule(at - HOLD_MICROS, at));
             require(
                     !backInCalm && !stayedIn(back, fromMicros, nextMicros, 2 * SECOND),
                     Check.STAYS_OUT,
                     silent,
                     "power was later " + power);
         }
+    }
+
+    /** Neither did the schedule move, nor did a fault take half of it away. */
+    private boolean stoodOnItsSchedule(long fromMicros, long toMicros) {
+        Span schedule = schedule(fromMicros, toMicros);
+        LongSummaryStatistics power = truth.power(fromMicros, toMicros);
+        double watts = schedule.lowWatts();
+        boolean fell = (watts > 0 && power.getMin() < watts / 2) || (watts < 0 && power.getMax() > watts / 2);
+        return watts == schedule.highWatts() && !fell;
     }
 
     /** No deadline passes with power outside the corridor and no warning, however long the lapse has lasted. */

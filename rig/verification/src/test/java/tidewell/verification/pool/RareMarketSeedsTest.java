@@ -29,4 +29,9 @@ class RareMarketSeedsTest {
     void aUnitThatIsTakenForAsleepUnderLoadIsNotProvedTwice() {
         assertKept(Check.TRUE_NOTICES, 7_227);
     }
+
+    @Test
+    void aReturnToTheScheduleIsNoReturnOfTheTarget() {
+        assertKept(Check.STAYS_OUT, 8_519);
+    }
 }
