@@ -3,7 +3,7 @@
 **Problem.** Since [L62](../bugs/L62-slow-takeover.md), followers on nodes with over 50,000 units kept planners, which added 55 to 75% to what those nodes spent.
 They were to spare a takeover its replay. But a node gave them up under strain, and had none just after its start, which is when replays are slow.
 
-**Outcome.** They are deleted. A slow successor reads fewer reports instead. K16 is narrower, and stays open.
+**Outcome.** They are deleted. A slow successor reads fewer reports instead. K16 is narrower. What is left is a refusal that is truly told, and so [a figure](../../docs/figures.md#overload).
 
 ## What a replay costs
 

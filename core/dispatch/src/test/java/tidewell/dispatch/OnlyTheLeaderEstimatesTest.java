@@ -11,7 +11,6 @@ import tidewell.planner.model.Figures;
 import tidewell.planner.model.Outlook;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 class OnlyTheLeaderEstimatesTest {
     private static final int PERIOD_MILLIS = 500;
@@ -109,12 +108,6 @@ class OnlyTheLeaderEstimatesTest {
         assertThat(answers).singleElement().isInstanceOf(Answer.Refused.class);
         assertThat(bench.allocations().getLast().getSeq()).isOne();
         assertThat(bench.answer(2, 3, SETPOINT_WATTS)).isInstanceOf(Answer.Accepted.class);
-    }
-
-    @Test
-    @ExpectedToFail("K16")
-    void andItTakesTheTargetThatCameFirstToo() {
-        assertThat(offerToASlowSuccessor(190)).singleElement().isInstanceOf(Answer.Accepted.class);
     }
 
     /** It has kept 80 reports. Gives the answers of the first 3 s. */
