@@ -26,6 +26,7 @@ public record FleetRow(
         int commandGapMillis,
         int meterErrorPermille,
         RevertTimes revert,
+        SlowLimits slow,
         String area) {
     public static final String METER_ERROR = "meter_error_pct";
 
@@ -41,7 +42,9 @@ public record FleetRow(
                             "command_gap_ms",
                             METER_ERROR,
                             RevertTimes.REVERT,
-                            RevertTimes.COMMAND_DELAY))
+                            RevertTimes.COMMAND_DELAY,
+                            SlowLimits.READING_EVERY,
+                            SlowLimits.WRITES_PER_DAY))
             .toList();
 
     public static final int MAX_METER_LAG_MILLIS = 60_000;
@@ -68,7 +71,20 @@ public record FleetRow(
             int dischargeWatts,
             int chargeWatts,
             int capacityWattHours) {
-        this(unit, pool, maker, link, dischargeWatts, chargeWatts, capacityWattHours, 0, 0, 0, RevertTimes.NONE, "");
+        this(
+                unit,
+                pool,
+                maker,
+                link,
+                dischargeWatts,
+                chargeWatts,
+                capacityWattHours,
+                0,
+                0,
+                0,
+                RevertTimes.NONE,
+                SlowLimits.NONE,
+                "");
     }
 
     public FleetRow in(String otherArea) {
@@ -84,6 +100,7 @@ public record FleetRow(
                 commandGapMillis,
                 meterErrorPermille,
                 revert,
+                slow,
                 otherArea);
     }
 
@@ -93,10 +110,10 @@ public record FleetRow(
 
     /** Writes the cells of {@link #ALL_COLUMNS}, and leaves the row open. */
     public TableWriter writeTo(TableWriter table) {
-        return revert.writeTo(writeRequiredTo(table)
+        return slow.writeTo(revert.writeTo(writeRequiredTo(table)
                 .whole(meterLagMillis)
                 .whole(commandGapMillis)
-                .number(meterErrorPermille / 10.0));
+                .number(meterErrorPermille / 10.0)));
     }
 
     /** The same for {@link #COLUMNS}. */
@@ -187,6 +204,7 @@ public record FleetRow(
                     millis(row, "command_gap_ms", MAX_COMMAND_GAP_MILLIS),
                     meterErrorPermille(row),
                     RevertTimes.in(row),
+                    SlowLimits.in(row),
                     row.has(Labels.AREA) && !row.text(Labels.AREA).equals(Labels.NONE)
                             ? spelt(row, Labels.AREA, areas)
                             : "");

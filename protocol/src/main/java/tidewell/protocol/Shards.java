@@ -39,6 +39,15 @@ public final class Shards {
 
     private Shards() {}
 
+    /** The part of the pool's slots that a log has, and has not closed for an heir. */
+    public static double ownedShare(PoolSettings log) {
+        double handedShare = heirsOf(log).stream()
+                .filter(Shards::isClosed)
+                .mapToDouble(heir -> 1.0 / heir.getModulus())
+                .sum();
+        return Math.max(0, 1.0 / slotsOf(log).getModulus() - handedShare);
+    }
+
     /** The shards that a pool of this size should have. It is 1 for a pool that needs none beside its own log. */
     public static int countFor(int units) {
         return units <= MAX_UNITS_IN_ONE_LOG

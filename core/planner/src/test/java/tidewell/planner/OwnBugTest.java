@@ -44,7 +44,8 @@ class OwnBugTest {
         planner.enrol(
                 Pools.defaults("p", 2_000),
                 List.of(unit.setDischargeW(5_000).setChargeW(5_000).build()));
-        var units = (List<?>) opened(PredictivePlanner.class, "units").get(planner);
+        var units = (List<?>) opened(PredictivePlanner.class, "units")
+                .get(opened(MixedPlanner.class, "quick").get(planner));
         opened(TrackedUnit.class, "identity").set(units.getFirst(), null);
         for (int millis = 0; millis <= 2_000; millis += 500) {
             var report = Report.newBuilder().setBootId(1).setClockMs(millis).setDeliveredW(0);

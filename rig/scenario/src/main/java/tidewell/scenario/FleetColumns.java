@@ -8,10 +8,11 @@ import java.util.Map;
 import java.util.stream.Stream;
 import tidewell.common.FleetRow;
 import tidewell.common.RevertTimes;
+import tidewell.common.SlowLimits;
 import tidewell.common.TextFiles;
 import tidewell.common.Yaml;
 
-/** A recipe's {@code columns}: values that every unit gets, whatever was drawn for it. */
+/** A recipe's {@code columns}: values that every unit gets, or every unit of a maker, whatever was drawn for it. */
 final class FleetColumns {
     private static final String METER_LAG = "meter_lag_ms";
 
@@ -26,6 +27,9 @@ final class FleetColumns {
             told.putIfAbsent(METER_LAG, Math.clamp(Math.round(trueLagMillis), 0, FleetRow.MAX_METER_LAG_MILLIS));
         } else if (told.containsKey(METER_LAG)) {
             physical.put(SimColumn.METER_LAG_MS, (double) told.get(METER_LAG));
+        }
+        if (told.containsKey(SlowLimits.READING_EVERY)) {
+            physical.putIfAbsent(SimColumn.METER_MS, (double) told.get(SlowLimits.READING_EVERY));
         }
     }
 
@@ -51,6 +55,11 @@ final class FleetColumns {
                                         RevertTimes.REVERT, row.revert().revertMillis()),
                                 told.getOrDefault(
                                         RevertTimes.COMMAND_DELAY, row.revert().commandDelayMillis())),
+                        new SlowLimits(
+                                told.getOrDefault(
+                                        SlowLimits.READING_EVERY, row.slow().readingEveryMillis()),
+                                told.getOrDefault(
+                                        SlowLimits.WRITES_PER_DAY, row.slow().writesPerDay())),
                         row.area()),
                 physical);
     }
@@ -69,6 +78,9 @@ final class FleetColumns {
                                 : (int) value.whole(0, RevertTimes.MAX_REVERT_MILLIS));
             case RevertTimes.COMMAND_DELAY ->
                 told.put(name, (int) value.whole(0, RevertTimes.MAX_COMMAND_DELAY_MILLIS));
+            case SlowLimits.READING_EVERY -> told.put(name, (int) value.whole(0, SlowLimits.MAX_READING_EVERY_MILLIS));
+            case SlowLimits.WRITES_PER_DAY ->
+                told.put(name, (int) value.whole(SlowLimits.LEAST_WRITES_PER_DAY, SlowLimits.MAX_WRITES_PER_DAY));
             case FleetRow.METER_ERROR ->
                 told.put(name, FleetRow.permille(value.number(0, FleetRow.MAX_METER_ERROR_PCT)));
             default -> {

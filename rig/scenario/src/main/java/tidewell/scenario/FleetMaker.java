@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import tidewell.common.FleetRow;
 import tidewell.common.PoolRow;
+import tidewell.common.TextFiles;
 
 /** Draws a fleet from a recipe. {@link Random} and {@link StrictMath} give the same fleet on every JVM. */
 final class FleetMaker {
@@ -46,13 +47,28 @@ final class FleetMaker {
         List<SimUnit> fleet = new ArrayList<>();
         var real = recipe.hardware() == RecipeKeys.HardwareKind.REAL ? new RealHardware(recipe.seed()) : null;
         var columns = new FleetColumns(recipe.columns().entries());
+        Map<String, FleetColumns> columnsByMaker = makerColumns(makerNames);
         for (int i = 0; i < recipe.units(); i++) {
             String name = "u" + Integer.toString(10_000_000 + i).substring(1);
             int maker = makers.get(i);
             SimUnit unit = withPhysics(drawNameplate(name, poolNames.get(pools.get(i)), makerNames.get(maker)), maker);
-            fleet.add(columns.apply(real == null ? unit : real.fit(unit, maker)));
+            SimUnit fitted = columns.apply(real == null ? unit : real.fit(unit, maker));
+            FleetColumns ofItsMaker = columnsByMaker.get(makerNames.get(maker));
+            fleet.add(ofItsMaker == null ? fitted : ofItsMaker.apply(fitted));
         }
         return fleet;
+    }
+
+    private Map<String, FleetColumns> makerColumns(List<String> makerNames) {
+        Map<String, FleetColumns> byMaker = new HashMap<>();
+        recipe.makerColumns().entries().forEach((maker, columns) -> {
+            if (!makerNames.contains(maker)) {
+                throw columns.error(TextFiles.quote(maker) + " is no maker of this fleet. Use any of: "
+                        + String.join(", ", makerNames) + ".");
+            }
+            byMaker.put(maker, new FleetColumns(columns.entries()));
+        });
+        return byMaker;
     }
 
     /** Every pool sells the same share of its nameplate. */

@@ -7,6 +7,7 @@ import java.util.List;
 import tidewell.common.FleetRow;
 import tidewell.common.Labels;
 import tidewell.common.RevertTimes;
+import tidewell.common.SlowLimits;
 import tidewell.common.TableWriter;
 
 /** Writes a fleet. Columns about hardware are left out where all units have the default, so older versions read it. */
@@ -19,7 +20,8 @@ public final class FleetTable {
                 .anyMatch(row -> row.meterLagMillis() > 0
                         || row.commandGapMillis() > 0
                         || row.meterErrorPermille() > 0
-                        || !row.revert().equals(RevertTimes.NONE));
+                        || !row.revert().equals(RevertTimes.NONE)
+                        || !row.slow().equals(SlowLimits.NONE));
         List<SimColumn> physical = Arrays.stream(SimColumn.values())
                 .filter(column ->
                         !column.isHardware() || fleet.stream().anyMatch(unit -> column.of(unit) != column.fallback))

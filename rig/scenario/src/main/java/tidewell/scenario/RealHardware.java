@@ -136,6 +136,7 @@ final class RealHardware {
                 limits.commandGapMillis,
                 row.meterErrorPermille(),
                 row.revert(),
+                row.slow(),
                 row.area());
         boolean idle = limits.wakeMillis > 0 && random.nextDouble() < IDLE_SHARE;
         return fitted(unit, told, motion, idle ? 0 : unit.houseKw(), hardware);

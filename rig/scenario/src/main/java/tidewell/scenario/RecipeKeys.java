@@ -50,6 +50,7 @@ record RecipeKeys(
         @Default("0.5") @Range(max = 1000) double dropsPerH,
         @Default("ideal") HardwareKind hardware,
         @Default("{}") Yaml columns,
+        @Default("{}") Yaml makerColumns,
         @Default("smooth") Shape shape,
         @Nullable String signal,
         @Default("0") @Range double signalFromSeconds,

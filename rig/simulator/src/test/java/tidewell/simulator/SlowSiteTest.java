@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.agent.Outcome;
 import tidewell.common.FleetRow;
 import tidewell.common.RevertTimes;
+import tidewell.common.SlowLimits;
 import tidewell.protocol.unit.Report;
 import tidewell.scenario.SimColumn;
 import tidewell.scenario.SimUnit;
@@ -143,7 +144,19 @@ class SlowSiteTest {
     @Test
     void aMakersGapRefusesANewSetpoint() {
         var row = new FleetRow(
-                "u", Rig.POOL, "m", FleetRow.Link.DIRECT, 5_000, 5_000, 10_000, 0, 5_000, 0, RevertTimes.NONE, "");
+                "u",
+                Rig.POOL,
+                "m",
+                FleetRow.Link.DIRECT,
+                5_000,
+                5_000,
+                10_000,
+                0,
+                5_000,
+                0,
+                RevertTimes.NONE,
+                SlowLimits.NONE,
+                "");
         Rig rig = new Rig(List.of(new SimUnit(row, 50, 60, 300, 100, 200, 1, 0, 0, 30)));
         rig.until(2).command(1_000, 9_000).until(4).command(2_000, 9_000).until(6.9);
         assertThat(rig.handled.getLast().outcome()).isEqualTo(Optional.of(Outcome.TOO_SOON));

@@ -43,6 +43,10 @@ final class GuardedInverter {
         return read;
     }
 
+    int gapLeftMillis() {
+        return inverter.gapLeftMillis();
+    }
+
     /** The meter's running total, or NaN. */
     double deliveredJoules() {
         try {

@@ -159,6 +159,11 @@ public final class SiteLimiter implements Inverter {
     }
 
     @Override
+    public int gapLeftMillis() {
+        return inverter.gapLeftMillis();
+    }
+
+    @Override
     public double deliveredJoules() {
         return inverter.deliveredJoules();
     }

@@ -3,6 +3,7 @@ package tidewell.catalog.edit;
 import java.util.Optional;
 import tidewell.common.Numbers;
 import tidewell.common.RevertTimes;
+import tidewell.common.SlowLimits;
 import tidewell.protocol.log.Unit;
 
 /**
@@ -31,7 +32,8 @@ final class RatingCheck {
                 .or(() -> seconds("meter_lag_ms", unit.getMeterLagMs(), SHORTEST_LAG_MILLIS))
                 .or(() -> seconds("command_gap_ms", unit.getCommandGapMs(), SHORTEST_GAP_MILLIS))
                 .or(() -> seconds(RevertTimes.REVERT, unit.getRevertMs(), SHORTEST_REVERT_MILLIS))
-                .or(() -> seconds(RevertTimes.COMMAND_DELAY, unit.getCommandDelayMs(), SHORTEST_GAP_MILLIS));
+                .or(() -> seconds(RevertTimes.COMMAND_DELAY, unit.getCommandDelayMs(), SHORTEST_GAP_MILLIS))
+                .or(() -> seconds(SlowLimits.READING_EVERY, unit.getReadingEveryMs(), SHORTEST_REVERT_MILLIS));
     }
 
     /** With all its ratings in the wrong unit, a home battery looks like a large plant. Those exist too. */
@@ -54,7 +56,8 @@ final class RatingCheck {
                 || old.getMeterLagMs() != unit.getMeterLagMs()
                 || old.getCommandGapMs() != unit.getCommandGapMs()
                 || old.getRevertMs() != unit.getRevertMs()
-                || old.getCommandDelayMs() != unit.getCommandDelayMs();
+                || old.getCommandDelayMs() != unit.getCommandDelayMs()
+                || old.getReadingEveryMs() != unit.getReadingEveryMs();
     }
 
     private static Optional<String> duration(String column, int watts, int wattHours) {

@@ -28,6 +28,7 @@ import tidewell.common.FleetRow;
 import tidewell.common.InputException;
 import tidewell.common.Labels;
 import tidewell.common.RevertTimes;
+import tidewell.common.SlowLimits;
 import tidewell.common.TextFiles;
 import tidewell.common.Words;
 import tidewell.protocol.Commanding;
@@ -241,7 +242,9 @@ final class UnitEditor {
                 || edit.hasMeterErrorPermille()
                 || edit.hasCommandGapMs()
                 || edit.hasRevertMs()
-                || edit.hasCommandDelayMs();
+                || edit.hasCommandDelayMs()
+                || edit.hasReadingEveryMs()
+                || edit.hasWritesPerDay();
     }
 
     private void checkPool(UnitEdit edit) {
@@ -420,6 +423,8 @@ final class UnitEditor {
                 .setCommandGapMs(edit.hasCommandGapMs() ? edit.getCommandGapMs() : old.getCommandGapMs())
                 .setRevertMs(edit.hasRevertMs() ? edit.getRevertMs() : old.getRevertMs())
                 .setCommandDelayMs(edit.hasCommandDelayMs() ? edit.getCommandDelayMs() : old.getCommandDelayMs())
+                .setReadingEveryMs(edit.hasReadingEveryMs() ? edit.getReadingEveryMs() : old.getReadingEveryMs())
+                .setWritesPerDay(edit.hasWritesPerDay() ? edit.getWritesPerDay() : old.getWritesPerDay())
                 .setArea(edit.getLabelsOrDefault(Labels.AREA, old.getArea()))
                 .setStanding(edit.hasStanding() ? edit.getStanding() : old.getStanding())
                 .build();
@@ -539,6 +544,8 @@ final class UnitEditor {
                 .note(FleetRow.METER_ERROR, old.getMeterErrorPermille() / 10.0, unit.getMeterErrorPermille() / 10.0)
                 .note(RevertTimes.REVERT, RevertTimes.shown(old.getRevertMs()), RevertTimes.shown(unit.getRevertMs()))
                 .note(RevertTimes.COMMAND_DELAY, old.getCommandDelayMs(), unit.getCommandDelayMs())
+                .note(SlowLimits.READING_EVERY, old.getReadingEveryMs(), unit.getReadingEveryMs())
+                .note(SlowLimits.WRITES_PER_DAY, old.getWritesPerDay(), unit.getWritesPerDay())
                 .note(Labels.AREA, old.getArea(), unit.getArea())
                 .note("owner", old.getOwner(), unit.getOwner())
                 .note(

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import tidewell.dispatch.wire.ShardNews;
 import tidewell.dispatch.wire.ShardStatus;
 import tidewell.planner.model.Aggregate;
+import tidewell.planner.model.AggregateSum;
 import tidewell.planner.model.Proof;
 import tidewell.protocol.Pools;
 import tidewell.protocol.Shards;
@@ -164,7 +165,7 @@ public final class ShardTable {
     Aggregate aggregate(long nowMillis) {
         return steering.stream()
                 .map(view -> isLost(view, nowMillis) ? view.runningDown(nowMillis) : view.aggregate(nowMillis))
-                .reduce(Aggregates.NOTHING, Aggregates::sum);
+                .reduce(Aggregates.NOTHING, AggregateSum::of);
     }
 
     /** When units were last between two logs, or their leader may not have heard them. No sum counts such units. */

@@ -45,12 +45,7 @@ public final class KeptLoads {
     /** A log has the part of the pool's unfenced power that it has of the slots. */
     public void settings(PoolSettings settings) {
         Shard own = Shards.slotsOf(settings);
-        double share = 1.0 / own.getModulus()
-                - Shards.heirsOf(settings).stream()
-                        .filter(Shards::isClosed)
-                        .mapToDouble(heir -> 1.0 / heir.getModulus())
-                        .sum();
-        unfencedWatts = Math.floor(Math.max(0, share) * (double) settings.getUnfencedW());
+        unfencedWatts = Math.floor(Shards.ownedShare(settings) * (double) settings.getUnfencedW());
         restored = settings.getLeap() > 0;
         inheritedSlots = own.getStage() == Shard.Stage.OWNING ? 0 : Shards.slotsAmong(own, own.getInheritedSlots());
     }

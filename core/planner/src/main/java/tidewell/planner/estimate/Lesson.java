@@ -19,15 +19,15 @@ public final class Lesson {
         this.takenSeconds = takenSeconds;
     }
 
-    static Lesson into(ByteBuffer bytes, double nowSeconds) {
+    public static Lesson into(ByteBuffer bytes, double nowSeconds) {
         return new Lesson(bytes, false, nowSeconds);
     }
 
-    static Lesson from(ByteBuffer bytes, double takenSeconds) {
+    public static Lesson from(ByteBuffer bytes, double takenSeconds) {
         return new Lesson(bytes, true, takenSeconds);
     }
 
-    boolean isRead() {
+    public boolean isRead() {
         return reading;
     }
 
@@ -40,7 +40,7 @@ public final class Lesson {
     }
 
     /** For a value that must not be rounded where it is written. */
-    double wide(double value) {
+    public double wide(double value) {
         float rounded = real(value);
         return reading ? rounded : value;
     }
@@ -50,7 +50,7 @@ public final class Lesson {
         return reading ? takenSeconds + afterSeconds : seconds;
     }
 
-    int whole(int value) {
+    public int whole(int value) {
         if (reading) {
             return bytes.getInt();
         }
@@ -59,7 +59,7 @@ public final class Lesson {
     }
 
     /** One beyond a byte's range is read as the nearest within it. */
-    int count(int value) {
+    public int count(int value) {
         if (reading) {
             return bytes.get();
         }

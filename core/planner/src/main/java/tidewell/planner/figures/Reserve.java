@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Firm power: what is left of some units' power after losing the worst failure domain, and random dropouts. */
-final class Reserve {
+public final class Reserve {
     /** A normal loss takes more than this many deviations one time in a thousand. */
     private static final double DEVIATIONS = 3.09;
 
@@ -44,14 +44,14 @@ final class Reserve {
     private final double[] largestWatts;
     private final double[] largestChance;
 
-    Reserve(int count) {
+    public Reserve(int count) {
         domains = new Dropouts[count];
         Arrays.setAll(domains, _ -> new Dropouts());
         largestWatts = new double[count];
         largestChance = new double[count];
     }
 
-    void add(int domain, double watts, double dropoutChance) {
+    public void add(int domain, double watts, double dropoutChance) {
         domains[domain].add(1, watts, dropoutChance);
         if (dropoutChance > 0 && watts > largestWatts[domain]) {
             largestWatts[domain] = watts;
@@ -59,7 +59,7 @@ final class Reserve {
         }
     }
 
-    long firmWatts() {
+    public long firmWatts() {
         var all = new Dropouts();
         Arrays.stream(domains).forEach(domain -> all.add(1, domain));
         List<Integer> byLargest = IntStream.range(0, domains.length)

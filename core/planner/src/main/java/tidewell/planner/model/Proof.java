@@ -22,6 +22,9 @@ public final class Proof {
 
     private static final int READING_MILLIS = 500;
     private static final int[] TICKS_AVERAGED = {1, 4, 8};
+    /** The readings of idle units sum to less than this share of their nameplates. */
+    private static final double IDLE_SHARE = 0.001;
+
     private static final int COUNTED = 4;
     private static final int UNHEARD = 5;
     private static final int UNSURE_ABOVE = 6;
@@ -135,6 +138,22 @@ public final class Proof {
         columns[1] =
                 Arrays.stream(mostWatts).map(watts -> watts + stray.upWatts()).toArray();
         return new Proof(startMillis, columns, readMillis);
+    }
+
+    /** The same beside units of this nameplate that no reading covers, and whose sum is between these two. */
+    public Proof besideUnread(double least, double most, double nameplateWatts) {
+        double[][] columns = columns();
+        columns[0] = plus(leastWatts, least);
+        columns[1] = plus(mostWatts, most);
+        columns[UNHEARD] = plus(unheardWatts, nameplateWatts);
+        // No counter speaks for them, so there is no hindsight while they may have a load.
+        columns[COUNTED] =
+                plus(countedWatts, most - least > IDLE_SHARE * nameplateWatts ? Double.POSITIVE_INFINITY : 0);
+        return new Proof(startMillis, columns, readMillis);
+    }
+
+    private static double[] plus(double[] values, double each) {
+        return Arrays.stream(values).map(value -> value + each).toArray();
     }
 
     public static Proof fromFloats(long startMillis, float[] floats) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import tidewell.common.RevertTimes;
+import tidewell.common.SlowLimits;
 import tidewell.common.TableWriter;
 import tidewell.common.Words;
 import tidewell.protocol.Reverts;
@@ -194,11 +195,13 @@ public final class CsvExport {
     public static void units(String pool, List<Unit> bySlot, Predicate<Unit> superseded, OutputStream out) {
         boolean areas = bySlot.stream().anyMatch(unit -> !unit.getArea().isEmpty());
         boolean reverts = bySlot.stream().anyMatch(unit -> Reverts.outlastMillis(unit) > 0);
+        boolean slow = bySlot.stream().anyMatch(unit -> (unit.getReadingEveryMs() | unit.getWritesPerDay()) != 0);
         var table = TableWriter.to(
                 out,
                 "unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,owner,standing,superseded,meter_lag_ms,command_gap_ms,former_owner,owner_from,meter_error_pct"
                         + (areas ? ",area" : "")
-                        + (reverts ? ",revert_ms,command_delay_ms" : ""));
+                        + (reverts ? ",revert_ms,command_delay_ms" : "")
+                        + (slow ? ",reading_every_ms,writes_per_day" : ""));
         for (Unit unit : bySlot) {
             table.text(unit.getName());
             table.text(pool).text(unit.getMaker()).text(unit.getDirect() ? "direct" : "cloud");
@@ -219,6 +222,9 @@ public final class CsvExport {
             }
             if (reverts) {
                 new RevertTimes(unit.getRevertMs(), unit.getCommandDelayMs()).writeTo(table);
+            }
+            if (slow) {
+                new SlowLimits(unit.getReadingEveryMs(), unit.getWritesPerDay()).writeTo(table);
             }
             table.endRow();
         }

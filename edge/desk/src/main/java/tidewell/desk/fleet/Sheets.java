@@ -25,6 +25,7 @@ import tidewell.common.Moments;
 import tidewell.common.PoolRow;
 import tidewell.common.Replicas;
 import tidewell.common.RevertTimes;
+import tidewell.common.SlowLimits;
 import tidewell.common.Table;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Unit.Standing;
@@ -154,6 +155,8 @@ final class Sheets {
         given(row, FleetRow.METER_ERROR, _ -> FleetRow.meterErrorPermille(row), edit::setMeterErrorPermille);
         given(row, RevertTimes.REVERT, _ -> RevertTimes.revertMillis(row), edit::setRevertMs);
         given(row, RevertTimes.COMMAND_DELAY, _ -> RevertTimes.commandDelayMillis(row), edit::setCommandDelayMs);
+        given(row, SlowLimits.READING_EVERY, _ -> SlowLimits.readingEveryMillis(row), edit::setReadingEveryMs);
+        given(row, SlowLimits.WRITES_PER_DAY, _ -> SlowLimits.writesPerDay(row), edit::setWritesPerDay);
         given(row, "owner", column -> nameOrNone(row, column), edit::setOwner);
         given(row, "former_owner", column -> nameOrNone(row, column), edit::setFormerOwner);
         labels.forEach(

@@ -13,6 +13,7 @@ import tidewell.catalog.wire.FoundUnit;
 import tidewell.common.FleetRow;
 import tidewell.common.Labels;
 import tidewell.common.RevertTimes;
+import tidewell.common.SlowLimits;
 import tidewell.common.Words;
 import tidewell.protocol.Owners;
 import tidewell.protocol.log.FormerOwner;
@@ -47,6 +48,8 @@ record UnitJson(
         double meterErrorPct,
         Object revertMs,
         int commandDelayMs,
+        int readingEveryMs,
+        int writesPerDay,
         @Nullable String formerOwner,
         @Nullable String ownerFrom,
         boolean pending,
@@ -71,7 +74,9 @@ record UnitJson(
             "owner_from",
             FleetRow.METER_ERROR,
             RevertTimes.REVERT,
-            RevertTimes.COMMAND_DELAY);
+            RevertTimes.COMMAND_DELAY,
+            SlowLimits.READING_EVERY,
+            SlowLimits.WRITES_PER_DAY);
     static final List<String> EDITABLE = Stream.concat(COLUMNS.stream(), Labels.COLUMNS.stream())
             .filter(column ->
                     !List.of("unit", "slot", "moving_to", "superseded").contains(column))
@@ -120,7 +125,9 @@ record UnitJson(
                         ownerFrom,
                         meterErrorPct,
                         revertMs,
-                        commandDelayMs)
+                        commandDelayMs,
+                        readingEveryMs,
+                        writesPerDay)
                 .map(Columns::text)
                 .toList();
     }
@@ -163,6 +170,8 @@ record UnitJson(
                 unit.getMeterErrorPermille() / 10.0,
                 RevertTimes.shown(unit.getRevertMs()),
                 unit.getCommandDelayMs(),
+                unit.getReadingEveryMs(),
+                unit.getWritesPerDay(),
                 seller.map(FormerOwner::getOwner).orElse(null),
                 seller.map(former -> Instant.ofEpochMilli(former.getUntilUs() / 1_000)
                                 .toString())

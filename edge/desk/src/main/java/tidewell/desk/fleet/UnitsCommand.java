@@ -25,7 +25,7 @@ import tidewell.web.NodeOptions;
 public final class UnitsCommand implements Subcommand {
     private static final String ROUTE = "/v1/units";
     private static final String KEYS =
-            "pool, maker, link (cloud or direct), discharge_kw, charge_kw, capacity_kwh, owner, owner_from, meter_lag_ms, meter_error_pct, command_gap_ms, revert_ms, command_delay_ms, connection_id, group, area and tag_NAME.";
+            "pool, maker, link (cloud or direct), discharge_kw, charge_kw, capacity_kwh, owner, owner_from, meter_lag_ms, meter_error_pct, command_gap_ms, revert_ms, command_delay_ms, reading_every_ms, writes_per_day, connection_id, group, area and tag_NAME.";
 
     @Spec
     private CommandSpec spec;

@@ -52,7 +52,7 @@ class FleetDeskTest extends DeskFixture {
         String table = HEADER.strip() + ",meter_lag_ms,command_gap_ms\nu1,north,m1,cloud,5,5,10,750,5000\n";
         assertThat(run("units", "apply", file(table))).endsWith("1 enrolled\n");
         assertThat(run("units", "change", "u1", "meter_lag_ms=0")).contains("1 changed");
-        assertThat(run("units", "list", "north")).endsWith(",false,0,5000,,,0,0,0\n");
+        assertThat(run("units", "list", "north")).endsWith(",false,0,5000,,,0,0,0,0,0\n");
         assertThat(run("units", "apply", file(table), "--dry-run")).contains("meter_lag_ms 0 -> 750");
     }
 
@@ -61,7 +61,7 @@ class FleetDeskTest extends DeskFixture {
         String table = HEADER.strip() + ",meter_error_pct\nu1,north,m1,cloud,5,5,10,0.75\n";
         assertThat(run("units", "apply", file(table))).endsWith("1 enrolled\n");
         assertThat(run("units", "change", "u1", "charge_kw=4")).contains("1 changed");
-        assertThat(run("units", "list", "north")).endsWith(",0.8,0,0\n");
+        assertThat(run("units", "list", "north")).endsWith(",0.8,0,0,0,0\n");
         assertThat(run("units", "apply", file(run("units", "list")))).isEqualTo("1 unchanged\n");
         assertThat(run("units", "change", "u1", "meter_error_pct=0.01")).contains("refused", "1 for 1%");
         assertThat(run("units", "change", "u1", "meter_error_pct=0", "--dry-run"))
@@ -73,12 +73,24 @@ class FleetDeskTest extends DeskFixture {
         String table = HEADER.strip()
                 + ",revert_ms,command_delay_ms\nu1,north,m1,cloud,5,5,10,60000,0\nu2,north,m1,cloud,5,5,10,Never,700\n";
         assertThat(run("units", "apply", file(table))).endsWith("2 enrolled\n");
-        assertThat(run("units", "list", "north")).contains(",60000,0\n").endsWith(",never,700\n");
+        assertThat(run("units", "list", "north")).contains(",60000,0,0,0\n").endsWith(",never,700,0,0\n");
         assertThat(run("units", "apply", file(run("units", "list")))).isEqualTo("2 unchanged\n");
         assertThat(run("units", "change", "u2", "revert_ms=120000", "--dry-run"))
                 .contains("revert_ms never -> 120000");
         assertThat(run("units", "change", "u1", "revert_ms=60")).contains("refused", "in seconds");
         assertThat(run("units", "change", "u1", "revert_ms=none")).contains("refused", "write never");
+    }
+
+    @Test
+    void aSlowUnitIsEnrolledWithHowSeldomItIsReadAndWritten() throws IOException {
+        String table = HEADER.strip() + ",reading_every_ms,writes_per_day\nu1,north,m1,cloud,5,5,10,300000,96\n";
+        assertThat(run("units", "apply", file(table))).endsWith("1 enrolled\n");
+        assertThat(run("units", "list", "north")).endsWith(",300000,96\n");
+        assertThat(run("units", "apply", file(run("units", "list")))).isEqualTo("1 unchanged\n");
+        assertThat(run("units", "change", "u1", "writes_per_day=0", "--dry-run"))
+                .contains("writes_per_day 96 -> 0");
+        assertThat(run("units", "change", "u1", "reading_every_ms=300")).contains("refused", "in seconds");
+        assertThat(run("units", "change", "u1", "writes_per_day=4")).contains("refused", "under 12 writes");
     }
 
     @Test
@@ -146,7 +158,8 @@ class FleetDeskTest extends DeskFixture {
                 """;
         assertThat(run("units", "apply", file(saved))).endsWith("1 enrolled\n");
         assertThat(run("units", "list", "north"))
-                .endsWith("u2,north,m2,direct,7.5,6,13.5,\"M\u00fcller; S\u00f6hne\",active,0,,false,0,0,,,0,0,0\n");
+                .endsWith(
+                        "u2,north,m2,direct,7.5,6,13.5,\"M\u00fcller; S\u00f6hne\",active,0,,false,0,0,,,0,0,0,0,0\n");
     }
 
     @ParameterizedTest
@@ -182,8 +195,8 @@ class FleetDeskTest extends DeskFixture {
     @Test
     void anExportThatHoldsTwoSpellingsIsRestoredAndCanBeMended() throws IOException {
         String export = run("units", "list") + """
-                u1,north,Acme,cloud,5,5,10,7,active,0,,false,0,0,,,0,0,0
-                u2,north,ACME,cloud,5,5,10,(none),active,1,,false,0,0,,,0,0,0
+                u1,north,Acme,cloud,5,5,10,7,active,0,,false,0,0,,,0,0,0,0,0
+                u2,north,ACME,cloud,5,5,10,(none),active,1,,false,0,0,,,0,0,0,0,0
                 """;
         String ofTheReleaseBefore = export.replace("(none)", "");
         assertThat(run("units", "apply", file(ofTheReleaseBefore))).endsWith("2 enrolled\n");
@@ -266,7 +279,9 @@ class FleetDeskTest extends DeskFixture {
                 .mapToObj(i -> "u" + i + ",north,m1,cloud,5,5,10\n")
                 .collect(Collectors.joining());
         assertThat(run("units", "apply", file(HEADER + rows))).contains("... and 10488 more");
-        assertThat(run("units", "list", "north")).hasLineCount(10_501).endsWith("active,10499,,false,0,0,,,0,0,0\n");
+        assertThat(run("units", "list", "north"))
+                .hasLineCount(10_501)
+                .endsWith("active,10499,,false,0,0,,,0,0,0,0,0\n");
     }
 
     @Test
@@ -344,7 +359,7 @@ class FleetDeskTest extends DeskFixture {
         run("units", "apply", file("unit,owner,owner_from\nu1,Buyer,2027-02-01T00:00Z\nu2,(none),2027-02-01T00:00Z\n"));
         String listed = run("units", "list", "north");
 
-        assertThat(listed).contains(",Buyer,active,0,,false,0,0,Seller,2027-02-01T00:00:00Z,0,0,0\n");
+        assertThat(listed).contains(",Buyer,active,0,,false,0,0,Seller,2027-02-01T00:00:00Z,0,0,0,0,0\n");
         assertThat(run("units", "apply", file(listed))).isEqualTo("2 unchanged\n");
         String elsewhere = listed.replace("\nu", "\nv").replace("north", "south");
         run("units", "apply", file(elsewhere));

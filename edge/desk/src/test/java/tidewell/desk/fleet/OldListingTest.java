@@ -129,8 +129,9 @@ class OldListingTest extends DeskFixture {
     }
 
     private String listing(String rows) throws IOException {
-        return file(String.join(",", UnitJson.COLUMNS).replace(",meter_error_pct,revert_ms,command_delay_ms", "") + "\n"
-                + rows);
+        return file(String.join(",", UnitJson.COLUMNS)
+                        .replace(",meter_error_pct,revert_ms,command_delay_ms,reading_every_ms,writes_per_day", "")
+                + "\n" + rows);
     }
 
     private void awaitArrival() throws InterruptedException {

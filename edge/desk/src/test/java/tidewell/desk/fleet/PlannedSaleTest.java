@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 /** Ada's unit is to go to Bob on 1 February, and then its time is changed. */
 @Tag("slow")
 class PlannedSaleTest extends DeskFixture {
-    private static final String PLANNED = ",Bob,active,0,,false,0,0,Ada,2027-02-01T00:00:00Z,0,0,0\n";
+    private static final String PLANNED = ",Bob,active,0,,false,0,0,Ada,2027-02-01T00:00:00Z,0,0,0,0,0\n";
 
     @BeforeEach
     void plan() throws IOException {
@@ -30,7 +30,7 @@ class PlannedSaleTest extends DeskFixture {
     @Test
     void itCanBeBroughtForwardToNow() {
         assertThat(change("owner=Bob", "owner_from=" + now)).endsWith("1 changed\n");
-        assertThat(run("units", "list")).endsWith(",Bob,active,0,,false,0,0,,,0,0,0\n");
+        assertThat(run("units", "list")).endsWith(",Bob,active,0,,false,0,0,,,0,0,0,0,0\n");
         assertThat(change("owner=Bob", "owner_from=" + now)).isEqualTo("1 unchanged\n");
     }
 

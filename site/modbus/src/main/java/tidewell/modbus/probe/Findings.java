@@ -5,6 +5,7 @@ import java.util.List;
 import tidewell.common.FleetRow;
 import tidewell.common.Numbers;
 import tidewell.common.RevertTimes;
+import tidewell.common.SlowLimits;
 import tidewell.common.TableWriter;
 import tidewell.common.Words;
 
@@ -55,7 +56,7 @@ public record Findings(
             var _ = Double.isNaN(thousandfold) ? table.empty() : table.number(Math.rint(thousandfold) / 1_000);
         }
         table.whole(meterLagMillis).whole(commandGapMillis).empty();
-        new RevertTimes(revertMillis, 0).writeTo(table).endRow();
+        SlowLimits.NONE.writeTo(new RevertTimes(revertMillis, 0).writeTo(table)).endRow();
         table.flush();
     }
 }

@@ -18,6 +18,7 @@ import tidewell.common.FleetRow;
 import tidewell.common.Labels;
 import tidewell.common.Numbers;
 import tidewell.common.RevertTimes;
+import tidewell.common.SlowLimits;
 import tidewell.common.Table;
 import tidewell.common.TableWriter;
 import tidewell.protocol.Pools;
@@ -134,6 +135,8 @@ final class FleetTables {
                 .setCommandGapMs(whole(row, "command_gap_ms"))
                 .setRevertMs(RevertTimes.revertMillis(row))
                 .setCommandDelayMs(RevertTimes.commandDelayMillis(row))
+                .setReadingEveryMs(SlowLimits.readingEveryMillis(row))
+                .setWritesPerDay(SlowLimits.writesPerDay(row))
                 .setMeterErrorPermille(FleetRow.meterErrorPermille(row));
         if (row.has("owner_from")) {
             unit.addFormerOwnersBuilder()

@@ -82,6 +82,8 @@ final class RosterOverlay {
                 .setCommandGapMs(listed.getCommandGapMs())
                 .setRevertMs(listed.getRevertMs())
                 .setCommandDelayMs(listed.getCommandDelayMs())
+                .setReadingEveryMs(listed.getReadingEveryMs())
+                .setWritesPerDay(listed.getWritesPerDay())
                 .setMeterErrorPermille(listed.getMeterErrorPermille());
         if (wasSold(saved, listed)) {
             slot.clearSale();

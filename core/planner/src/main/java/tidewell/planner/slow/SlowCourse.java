@@ -1,0 +1,206 @@
+package tidewell.planner.slow;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import tidewell.planner.model.Figures;
+import tidewell.planner.survey.RecentTargets;
+import tidewell.protocol.Aim;
+import tidewell.protocol.Pools;
+import tidewell.protocol.log.PoolSettings;
+
+/**
+ * Decides how much the slow units should give together. While a setpoint is on its way, nothing shows whether it has landed.
+ * So they take only what the quick units cannot, and move by under a band at a time unless the target is missed anyway.
+ */
+final class SlowCourse {
+    /** A target is worth their writes once it has stood for so long. */
+    private static final double LASTING_SECONDS = 120;
+
+    /** The quick units are left what their energy keeps up for so long, and no more than this share of their power. */
+    private static final double ENDURANCE_SECONDS = Figures.COVER_MINUTES * 60;
+
+    private static final double QUICK_SHARE = 0.85;
+
+    /** So much load may be on its way at once. The guess of where it is may be wrong by half of it. */
+    private static final double PACE_BANDS = 0.7;
+
+    /** That moves in so many steps, since the guess of one step may be wrong by all of it. */
+    private static final double STEPS = 3;
+
+    /** Quick units cancel load beyond the target while it comes off at that pace, but for no longer than this. */
+    private static final double CANCELLED_SECONDS = 900;
+
+    /** Power that has come this near has reached a target. A move of under the next is not worth a write. */
+    private static final double REACHED_BANDS = 0.55;
+
+    static final double STILL_BANDS = 0.2;
+
+    /** A weak battery gives less than it is asked, and a silent one may have stopped. None gives more, so they aim this much further. */
+    private static final double BEYOND_BANDS = 0.3;
+
+    /** Quick units that can reach a target have done so by this age. */
+    private static final double QUICK_SECONDS = 15;
+
+    /** A smaller load may be under an inverter's minimum, and shows little in a reading. */
+    private static final double LEAST_LOAD_WATTS = 1_500;
+
+    private record Asked(double atSeconds, double watts) {}
+
+    private final RecentTargets targets = new RecentTargets();
+
+    /** The aims since the one that was in force {@link #LASTING_SECONDS} ago. */
+    private final Deque<Asked> asked = new ArrayDeque<>();
+
+    private PoolSettings settings = PoolSettings.getDefaultInstance();
+    private double paceWatts;
+    private double pacedSeconds = Double.NaN;
+    private double detourWatts;
+
+    void settings(PoolSettings next) {
+        settings = next;
+    }
+
+    void aim(long epoch, Aim aim, double dueSeconds) {
+        targets.add(epoch, aim, settings, dueSeconds, dueSeconds + deadlineSeconds());
+    }
+
+    void withdrawAimsAfter(long epoch) {
+        targets.withdrawAfter(epoch);
+    }
+
+    void giveUpEarlierAims() {
+        if (isAimed()) {
+            targets.giveUpEarlier();
+        }
+    }
+
+    boolean isAimed() {
+        return !targets.isEmpty();
+    }
+
+    double bandWatts() {
+        return targets.newest().bandWatts;
+    }
+
+    /** One unit that drops out must not take the pool out of its band, so none gets more than this while others have room. */
+    double mostLoadWatts(double goalWatts) {
+        return Math.max(LEAST_LOAD_WATTS, PACE_BANDS * Pools.bandWatts(settings, Math.round(goalWatts)));
+    }
+
+    private double deadlineSeconds() {
+        return settings.getDeadlineMs() / 1e3;
+    }
+
+    /** How far the power that the pool is heading for is from the newest target, since an older one has yet to be reached. */
+    double detourWatts() {
+        return detourWatts;
+    }
+
+    /** The operator has fallen silent, and no schedule is left. */
+    boolean isWindingDown(double nowSeconds) {
+        RecentTargets.Target target = targets.newest();
+        return targets.newestAim().scheduledWatts() == 0
+                && (targets.isNewestAmended() || target.watts == 0)
+                && nowSeconds > target.dueSeconds + settings.getKeepTargetMs() / 1e3;
+    }
+
+    /** By the best guess. */
+    void observe(double poolWatts, double nowSeconds) {
+        targets.observe(poolWatts, nowSeconds);
+    }
+
+    /**
+     * @param quick the figures of the quick units alone
+     * @param headingWatts what the slow ones will give once their setpoints have landed
+     * @param landingSeconds how long that takes
+     */
+    double goalWatts(Figures quick, double headingWatts, double landingSeconds, double nowSeconds) {
+        double newestWatts = targets.newest().watts;
+        double lastingWatts = lastingWatts(newestWatts, nowSeconds);
+        detourWatts = 0;
+        if (isWindingDown(nowSeconds)) {
+            return 0;
+        }
+        boolean inTime = landingSeconds <= deadlineSeconds();
+        double aimWatts = inTime ? soughtWatts(landingSeconds, nowSeconds) : newestWatts;
+        int sign = aimWatts < 0 ? -1 : 1;
+        double wholeWatts = sign * aimWatts;
+        double lastedWatts = Math.clamp(sign * lastingWatts, 0, wholeWatts);
+        double scheduledWatts = Math.clamp(sign * (double) targets.newestAim().scheduledWatts(), 0, wholeWatts);
+        Figures.Direction with = sign > 0 ? quick.up() : quick.down();
+        Figures.Direction against = sign > 0 ? quick.down() : quick.up();
+        double sustainedWatts =
+                Math.min(QUICK_SHARE * with.usableWatts(), with.energyWattHours() * 3_600.0 / ENDURANCE_SECONDS);
+
+        // From here on, power counts in the direction of the aim.
+        boolean alone = targets.newestAim().scheduleAlone();
+        double leastWatts = Math.max(lastedWatts, scheduledWatts) - sustainedWatts;
+        leastWatts = Math.max(leastWatts, inTime ? scheduledWatts : 0);
+        double mostWatts = Math.max(leastWatts, wholeWatts - sustainedWatts / 2);
+        double watts = paced(sign * headingWatts, leastWatts, mostWatts, landingSeconds, nowSeconds);
+
+        double cancelledWatts = inTime
+                ? 0
+                : Math.min(
+                        QUICK_SHARE * against.usableWatts(),
+                        PACE_BANDS * bandWatts() * CANCELLED_SECONDS / landingSeconds);
+        watts = watts > wholeWatts + cancelledWatts ? wholeWatts : watts < -cancelledWatts ? 0 : watts;
+        double neededWatts = alone
+                ? wholeWatts
+                : inTime ? wholeWatts - QUICK_SHARE * with.usableWatts() : lastedWatts - with.usableWatts();
+        return sign * (neededWatts > 0 ? Math.max(watts, neededWatts) : watts);
+    }
+
+    /** The part of the newest aim that has been asked without a break. */
+    private double lastingWatts(double newestWatts, double nowSeconds) {
+        asked.add(new Asked(nowSeconds, newestWatts));
+        boolean lasted = false;
+        while (asked.getFirst().atSeconds <= nowSeconds - LASTING_SECONDS) {
+            lasted = asked.removeFirst().atSeconds > nowSeconds - 2 * LASTING_SECONDS;
+        }
+        double watts =
+                lasted || asked.getFirst().atSeconds < nowSeconds - LASTING_SECONDS + QUICK_SECONDS ? newestWatts : 0;
+        for (Asked each : asked) {
+            watts = Math.clamp(watts, Math.min(0, each.watts), Math.max(0, each.watts));
+        }
+        return watts;
+    }
+
+    /**
+     * Power that only followed the newest target would cut every peak short. So it goes the way of the oldest that it has not
+     * reached, as far as any such lies. It leaves a target in time to be gone when that leaves the corridor.
+     */
+    private double soughtWatts(double landingSeconds, double nowSeconds) {
+        int way = 0;
+        double watts = targets.newest().watts;
+        double bandWatts = bandWatts();
+        for (RecentTargets.Target target :
+                targets.open(nowSeconds + landingSeconds).reversed()) {
+            int toGo = targets.isSought(target) ? target.stillToGo(REACHED_BANDS * target.bandWatts) : 0;
+            boolean isFirst = way == 0 && toGo != 0 && target.dueSeconds < nowSeconds - QUICK_SECONDS;
+            if (isFirst || (toGo == way && way * (target.watts - watts) > 0)) {
+                way = toGo;
+                watts = target.watts;
+                bandWatts = target.bandWatts;
+            }
+        }
+        detourWatts = watts - targets.newest().watts;
+        return way * watts < 0 || Math.abs(watts) < bandWatts
+                ? watts
+                : watts + Math.copySign(BEYOND_BANDS * bandWatts, watts);
+    }
+
+    private double paced(double watts, double leastWatts, double mostWatts, double landingSeconds, double nowSeconds) {
+        double stepWatts = PACE_BANDS * bandWatts() / STEPS;
+        double seconds = Double.isNaN(pacedSeconds) ? 0 : nowSeconds - pacedSeconds;
+        pacedSeconds = nowSeconds;
+        paceWatts = Math.min(stepWatts, paceWatts + STEPS * stepWatts * seconds / landingSeconds);
+        double moveWatts = Math.clamp(watts, leastWatts, mostWatts) - watts;
+        boolean last = mostWatts == 0 && Math.abs(watts) < stepWatts;
+        if (paceWatts < stepWatts || (Math.abs(moveWatts) < stepWatts && !last)) {
+            return watts;
+        }
+        paceWatts = last ? paceWatts : 0;
+        return last ? 0 : watts + Math.copySign(stepWatts, moveWatts);
+    }
+}
