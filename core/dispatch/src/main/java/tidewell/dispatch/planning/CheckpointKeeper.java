@@ -25,6 +25,11 @@ public final class CheckpointKeeper {
 
     private static final double CHANGE_SHARE = 0.01;
 
+    /** A move of this share of the usable power within a second teaches much, and for this long. */
+    private static final double JUMP_SHARE = 0.05;
+
+    private static final int TEACHES_MILLIS = 6_000;
+
     private final ReplicaEnvironment environment;
     private final Roster roster;
     private final Planner planner;
@@ -35,6 +40,7 @@ public final class CheckpointKeeper {
     private int nextSlot;
     private long askMillis;
     private Figures changedTo = Figures.NONE;
+    private long notedWatts;
     private long changedMillis = Long.MIN_VALUE;
 
     public CheckpointKeeper(
@@ -50,8 +56,13 @@ public final class CheckpointKeeper {
     public void note(Figures figures) {
         if (differ(figures.up(), changedTo.up()) || differ(figures.down(), changedTo.down())) {
             changedTo = figures;
-            changedMillis = environment.nowMillis();
+            changedMillis = Math.max(changedMillis, environment.nowMillis());
         }
+        if (Math.abs(figures.deliveredWatts() - notedWatts)
+                > JUMP_SHARE * (double) figures.up().usableWatts()) {
+            changedMillis = environment.nowMillis() + TEACHES_MILLIS;
+        }
+        notedWatts = figures.deliveredWatts();
     }
 
     private static boolean differ(Figures.Direction now, Figures.Direction before) {
