@@ -9,6 +9,9 @@ import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.dispatch.state.UncommittedEntries;
 import tidewell.dispatch.verdict.DurableAcceptance;
 import tidewell.dispatch.verdict.Notices;
+import tidewell.protocol.ReplicatedLog;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Setpoints;
 
@@ -58,13 +61,30 @@ final class CommitEffects {
         }
         boolean commanded = running != null && running.commandSender().committed(entry);
         if (!commanded) {
-            planner.commandsMissed(nowMillis);
-            Setpoints missed = Leases.planned(entry.getAllocation().getSetpoints());
-            planner.charge(missed, target.proposedByMillis());
-            if (target.isProposalDated()) {
-                planner.mayHaveCommanded(missed, target.proposedByMillis());
-            }
+            missed(entry.getAllocation(), running != null && wasCommittedByItsAuthor(entry, running.log()), nowMillis);
         }
         return commanded;
+    }
+
+    private boolean wasCommittedByItsAuthor(Entry entry, ReplicatedLog log) {
+        return entry.getToken() == log.term() && entry.getAllocation().getNode() != environment.node();
+    }
+
+    /**
+     * A follower that is behind learns too late of revisions that their leader has sent in time. Without their renewals it
+     * would take standing loads for ended, and as a successor give them out a second time. No proof rests on them.
+     */
+    private void missed(Allocation revision, boolean likelySent, long nowMillis) {
+        Setpoints setpoints = Leases.planned(revision.getSetpoints());
+        if (likelySent && target.isProposalDated()) {
+            long stamp = Stamp.of(revision.getEpoch(), revision.getRevision());
+            planner.commanded(stamp, setpoints, Math.min(nowMillis, target.proposedByMillis()));
+        } else {
+            planner.charge(setpoints, target.proposedByMillis());
+            if (target.isProposalDated()) {
+                planner.mayHaveCommanded(setpoints, target.proposedByMillis());
+            }
+        }
+        planner.commandsMissed(nowMillis);
     }
 }

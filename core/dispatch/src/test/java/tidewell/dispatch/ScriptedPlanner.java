@@ -31,6 +31,7 @@ public final class ScriptedPlanner implements Planner {
 
     public final List<Report> heard = new ArrayList<>();
     final List<Integer> closed = new ArrayList<>();
+    final List<Long> commandedMillis = new ArrayList<>();
     public final List<Integer> keepingRecords = new ArrayList<>();
     public Outlook outlook = new Outlook.Met();
     final Map<Long, Outlook> outlookByEpoch = new HashMap<>();
@@ -69,6 +70,7 @@ public final class ScriptedPlanner implements Planner {
         timesMade++;
         heard.clear();
         closed.clear();
+        commandedMillis.clear();
         return this;
     }
 
@@ -98,7 +100,9 @@ public final class ScriptedPlanner implements Planner {
     }
 
     @Override
-    public void commanded(long stamp, Setpoints setpoints, long nowMillis) {}
+    public void commanded(long stamp, Setpoints setpoints, long nowMillis) {
+        commandedMillis.add(nowMillis);
+    }
 
     @Override
     public ByteString lessons(int fromSlot, int toSlot, int step, long nowMillis) {

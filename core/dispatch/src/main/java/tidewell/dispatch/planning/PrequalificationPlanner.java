@@ -51,6 +51,7 @@ public final class PrequalificationPlanner implements Planner {
     private Stage stage = Stage.OVER;
     private long prequalificationFromSecond;
     private boolean poolHasPlanner;
+    private long orderedWatts;
     private @Nullable PrequalificationRun run;
     private Plan lastPlan = new Plan(Setpoints.getDefaultInstance(), 0, 0, 0);
 
@@ -85,6 +86,7 @@ public final class PrequalificationPlanner implements Planner {
 
     /** Says whether a prequalification test is under way. */
     public boolean tick(long nowMillis) {
+        noteOrdered();
         PoolSettings settings = roster.settings();
         if (settings.hasPrequalification() && stage != stageUnder(settings)) {
             enrol(PoolPlanner.withoutHeirsPart(settings), List.of());
@@ -188,12 +190,22 @@ public final class PrequalificationPlanner implements Planner {
 
     @Override
     public void commanded(long stamp, Setpoints setpoints, long nowMillis) {
+        noteOrdered();
         each(setpoints, (planner, its) -> planner.commanded(stamp, its, nowMillis));
     }
 
     @Override
     public void commandsMissed(long nowMillis) {
         both(planner -> planner.commandsMissed(nowMillis));
+    }
+
+    /** A revision that was not planned has no sum, and leaves the setpoints before it in force. */
+    private void noteOrdered() {
+        var revision = state.last();
+        long watts = revision.getAllocatedW() + revision.getHeldW();
+        if (watts != 0 || (!revision.getOutdated() && revision.getShortW() == 0)) {
+            orderedWatts = watts;
+        }
     }
 
     @Override
@@ -228,6 +240,7 @@ public final class PrequalificationPlanner implements Planner {
 
     @Override
     public Plan plan(long nowMillis) {
+        pool.ordered(orderedWatts);
         return withPrequalification(Optional.of(pool.plan(nowMillis)), nowMillis)
                 .orElseThrow();
     }

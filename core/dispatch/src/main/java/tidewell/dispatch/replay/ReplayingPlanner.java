@@ -260,6 +260,11 @@ public final class ReplayingPlanner implements Planner {
     }
 
     @Override
+    public void ordered(long watts) {
+        planner().ordered(watts);
+    }
+
+    @Override
     public Plan plan(long nowMillis) {
         return planner().plan(nowMillis);
     }

@@ -33,6 +33,7 @@ public final class Survey {
     public final RestPower rest = new RestPower();
 
     public final KeptPower kept;
+    public final InheritedLoad inherited;
     public final CommitTime commitTime = new CommitTime();
     private final RenewalRhythm rhythm = new RenewalRhythm();
 
@@ -73,6 +74,7 @@ public final class Survey {
         reachable = new ReachablePower(table);
         unreachable = new UnreachableUnits(substitution, table);
         kept = new KeptPower(table);
+        inherited = new InheritedLoad(table, unreachable);
         areas = new AreaLimiter(table, unreachable);
     }
 
@@ -96,6 +98,8 @@ public final class Survey {
         table.placing.steerBlind(unreachable.steeredBlind, nowSeconds);
         kept.take(nowSeconds, listenedSeconds, aimWatts, doubtful);
         unreachable.keep(kept.heldWatts());
+        double inheritedWatts = inherited.watts(nowSeconds, aimSign);
+        unreachable.keep(inheritedWatts);
         this.aimSign = aimSign;
         standingWatts = null;
         allocatedWatts = totals.watts(Totals.ALLOCATED);
@@ -111,7 +115,7 @@ public final class Survey {
                 Math.round(totals.watts(Totals.OWN)),
                 kept.sums());
         for (int step = 0; step < watts.length; step++) {
-            watts[step] += certainWatts[step] + doubtfulWatts[step] + rest.watts();
+            watts[step] += certainWatts[step] + doubtfulWatts[step] + rest.watts() + inheritedWatts;
         }
     }
 
