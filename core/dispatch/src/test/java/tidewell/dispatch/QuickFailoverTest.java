@@ -85,6 +85,56 @@ class QuickFailoverTest {
     }
 
     @Test
+    void aLeaderThatHandsOverSteersUntilOnlyWhatTheLinksNeedIsLeftOfItsWindows() {
+        bench.node(0).planner.fenceMillis = 400;
+        bench.node(0).planner.revisionsDue = 100;
+        bench.node(0).replica.handOver(2);
+        bench.run(200);
+        bench.answer(0, 2, 6_000);
+        bench.run(1_900);
+
+        List<Allocation> former = revisionsOfTheSecondTarget(0);
+        long firstMicros = revisionsOfTheSecondTarget(2).getFirst().getProposedUs();
+        assertThat(former).allMatch(revision -> revision.getFenceMs() >= 400);
+        assertThat(former)
+                .allMatch(revision -> revision.getProposedUs() + revision.getFenceMs() * 1_000L < firstMicros);
+        assertThat(firstMicros - former.getLast().getProposedUs()).isLessThan(550_000);
+    }
+
+    @Test
+    void onLinksThatNeedTheWholeWindowItHandsOverAtOnce() {
+        bench.node(0).planner.fenceMillis = 1_500;
+        bench.node(0).replica.handOver(2);
+        bench.run(200);
+        bench.answer(0, 2, 6_000);
+        bench.node(0).planner.revisionsDue = 100;
+        bench.run(1_900);
+
+        assertThat(revisionsOfTheSecondTarget(0)).hasSize(1);
+        assertThat(revisionsOfTheSecondTarget(2)).hasSize(1);
+    }
+
+    private List<Allocation> revisionsOfTheSecondTarget(int node) {
+        return bench.allocations().stream()
+                .filter(revision -> revision.getSeq() == 2 && revision.getNode() == node)
+                .toList();
+    }
+
+    /** It would otherwise take the loads that they renewed for ended, and give them out again. */
+    @Test
+    void aSuccessorThatWasBehindKnowsWhenTheRevisionsThatItMissedWereSent() {
+        bench.node(2).paused = true;
+        reviseAndReachTheNextTarget();
+        bench.run(3_000);
+        bench.node(2).paused = false;
+        bench.run(10);
+
+        List<Long> commandedMillis = bench.node(2).plannerIfElected().commandedMillis;
+        assertThat(commandedMillis).hasSize(2);
+        assertThat(bench.node(2).nowMillis() - commandedMillis.getLast()).isBetween(2_900L, 3_300L);
+    }
+
+    @Test
     void aTargetThatWentToTwoCoordinatorsIsNeverSaidToBeRefused() {
         bench.node(0).paused = true;
         List<Answer> answers = bench.node(2).offer(2, Long.MAX_VALUE, 0);

@@ -118,13 +118,27 @@ class HarmlessAsTheLastTest {
     /** Statements take a wider window on the way to the units for a sign that all commands came late. */
     @Test
     void whatStarvedNodesAddToTheWindowIsLoggedAsTheirCommitsTime() {
-        Hearing run = starved(Hearing.of("units: 40, duration_s: 26, seed: 1")).run();
+        String slowCommits = "events: [{at_s: 0, do: lag, node: [0, 1, 2], delay_ms: 400}]";
+        Hearing run = starved(Hearing.of("units: 40, duration_s: 26, seed: 1, " + slowCommits))
+                .run();
 
         assertThat(run.recording.revisions)
                 .filteredOn(revision -> revision.atMillis() > JUDGED_MILLIS && revision.atMillis() < 26_000)
                 .extracting(Recording.Revision::allocation)
                 .isNotEmpty()
                 .allMatch(revision -> revision.getFenceMs() == 3_000 && revision.getCommitAllowanceMs() == 1_500);
+    }
+
+    /** Their successors wait for the window. */
+    @Test
+    void starvedNodesWhoseCommitsAreQuickKeepTheUsualWindow() {
+        Hearing run = starved(Hearing.of("units: 200, duration_s: 26, seed: 1")).run();
+
+        assertThat(run.recording.revisions)
+                .filteredOn(revision -> revision.atMillis() > JUDGED_MILLIS && revision.atMillis() < 26_000)
+                .extracting(revision -> revision.allocation().getFenceMs())
+                .isNotEmpty()
+                .allMatch(millis -> millis < 2_000);
     }
 
     private static Hearing starved(Hearing run) {

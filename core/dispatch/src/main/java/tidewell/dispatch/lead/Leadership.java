@@ -42,6 +42,7 @@ public final class Leadership {
     private final Supplier<Term> terms;
     private final BooleanSupplier leapIsDue;
     private int successor = ReplicatedLog.NOBODY;
+    private boolean handingOver;
     private long lastTokenHeld;
     private boolean stopped;
     private @Nullable Term term;
@@ -195,6 +196,26 @@ public final class Leadership {
     }
 
     private void handOverIfAsked() {
+        Term leading = term;
+        if (successor == ReplicatedLog.NOBODY || leading == null || handingOver) {
+            return;
+        }
+        handingOver = true;
+        long delayMillis = leading.reviser().closeWindows() - environment.nowMillis();
+        if (delayMillis > 0) {
+            environment.loop().schedule(() -> giveUp(leading), delayMillis);
+        } else {
+            giveUp(leading);
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void giveUp(Term closed) {
+        if (term != closed) {
+            return;
+        }
+        closed.reviser().reopenWindows();
+        handingOver = false;
         if (successor != ReplicatedLog.NOBODY) {
             log.handOver(successor);
             successor = ReplicatedLog.NOBODY;
@@ -212,6 +233,7 @@ public final class Leadership {
         Term ended = term;
         term = null;
         successor = ReplicatedLog.NOBODY;
+        handingOver = false;
         if (ended != null) {
             ended.leader().resign();
             planner.endTerm();

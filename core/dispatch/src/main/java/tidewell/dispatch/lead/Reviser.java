@@ -56,6 +56,13 @@ public final class Reviser {
     private static final int USUAL_DELAY_MILLIS = 150;
     private static final int SLOW_COMMIT_REMEMBERED_MILLIS = 5_000;
 
+    /** A starved node's next commit may take so many times as long as its recent ones. */
+    private static final int STARVED_COMMITS = 3;
+
+    // What a successor needs before it can plan, with half as much again to spare.
+    private static final int ELECTION_MILLIS = 200;
+    private static final double REPLAY_MILLIS_PER_UNIT = 0.02;
+
     private final ReplicaEnvironment environment;
     private final ReplicatedLog log;
     private final PoolState state;
@@ -75,6 +82,16 @@ public final class Reviser {
 
     /** That of the last revision, which is 0 outside a shard. There is none before the first. */
     private long poolToken = -1;
+
+    /** When the last of this term's windows ends. */
+    private long windowsEndMillis = Long.MIN_VALUE;
+
+    /** The shortest that would have done for the last revision. */
+    private int neededMillis;
+
+    // Before a planned handover: no window ends after the first, and none is opened after the second.
+    private long closesMillis = PeerClock.UNBOUNDED_MILLIS;
+    private long revisesUntilMillis = PeerClock.UNBOUNDED_MILLIS;
 
     private long commitMillis;
     private long commitForgottenMillis = Long.MIN_VALUE;
@@ -123,7 +140,27 @@ public final class Reviser {
     }
 
     boolean mayPropose() {
-        return fenceHasEnded() && isIdle() && !leapIsDue.getAsBoolean();
+        return fenceHasEnded()
+                && isIdle()
+                && !leapIsDue.getAsBoolean()
+                && environment.nowMillis() <= revisesUntilMillis;
+    }
+
+    /**
+     * Later windows end with those that are open now, so the pool is steered while its successor's wait runs out. Says
+     * until when what is left of them will do for the units' links, and for the successor's replay.
+     */
+    long closeWindows() {
+        long replayMillis = ELECTION_MILLIS
+                + (long) (REPLAY_MILLIS_PER_UNIT * state.roster().size());
+        closesMillis = Math.max(environment.nowMillis(), windowsEndMillis);
+        revisesUntilMillis = closesMillis - Math.max(neededMillis, replayMillis);
+        return revisesUntilMillis;
+    }
+
+    /** A handover may fail. */
+    void reopenWindows() {
+        closesMillis = revisesUntilMillis = PeerClock.UNBOUNDED_MILLIS;
     }
 
     boolean isIdle() {
@@ -139,7 +176,7 @@ public final class Reviser {
         long nowMillis = environment.nowMillis();
         long tookMillis = nowMillis - revision.getEchoes(0).getClockMs();
         if (tookMillis >= commitMillis || nowMillis >= commitForgottenMillis) {
-            commitMillis = tookMillis;
+            commitMillis = Math.max(tookMillis, commitMillis / 2);
             commitForgottenMillis = nowMillis + SLOW_COMMIT_REMEMBERED_MILLIS;
         }
     }
@@ -148,6 +185,13 @@ public final class Reviser {
     private int delayMillis() {
         long millis = commitMillis + peers.majorityUnheardMillis() - allowanceMillis() - USUAL_DELAY_MILLIS;
         return Math.clamp(millis, 0, WHOLE_FENCE_MILLIS);
+    }
+
+    /** The same on a node that sheds revisions. Until it has timed a commit, that is all that a window can have. */
+    private long starvedDelayMillis() {
+        return commitForgottenMillis == Long.MIN_VALUE
+                ? Pools.WIDEST_FENCE_MILLIS
+                : STARVED_COMMITS * commitMillis + peers.majorityUnheardMillis();
     }
 
     boolean owesFigures(long targetAgeMillis) {
@@ -173,18 +217,21 @@ public final class Reviser {
     boolean propose(Allocation.Builder allocation, Plan plan, long dueMillis, long givenUpWatts, Leave leave) {
         requireSound(plan.setpoints());
         List<ClockEcho> echoes = peers.echoes();
-        int wantedMillis =
-                Math.max(state.settings().getFenceMs(), plan.setpoints().getFenceMs());
+        int askedMillis = plan.setpoints().getFenceMs();
+        int linksMillis = askedMillis == 0 ? state.settings().getFenceMs() : askedMillis;
+        int wantedMillis = Math.max(state.settings().getFenceMs(), linksMillis);
         wantedMillis = Math.max(wantedMillis, Math.min(wantedMillis + delayMillis(), WHOLE_FENCE_MILLIS));
-        // The commit of starved nodes would use up the usual window.
         int starvedMillis = shedder.sheds(CpuStrain.Work.REVISIONS, environment.nowMillis())
-                ? Pools.wideFenceMillis(state.settings()) - wantedMillis
+                ? (int) Math.min(Pools.wideFenceMillis(state.settings()), linksMillis + starvedDelayMillis())
                 : 0;
-        int allowanceMillis = Math.max(allowanceMillis(), starvedMillis);
+        int allowanceMillis = Math.max(allowanceMillis(), starvedMillis - wantedMillis);
         wantedMillis += allowanceMillis;
+        neededMillis = Math.min(wantedMillis, Math.max(starvedMillis, linksMillis + delayMillis() + allowanceMillis()));
         // Every echo was read before now, so a window of what is left closes in time on any holder.
-        double leftMillis = (leave.endMillis() - environment.nowMillis()) * (1 - ClockPairs.DRIFT) - 1;
+        double leftMillis =
+                (Math.min(leave.endMillis(), closesMillis) - environment.nowMillis()) * (1 - ClockPairs.DRIFT) - 1;
         int fenceMillis = (int) Math.clamp(leftMillis, 0, wantedMillis);
+        windowsEndMillis = Math.max(windowsEndMillis, environment.nowMillis() + fenceMillis);
         if (poolToken != allocation.getPoolToken()) {
             poolToken = allocation.getPoolToken();
             leases.tokenChanged();

@@ -13,12 +13,17 @@ final class NarrowWindow {
     /** The window opens at its holder's echo, before the plan and its commit. */
     private static final int BEFORE_SENDING_MILLIS = 150;
 
-    private static final double SLOWEST_SHARE = 0.005;
+    private static final double SLOWEST_SHARE = 0.001;
     private static final int FEWEST_TIMED = 200;
     private static final int MOST_TIMED = 8_000;
     private static final double SMOOTHING = 0.005;
     private static final double TROUBLED_SHARE = 0.02;
     private static final double STAYS_WHOLE_SECONDS = 10;
+
+    // More units than these have fallen silent together, beyond those that have been for about this long.
+    private static final double SILENT_SHARE = 0.01;
+    private static final int FEW_SILENT = 2;
+    private static final double SILENCE_USUAL_SECONDS = 5;
 
     /** By the window that each needed. */
     private final int[] commands = new int[WHOLE_MILLIS / STEP_MILLIS + 1];
@@ -28,6 +33,8 @@ final class NarrowWindow {
     private boolean troubled = true;
     private double wholeUntilSeconds;
     private int millis = WHOLE_MILLIS;
+    private double usualSilent;
+    private double surveyedSeconds = Double.NEGATIVE_INFINITY;
 
     int millis() {
         return millis;
@@ -38,13 +45,27 @@ final class NarrowWindow {
         double neededMillis = BEFORE_SENDING_MILLIS + WAY_DOWN_SHARE * seconds * 1e3;
         missedShare += SMOOTHING * ((neededMillis > millis ? 1 : 0) - missedShare);
         if (missedShare > TROUBLED_SHARE) {
-            troubled = true;
-            millis = WHOLE_MILLIS;
+            widen();
         }
         if (Double.isFinite(seconds)) {
             commands[(int) Math.ceil(Math.min(neededMillis, WHOLE_MILLIS) / STEP_MILLIS)]++;
             timed++;
         }
+    }
+
+    /** Links that turn slow first seem silent. Their commands would be found lost only seconds later. */
+    void outOfReach(int units, int ofUnits, double nowSeconds) {
+        double learned = Math.min(1, (nowSeconds - surveyedSeconds) / SILENCE_USUAL_SECONDS);
+        surveyedSeconds = nowSeconds;
+        usualSilent = Math.min(units, usualSilent + learned * (units - usualSilent));
+        if (units > usualSilent + Math.max(FEW_SILENT, SILENT_SHARE * ofUnits)) {
+            widen();
+        }
+    }
+
+    private void widen() {
+        troubled = true;
+        millis = WHOLE_MILLIS;
     }
 
     /** At each revision. */

@@ -17,7 +17,7 @@ class CommandDelaysTest {
     @Test
     void theWindowIsWideOnlyWhileNearlyAllCommandsNeedIt() {
         commands(5, 0.1);
-        assertThat(delays.wantedFenceMillis()).isZero();
+        assertThat(delays.wantedFenceMillis()).isEqualTo(1_500);
 
         commands(10, 0);
         assertThat(delays.wantedFenceMillis()).isEqualTo(3_000);
@@ -26,7 +26,7 @@ class CommandDelaysTest {
         assertThat(delays.wantedFenceMillis()).isEqualTo(3_000);
 
         commands(0, 0.1);
-        assertThat(delays.wantedFenceMillis()).isZero();
+        assertThat(delays.wantedFenceMillis()).isEqualTo(1_500);
     }
 
     @Test
@@ -41,7 +41,7 @@ class CommandDelaysTest {
 
         delays.sent(3_000, 16.5);
         commands(0, 0.1);
-        assertThat(delays.wantedFenceMillis()).isZero();
+        assertThat(delays.wantedFenceMillis()).isEqualTo(1_500);
     }
 
     @Test
