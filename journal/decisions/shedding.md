@@ -71,3 +71,33 @@ A node that needs 0.3 cores fails where one that needs 0.6 does well, and sealin
 | An alarm came back under a new id, when a coordinator's own timer took back its end, or a successor had missed that. | The end stays, and it comes back under the id that stands. |
 | A replica left a node and came back, and an alarm that had ended there stood again. | The stream gives it a new id. |
 | With no fault of a node, five units tripped 18 ms before a target, and its notice's bounds were 3.7 kW too narrow or more. | Not mended here. It showed in one draw that no test has. |
+
+## The last stage cost more than the lateness that it cured
+
+[At a third of the full size](where-the-time-goes.md#the-waking-of-a-site), a takeover or a woken peer made a node's ticks 100 to 300 ms late for three seconds. That began the last stage, for 6 to 8 s.
+A node whose ticks were 15 ms late shed revisions too, because a follower of its pools was starved and it had been strained itself 10 s before.
+The signal was falling steeply, and 68% of the next 10 s were delivered. The overshoot of that run, 40%, came in the same seconds: the stage ends opposed loads at once, while slow units are still coming down.
+
+Nobody had compared the stage with doing nothing. The lab did, on eight pools of 200 real units with one bucket. It has no processor time, so it shows only what lateness and each remedy cost.
+
+| delivered on a steep ramp, in an outage and on a sharp signal, % | ticks late by 100 ms | 400 ms | 700 ms | 1,100 ms |
+| --- | --- | --- | --- | --- |
+| Reports 1 s apart (punctual: 100, 95, 86) | 100, 96, 86 | 100, 94, 89 | 100, 93, 89 | 100, 89, 87 |
+| 2 s | 100, 96, 87 | 100, 96, 89 | 100, 92, 88 | 100, 79, 83 |
+| 4 s | 100, 90, 85 | 100, 87, 86 | 100, 83, 85 | 100, 74, 83 |
+| 4 s, and revisions shed | 93, 69, 73 | 89, 68, 76 | 93, 64, 74 | 86, 64, 64 |
+
+On the sharp signal the last row overshot by 30 to 47%, and the others by 8% at most. Its one gain is where targets lie unread: no overshoot, against 62 to 74%.
+So late ticks are the best way to shed revisions, since they make fewer by themselves and in proportion. Reports now thin in three steps, and the stage waits for ticks that are 700 ms late, or for late targets. A starved peer costs a pool only reports.
+
+By itself that took the full size from 96.6% to 98.5%, and the 10 s after the waking from 82.7% to 99.8%. The hosts also kept back half as many cores in that run.
+
+| not chosen | why |
+| --- | --- |
+| Seconds of grace after a takeover or a peer's return | A collection or a seal on a slow host makes the same burst, and a host that stays slow would still shed revisions in calm. |
+| Pacing a peer's catching up | The woken node was punctual after 2.5 s. Its leaders' extra cost was collecting and compiling, and not the entries that they sent. |
+
+## Leaders leave a starved node
+
+Each node's poll says whether it is at ease, strained or starved. After 8 s of starving, which outlasts a takeover, the catalog's leader moves 30% of its leads to nodes at ease, and looks again 8 s later.
+The replicas could have done this without the catalog, but its balancer would then have moved the leads back a minute later. It now gives none to a node that is not at ease.

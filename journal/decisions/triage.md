@@ -27,3 +27,9 @@ The first 12 s of an overload still bring almost nothing. Since [P90](../bugs/P9
 - With whole replicas, the cuts stopped while every second target was still answered `unknown`. Once it has begun, a node now goes on cutting while any takes over a period.
 - It was thought that setting pools aside frees nearly all of their cost. It frees about a third: the compiler, the drill's 13 retries of each refused target, and the pools' own ticks go on.
   So 150 pools at half their processor serve about one in ten, and not one in two. Cheaper refusals would raise that.
+
+## Room is weight, and not a count
+
+A node used to serve its first N pools, and at least one. In `overload` that one was the largest, which another node led. So a node with 69,000 units of its own set them all aside, stood idle, took them all back and collapsed again.
+Room now counts in units, five times for a log that the node leads, and a pool that does not fit is passed over.
+The five is from the third of the full size, where a node that led a half of its logs in place of a third needed 1.3 times the processor.

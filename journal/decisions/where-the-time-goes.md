@@ -135,3 +135,10 @@ Of the third run's 3,240 misses:
 
 A node's work is still ten times the limit, and its profile is flat: see [a unit's cost](cost-of-a-unit.md) and [a pool's](when-a-replica-works.md).
 So a node on a slow host sheds revisions in calm. One did so in 26 of 40 samples, and such a node's successors wait 3 s for its fence. Nothing yet moves leaders off it.
+
+## The waking of a site
+
+**The question.** Why do nodes that carried a paused site's logs without a miss shed revisions once it wakes, and where do the stray power and the overshoot come from?
+That needs nodes of 8 vCPU under the real mix of 345 logs, with cores that nothing else uses. A third of the cluster has the same load on each node: three nodes, three simulators and the operator.
+
+**The next question.** With revisions shed only at 700 ms, which misses are left? The stray power of 8.7% and a slow host in calm showed only among 1,000 pools on nine machines, so this needs the full size.

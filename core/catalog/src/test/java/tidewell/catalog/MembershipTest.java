@@ -19,6 +19,7 @@ import tidewell.catalog.placement.CoordinatorBalancer;
 import tidewell.catalog.placement.Mover;
 import tidewell.catalog.placement.NodeLoads;
 import tidewell.catalog.wire.NodeRow.State;
+import tidewell.catalog.wire.Poll;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.log.Unit;
 
@@ -253,6 +254,46 @@ class MembershipTest {
 
         cluster.run(2 * CoordinatorBalancer.CALM_MILLIS);
         assertThat(Collections.frequency(cluster.coordinators.values(), 2)).isBetween(36, 40);
+    }
+
+    @Test
+    void aNodeThatStaysStarvedHandsPoolsToThoseWithRoomAndGetsThemBackOnlyWithRoomOfItsOwn() {
+        var cluster = cluster(3);
+        cluster.insist(0, Edits.pools(LongStream.generate(() -> 400).limit(120).toArray()));
+        cluster.run(10_000);
+        var before = Map.copyOf(cluster.coordinators);
+        cluster.node(1).processor = Poll.Processor.STRAINED;
+        cluster.node(2).processor = Poll.Processor.STARVED;
+        cluster.run(7_000);
+        assertThat(cluster.coordinators).as("after a takeover's worth of time").isEqualTo(before);
+
+        cluster.run(4_000);
+        var relieved = Map.copyOf(cluster.coordinators);
+        assertThat(before.keySet())
+                .filteredOn(pool -> !Objects.equals(before.get(pool), relieved.get(pool)))
+                .hasSizeBetween(11, 12)
+                .allMatch(pool -> Objects.equals(before.get(pool), 2) && Objects.equals(relieved.get(pool), 0));
+
+        cluster.node(2).processor = Poll.Processor.STRAINED;
+        cluster.run(2 * CoordinatorBalancer.CALM_MILLIS);
+        assertThat(Collections.frequency(cluster.coordinators.values(), 2))
+                .isEqualTo(Collections.frequency(relieved.values(), 2));
+
+        cluster.node(2).processor = Poll.Processor.AT_EASE;
+        cluster.run(CoordinatorBalancer.CALM_MILLIS);
+        assertThat(Collections.frequency(cluster.coordinators.values(), 2)).isBetween(36, 42);
+    }
+
+    @Test
+    void noPoolMovesWhileAllNodesAreStarved() {
+        var cluster = cluster(3);
+        cluster.insist(0, Edits.pools(LongStream.generate(() -> 400).limit(12).toArray()));
+        cluster.run(10_000);
+        var before = Map.copyOf(cluster.coordinators);
+        IntStream.range(0, 3).forEach(node -> cluster.node(node).processor = Poll.Processor.STARVED);
+        cluster.run(30_000);
+
+        assertThat(cluster.coordinators).isEqualTo(before);
     }
 
     @Test

@@ -205,7 +205,14 @@ final class TickWork {
                 && state.last().getScheduledW() == 0
                 && schedule.isTakenUp()
                 && Prequalifications.stageAt(pool.getPrequalification(), nowSecond) == Prequalifications.Stage.OVER;
-        shedder.turn().tick(PoolRank.of(pool), leading, dispensable, plannedMillis, environment.nowMillis());
+        shedder.turn()
+                .tick(
+                        PoolRank.of(pool),
+                        state.roster().size(),
+                        leading,
+                        dispensable,
+                        plannedMillis,
+                        environment.nowMillis());
         figures.setAside(shedder.turn().isSetAside());
         ticks.setAside(shedder.turn().isSetAside());
         if (shedder.turn().isSetAside()) {

@@ -28,6 +28,7 @@ class SheddingTest {
     private void strain(int node, int lateMillis) {
         var tickLength = new TickLength();
         bench.node(node).replica.tickBy(tickLength);
+        tickLength.strain().expectLateTargets(Long.MAX_VALUE);
         keepLate(bench.node(node), tickLength.strain(), lateMillis);
         bench.run(500);
     }
@@ -57,13 +58,16 @@ class SheddingTest {
 
     @ParameterizedTest
     @CsvSource({"0, false", "30, true"})
-    void aStarvedFollowerSlowsItsPoolOnlyIfTheLeaderIsStrainedToo(int leadersLateMillis, boolean slowed) {
+    void aStarvedFollowerSlowsItsPoolsReportsOnlyIfTheLeaderIsStrainedTooAndNeverItsRevisions(
+            int leadersLateMillis, boolean slowed) {
         strain(0, leadersLateMillis);
         strain(1, STARVED_MILLIS);
         accept(1);
 
-        assertThat(bench.allocations().getLast().getSetpoints().getPaceMsList().contains(4_000))
+        assertThat(bench.allocations().getLast().getSetpoints().getPaceMsList().contains(2_000))
                 .isEqualTo(slowed);
+        bench.run(1_500);
+        assertThat(bench.allocations()).hasSizeGreaterThan(3);
     }
 
     @Test
@@ -76,11 +80,11 @@ class SheddingTest {
         strain(1, STARVED_MILLIS);
 
         accept(2);
-        assertThat(bench.allocations().getLast().getSetpoints().getPaceMsList()).doesNotContain(4_000);
+        assertThat(bench.allocations().getLast().getSetpoints().getPaceMsList()).allMatch(pace -> pace < 2_000);
 
         bench.run(31_000);
         accept(3);
-        assertThat(bench.allocations().getLast().getSetpoints().getPaceMsList()).contains(4_000);
+        assertThat(bench.allocations().getLast().getSetpoints().getPaceMsList()).contains(2_000);
     }
 
     @ParameterizedTest

@@ -18,8 +18,10 @@ import tidewell.catalog.directory.NodeAddress;
 import tidewell.catalog.directory.Placement;
 import tidewell.catalog.hosting.PoolHost;
 import tidewell.catalog.hosting.ReplicaView;
+import tidewell.catalog.wire.Poll;
 import tidewell.common.Folders;
 import tidewell.common.Names;
+import tidewell.dispatch.overload.CpuStrain;
 import tidewell.dispatch.status.PoolStatus;
 import tidewell.node.peer.Message;
 import tidewell.node.peer.Part;
@@ -196,6 +198,15 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     @Override
     public Collection<String> idleLogs() {
         return idleLogs;
+    }
+
+    @Override
+    public Poll.Processor processor() {
+        CpuStrain strain = services.machine().tickLength().strain();
+        if (strain.isStarved(services.clock().nowMillis())) {
+            return Poll.Processor.STARVED;
+        }
+        return strain.isAtEase() ? Poll.Processor.AT_EASE : Poll.Processor.STRAINED;
     }
 
     @Override

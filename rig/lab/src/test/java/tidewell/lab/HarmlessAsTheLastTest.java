@@ -144,7 +144,7 @@ class HarmlessAsTheLastTest {
     private static Hearing starved(Hearing run) {
         run.trial.cluster.gatherBuckets();
         for (Node node : nodes(run)) {
-            node.replica.tickBy(new TickLength(1));
+            node.replica.tickBy(StarvedNodesTest.sheddingAll(new TickLength(1)));
             run.at(STARVED_MILLIS, () -> node.backlogMillis = 100);
         }
         return run;

@@ -80,7 +80,7 @@ class LostRevisionTest {
             var run = new Hearing(pool, pool.settings(), loss::planner);
             run.trial.cluster.gatherBuckets();
             for (Node node : run.trial.cluster.group(Shards.NONE).nodeByMachine.values()) {
-                node.replica.tickBy(new TickLength(1));
+                node.replica.tickBy(StarvedNodesTest.sheddingAll(new TickLength(1)));
                 run.at(6_000, () -> node.backlogMillis = 100);
             }
 

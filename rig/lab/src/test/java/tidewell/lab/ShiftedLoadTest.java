@@ -22,7 +22,7 @@ class ShiftedLoadTest {
                     "units: 120, hardware: real, duration_s: 44, " + late + ", seed: " + seed, _ -> TARGET_SHARE);
             run.trial.cluster.gatherBuckets();
             for (Node node : run.trial.cluster.group(Shards.NONE).nodeByMachine.values()) {
-                node.replica.tickBy(new TickLength(1));
+                node.replica.tickBy(StarvedNodesTest.sheddingAll(new TickLength(1)));
                 run.at(6_000, () -> node.backlogMillis = 100);
             }
 

@@ -51,6 +51,10 @@ public record NodeCensus(
         return silentMillis.getOrDefault(node, 0L) >= DEAD_MILLIS;
     }
 
+    public Poll.Processor processor(int node) {
+        return polls.getOrDefault(node, Poll.getDefaultInstance()).getProcessor();
+    }
+
     /** It is dead, or its disk has taken no write for as long. */
     public boolean needsReplacing(int node) {
         return dead(node) || polls.getOrDefault(node, Poll.getDefaultInstance()).getDiskDead();

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import tidewell.catalog.directory.NodeAddress;
 import tidewell.catalog.directory.Placement;
+import tidewell.catalog.wire.Poll;
 import tidewell.protocol.Findings;
 import tidewell.protocol.kinds.KindFinding;
 import tidewell.protocol.log.PoolSettings;
@@ -65,6 +66,10 @@ public interface PoolHost {
     /** How long the oldest write of any of its logs has waited for the disk. */
     default long unwrittenMillis() {
         return 0;
+    }
+
+    default Poll.Processor processor() {
+        return Poll.Processor.AT_EASE;
     }
 
     /** The latest that is known of each running replica, without waiting for any. */

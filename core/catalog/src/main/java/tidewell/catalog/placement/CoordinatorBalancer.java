@@ -10,9 +10,10 @@ import java.util.stream.Stream;
 import tidewell.catalog.directory.Directory;
 import tidewell.catalog.directory.NodeCensus;
 import tidewell.catalog.wire.NodeRow;
+import tidewell.catalog.wire.Poll;
 import tidewell.catalog.wire.PoolRow;
 
-/** Takes coordinators off nodes that are about to go, and in calm times spreads them by load. */
+/** Takes coordinators off nodes that are about to go or stay starved, and in calm times spreads them by load. */
 public final class CoordinatorBalancer {
     /** A handover costs a fence wait, so none is made for balance until its log has been well for this long. */
     public static final long CALM_MILLIS = 60_000;
@@ -24,6 +25,12 @@ public final class CoordinatorBalancer {
 
     /** Loads that are closer than this share of the heavier are even. It is also about what a node gives up at a time. */
     private static final double EVEN_WITHIN = 0.1;
+
+    /** Longer than a takeover or a peer's catching up starves a node for. The next step waits as long, to see what the last has done. */
+    private static final long STARVED_MILLIS = 8_000;
+
+    /** Of its load, what a starved node gives up at a time. */
+    private static final double RELIEF_SHARE = 0.3;
 
     private static final double CALM_ANSWERING_SHARE = 0.9;
 
@@ -41,6 +48,7 @@ public final class CoordinatorBalancer {
 
     private final Map<String, Long> orderedAtMillis = new HashMap<>();
     private final Map<String, Long> calmSinceMillis = new HashMap<>();
+    private final Map<Integer, Long> starvedSinceMillis = new HashMap<>();
     private long nextSpreadMillis;
 
     public CoordinatorBalancer(long nowMillis) {
@@ -64,6 +72,9 @@ public final class CoordinatorBalancer {
                         .ifPresent(to -> orders.add(order(lead, to, census, loads)));
             }
         }
+        for (int node : longStarved(census)) {
+            orders.addAll(relieve(node, leads, directory, census, loads));
+        }
         calmSinceMillis
                 .keySet()
                 .removeIf(name -> directory
@@ -82,6 +93,41 @@ public final class CoordinatorBalancer {
         return orders;
     }
 
+    private List<Integer> longStarved(NodeCensus census) {
+        long nowMillis = census.nowMillis();
+        var starved = census.polls().keySet().stream()
+                .filter(node -> census.processor(node) == Poll.Processor.STARVED)
+                .sorted()
+                .toList();
+        starvedSinceMillis.keySet().retainAll(starved);
+        starved.forEach(node -> starvedSinceMillis.putIfAbsent(node, nowMillis));
+        return starved.stream()
+                .filter(node -> nowMillis - starvedSinceMillis.getOrDefault(node, nowMillis) >= STARVED_MILLIS)
+                .toList();
+    }
+
+    /** A log that is more than a step by itself goes only if no smaller one can. */
+    private List<Order> relieve(
+            int node, List<Lead> leads, Directory directory, NodeCensus census, Map<Integer, Long> loads) {
+        var movable = leads.stream()
+                .filter(lead -> lead.node() == node && !orderedAtMillis.containsKey(lead.name()))
+                .filter(lead -> !lead.pool().hasMove()
+                        && helper(lead, directory, census, loads).isPresent())
+                .sorted(Comparator.comparingLong(Lead::weight).reversed())
+                .toList();
+        long step = Math.round(RELIEF_SHARE * (double) loads.getOrDefault(node, 0L));
+        long left = movable.isEmpty() ? 0 : Math.max(step, movable.getLast().weight());
+        var orders = new ArrayList<Order>();
+        for (Lead lead : movable) {
+            if (lead.weight() <= left) {
+                left -= lead.weight();
+                orders.add(order(lead, helper(lead, directory, census, loads).orElseThrow(), census, loads));
+                starvedSinceMillis.put(node, census.nowMillis());
+            }
+        }
+        return orders;
+    }
+
     /** Heavy logs go first, since each handover costs the same. Each lowers the sum of squared loads, so this ends. */
     private List<Order> spread(List<Lead> leads, Directory directory, NodeCensus census, Map<Integer, Long> loads) {
         var before = Map.copyOf(loads);
@@ -94,7 +140,7 @@ public final class CoordinatorBalancer {
         for (Lead lead : settled) {
             long load = loads.getOrDefault(lead.node(), 0L);
             if (load > (1 - EVEN_WITHIN) * before.getOrDefault(lead.node(), 0L)) {
-                successor(lead, directory, census, loads)
+                helper(lead, directory, census, loads)
                         .filter(to -> isWorthIt(lead.weight(), load, loads.getOrDefault(to, 0L)))
                         .ifPresent(to -> orders.add(order(lead, to, census, loads)));
             }
@@ -119,6 +165,14 @@ public final class CoordinatorBalancer {
             Lead lead, Directory directory, NodeCensus census, Map<Integer, Long> loads) {
         return otherReadyVoters(lead, census)
                 .filter(node -> fit(directory, lead.pool(), node))
+                .min(Comparator.comparingLong(node -> loads.getOrDefault(node, 0L)));
+    }
+
+    /** A successor that has processor time to spare. */
+    private static Optional<Integer> helper(
+            Lead lead, Directory directory, NodeCensus census, Map<Integer, Long> loads) {
+        return otherReadyVoters(lead, census)
+                .filter(node -> fit(directory, lead.pool(), node) && census.processor(node) == Poll.Processor.AT_EASE)
                 .min(Comparator.comparingLong(node -> loads.getOrDefault(node, 0L)));
     }
 

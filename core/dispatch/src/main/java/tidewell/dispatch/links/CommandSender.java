@@ -2,7 +2,6 @@ package tidewell.dispatch.links;
 
 import java.util.Optional;
 import tidewell.dispatch.host.ReplicaEnvironment;
-import tidewell.dispatch.overload.CpuStrain;
 import tidewell.dispatch.overload.LoadShedder;
 import tidewell.dispatch.overload.TargetReplacement;
 import tidewell.dispatch.peers.ReplicaPeers;
@@ -114,7 +113,7 @@ public final class CommandSender {
         long sendByMillis = Math.max(provedMillis, peers.majorityInTouchMillis())
                 + SEND_WITHIN_MILLIS
                 + Math.max(0, peers.roundTripMillis() - AFFORDABLE_ROUND_TRIP_MILLIS);
-        boolean starved = shedder.sheds(CpuStrain.Work.REVISIONS, nowMillis);
+        boolean starved = shedder.isPoolStarved(nowMillis);
         if (nowMillis < sendByMillis) {
             int windowMillis = (int) (revision.closesMillis - revision.echoMillis);
             clients.command(revision.token, revision.allocation, revision.echoMillis, windowMillis, sendByMillis);

@@ -34,7 +34,8 @@ public final class LoadShedder {
 
     private final Supplier<CpuStrain> strain;
     private final TriageTurn turn;
-    private final TargetReplacement replacement = new TargetReplacement(nowMillis -> sheds(Work.REVISIONS, nowMillis));
+    private final TargetReplacement replacement =
+            new TargetReplacement(this::isPoolStarved, nowMillis -> sheds(Work.REVISIONS, nowMillis));
     private long restEndsMillis = Long.MIN_VALUE;
     private long revisedMillis = Long.MIN_VALUE;
     private long longestWaitMillis;
@@ -49,17 +50,30 @@ public final class LoadShedder {
         this.strain = strain;
     }
 
-    /** A peer has no say in the reports and revisions that starve it. If this node has room, though, the pool can do without that peer. */
     public boolean sheds(Work work, long nowMillis) {
-        return turn.othersAreSetAside()
-                || turn.wasSetAsideWithin(RETURNING_MILLIS, nowMillis)
-                || strain.get()
-                        .sheds(nowMillis < peerStarvedMillis + STALE_PICTURE_MILLIS ? Work.READING : work, nowMillis);
+        return isInTriage(nowMillis)
+                || strain.get().sheds(work, nowMillis)
+                || (work != Work.REVISIONS && relievesAPeer(nowMillis));
+    }
+
+    private boolean isInTriage(long nowMillis) {
+        return turn.othersAreSetAside() || turn.wasSetAsideWithin(RETURNING_MILLIS, nowMillis);
+    }
+
+    /** A peer has no say in the reports that starve it. If this node has room, though, the pool can do without that peer. */
+    private boolean relievesAPeer(long nowMillis) {
+        return nowMillis < peerStarvedMillis + STALE_PICTURE_MILLIS
+                && strain.get().sheds(Work.READING, nowMillis);
     }
 
     /** What this replica tells its peers. */
     public boolean isStarved(long nowMillis) {
-        return strain.get().sheds(Work.REVISIONS, nowMillis) || turn.othersAreSetAside();
+        return strain.get().isStarved(nowMillis) || turn.othersAreSetAside();
+    }
+
+    /** Whether its own node starves the pool, or a peer's. */
+    public boolean isPoolStarved(long nowMillis) {
+        return isInTriage(nowMillis) || strain.get().isStarved(nowMillis) || relievesAPeer(nowMillis);
     }
 
     public TriageTurn turn() {
@@ -114,14 +128,16 @@ public final class LoadShedder {
     /** Reports have gone unread for so long that nothing may be planned. */
     public boolean isPictureStale(long nowMillis) {
         return turn.takesNoTarget(nowMillis)
-                || (sheds(Work.REVISIONS, nowMillis)
-                        && (tickWasStale || tickedMillis < nowMillis - STALE_PICTURE_MILLIS));
+                || (isPoolStarved(nowMillis) && (tickWasStale || tickedMillis < nowMillis - STALE_PICTURE_MILLIS));
     }
 
     /** The least time between two reports of a unit that the planner is to hear, or 0. */
     public int reportGapMillis(long nowMillis) {
-        if (sheds(Work.REVISIONS, nowMillis)) {
+        if (sheds(Work.REVISIONS, nowMillis) || strain.get().isBehind(nowMillis)) {
             return SLOWEST_PACE_MILLIS;
+        }
+        if (isPoolStarved(nowMillis)) {
+            return PROVING_PACE_MILLIS;
         }
         return sheds(Work.REPORTS, nowMillis) ? 2 * QUICKEST_PACE_MILLIS : 0;
     }

@@ -1,15 +1,11 @@
 package tidewell.dispatch.overload;
 
-import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Which pools a node serves, once it sheds all else and still loses targets. Shared among all, the processor would bring
- * each target most of its way and none to its units. So it serves the first pools by {@link PoolRank}, and sets the rest aside. Any
+ * each target most of its way and none to its units. So it has some {@link ServedPools}, and sets the rest aside. Any
  * thread may use it. See journal/decisions/triage.md.
  */
 public final class PoolTriage {
@@ -26,6 +22,10 @@ public final class PoolTriage {
     private static final int RETURNING_MILLIS = 3_000;
     /** A target that is committed later moves no unit by the usual deadline. */
     private static final int USELESS_MILLIS = 3_000;
+    /** A starved node sheds revisions once it commits most targets later than this. A takeover holds up half at most. */
+    private static final int LATE_MILLIS = 1_000;
+    /** It then tries without after this long. */
+    private static final int EXPECTED_LATE_MILLIS = 10_000;
     /** More pools are served while no target and no tick takes this long. */
     private static final int PROMPT_MILLIS = 1_400;
     /** And all of them, if none takes this long. */
@@ -37,14 +37,11 @@ public final class PoolTriage {
     private static final double MOST_GROWTH = 2;
 
     private final CpuStrain strain;
-    private final NavigableSet<PoolRank> pools = new TreeSet<>();
-    private final Map<String, PoolRank> ranks = new ConcurrentHashMap<>();
+    private final ServedPools served = new ServedPools();
     private final Set<String> setAside = ConcurrentHashMap.newKeySet();
     private final Set<String> dispensable = ConcurrentHashMap.newKeySet();
     /** The replicas may not know of the last cut yet, since their ticks and summaries wait behind the work before it. */
     private volatile boolean settling;
-    /** Null while all are served. */
-    private volatile @Nullable PoolRank lastServed;
 
     private long countsFromMillis = Long.MIN_VALUE;
     private long roundEndsMillis = Long.MIN_VALUE;
@@ -52,6 +49,7 @@ public final class PoolTriage {
     private long uneasyMillis = Long.MIN_VALUE;
     private int badRounds;
     private int taken;
+    private int late;
     private int lost;
     private long slowestMillis;
 
@@ -70,25 +68,19 @@ public final class PoolTriage {
 
     /** For a pool that this node coordinates. */
     boolean hasRoomFor(String pool) {
-        PoolRank last = lastServed;
-        return last == null || ranks.getOrDefault(pool, last).compareTo(last) <= 0;
+        return served.has(pool);
     }
 
-    /** Before a pool's first tick, and whenever its settings may have changed. */
-    void rank(PoolRank rank) {
-        if (!rank.equals(ranks.get(rank.name()))) {
+    /**
+     * Before a pool's first tick, and whenever either may have changed.
+     *
+     * @param weight what the pool costs this node, in any measure that all pools share
+     */
+    void rank(PoolRank rank, long weight) {
+        if (!served.knows(rank, weight)) {
             synchronized (this) {
-                unrank(rank.name());
-                ranks.put(rank.name(), rank);
-                pools.add(rank);
+                served.put(rank, weight);
             }
-        }
-    }
-
-    private void unrank(String pool) {
-        PoolRank former = ranks.remove(pool);
-        if (former != null) {
-            pools.remove(former);
         }
     }
 
@@ -97,21 +89,21 @@ public final class PoolTriage {
     }
 
     boolean servesAll() {
-        return lastServed == null;
+        return served.areAll();
     }
 
     public synchronized void ticked(String pool, boolean isSetAside, long lateMillis, long nowMillis) {
         var _ = isSetAside ? setAside.add(pool) : setAside.remove(pool);
         took(isSetAside ? lateMillis / SET_ASIDE_PATIENCE : lateMillis, nowMillis);
-        if (lastServed != null && nowMillis > uneasyMillis + 2L * ROUND_MILLIS) {
-            serve(pools.size(), nowMillis);
+        if (!served.areAll() && nowMillis > uneasyMillis + 2L * ROUND_MILLIS) {
+            serveAll(nowMillis);
         } else if (nowMillis >= roundEndsMillis) {
             endRound(nowMillis);
         }
     }
 
     synchronized void left(String pool) {
-        unrank(pool);
+        served.remove(pool);
         setAside.remove(pool);
         dispensable.remove(pool);
     }
@@ -121,6 +113,7 @@ public final class PoolTriage {
         if (nowMillis - ageMillis >= countsFromMillis) {
             lost += ageMillis > USELESS_MILLIS ? 1 : 0;
             taken += ageMillis > USELESS_MILLIS ? 0 : 1;
+            late += ageMillis > LATE_MILLIS && ageMillis <= USELESS_MILLIS ? 1 : 0;
         }
         took(ageMillis, nowMillis);
     }
@@ -140,39 +133,43 @@ public final class PoolTriage {
     }
 
     private void endRound(long nowMillis) {
-        PoolRank last = lastServed;
-        int served = last == null ? pools.size() : pools.headSet(last, true).size();
-        boolean starved = strain.sheds(CpuStrain.Work.REVISIONS, nowMillis);
+        boolean cut = !served.areAll();
+        boolean starved = strain.isStarved(nowMillis);
+        if (starved && 2 * (late + lost) > taken + lost) {
+            strain.expectLateTargets(nowMillis + EXPECTED_LATE_MILLIS);
+        }
         slowUntilMillis = slowestMillis > PROMPT_MILLIS / 2 ? nowMillis + 3L * ROUND_MILLIS : slowUntilMillis;
         // A node that is prompt has lost them for another cause.
         badRounds = starved && 2 * lost > taken && nowMillis < slowUntilMillis ? badRounds + 1 : 0;
         roundEndsMillis = nowMillis + ROUND_MILLIS;
         settling = false;
         if (badRounds >= BAD_ROUNDS) {
-            cutTo(Math.max(served / 3, served * taken / (taken + lost)), nowMillis);
-        } else if (last != null && !starved) {
-            serve(pools.size(), nowMillis);
-        } else if (last != null && badRounds == 0 && slowestMillis > ROUND_MILLIS) {
+            cutTo(Math.max(served.weight() / 3, served.weight() * taken / (taken + lost)), nowMillis);
+        } else if (cut && !starved) {
+            serveAll(nowMillis);
+        } else if (cut && badRounds == 0 && slowestMillis > ROUND_MILLIS) {
             // Those that are served are to be served in full.
-            cutTo(served * 3 / 4, nowMillis);
-        } else if (last != null && badRounds + lost == 0 && slowestMillis < PROMPT_MILLIS) {
-            double growth = Math.min((double) PROMPT_MILLIS / Math.max(1, slowestMillis), MOST_GROWTH);
-            serve((int) (served * growth) + 1, nowMillis + RETURNING_MILLIS);
+            cutTo(served.weight() * 3 / 4, nowMillis);
+        } else if (cut && badRounds + lost == 0 && slowestMillis < PROMPT_MILLIS) {
+            served.widen(Math.min((double) PROMPT_MILLIS / Math.max(1, slowestMillis), MOST_GROWTH));
+            countFrom(nowMillis + RETURNING_MILLIS);
         }
-        taken = lost = 0;
+        taken = late = lost = 0;
         slowestMillis = 0;
     }
 
-    private void cutTo(int count, long nowMillis) {
-        serve(count, nowMillis + Math.clamp(slowestMillis, DRAINING_MILLIS, 3L * DRAINING_MILLIS));
+    private void cutTo(long room, long nowMillis) {
+        served.fill(room);
+        countFrom(nowMillis + Math.clamp(slowestMillis, DRAINING_MILLIS, 3L * DRAINING_MILLIS));
         settling = true;
     }
 
-    private void serve(int count, long settledMillis) {
-        int least = Math.max(1, count);
-        lastServed = least >= pools.size()
-                ? null
-                : pools.stream().skip(least - 1).findFirst().orElseThrow();
+    private void serveAll(long nowMillis) {
+        served.takeAll();
+        countFrom(nowMillis);
+    }
+
+    private void countFrom(long settledMillis) {
         badRounds = 0;
         countsFromMillis = settledMillis;
         // The first targets that count come within a round, and may take another.

@@ -34,6 +34,7 @@ public final class TargetReplacement {
     private static final double SETTLED_BANDS = 2;
 
     private final LongPredicate starved;
+    private final LongPredicate shedsRevisions;
 
     private long offeredSeq = -1;
     private long offeredMillis = Long.MIN_VALUE;
@@ -46,8 +47,9 @@ public final class TargetReplacement {
 
     private long settledMillis;
 
-    /** @param starved is given the time */
-    TargetReplacement(LongPredicate starved) {
+    /** Both are given the time. */
+    TargetReplacement(LongPredicate starved, LongPredicate shedsRevisions) {
+        this.shedsRevisions = shedsRevisions;
         this.starved = starved;
     }
 
@@ -97,7 +99,7 @@ public final class TargetReplacement {
 
     /** The next target is due, and may lie unread. */
     public boolean isPresumed(long nowMillis) {
-        return nowMillis >= nextDueMillis && starved.test(nowMillis);
+        return nowMillis >= nextDueMillis && shedsRevisions.test(nowMillis);
     }
 
     /** Whether the next target's plan may be the next revision. Setpoints that are off the target count on an earlier one. */
@@ -122,7 +124,7 @@ public final class TargetReplacement {
                 : 0;
     }
 
-    /** A starved pool keeps no opposed loads, so its holds may end together. */
+    /** A pool that sheds revisions keeps no opposed loads, so its holds may end together. */
     public int longestHoldMillis(long nowMillis, long commitMillis) {
         if (!isExpected(nowMillis)) {
             return Integer.MAX_VALUE;
@@ -132,6 +134,6 @@ public final class TargetReplacement {
     }
 
     private boolean isExpected(long nowMillis) {
-        return nextDueMillis != Long.MAX_VALUE && starved.test(nowMillis);
+        return nextDueMillis != Long.MAX_VALUE && shedsRevisions.test(nowMillis);
     }
 }

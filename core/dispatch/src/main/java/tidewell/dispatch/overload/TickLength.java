@@ -13,7 +13,7 @@ public final class TickLength {
     static final int SPARSE_MILLIS = 1_000;
 
     /** From here on, a pool's reports cost more than its ticks. */
-    static final int LARGE_POOL_UNITS = 2_000;
+    public static final int LARGE_POOL_UNITS = 2_000;
 
     /** Quicker ticks cost such a pool up to a fifth more, and it delivers no better. See journal/decisions/when-a-replica-works.md. */
     static final int LARGE_POOL_MILLIS = 200;

@@ -28,9 +28,9 @@ public final class TriageTurn {
     }
 
     /** @param dispensable the pool follows nothing but its operator */
-    public void tick(PoolRank rank, boolean leads, boolean dispensable, long plannedMillis, long nowMillis) {
+    public void tick(PoolRank rank, int units, boolean leads, boolean dispensable, long plannedMillis, long nowMillis) {
         pool = rank.name();
-        triage.get().rank(rank);
+        triage.get().rank(rank, ReplicaCost.of(units, leads));
         triage.get().mayBeSetAside(pool, dispensable);
         boolean noRoom = dispensable && !triage.get().hasRoomFor(pool);
         setAside = leads ? noRoom : nowMillis < wordMillis + (noRoom ? SHARED_WORD_HOLDS_MILLIS : WORD_HOLDS_MILLIS);

@@ -1,6 +1,8 @@
 package tidewell.dispatch.planning;
 
 import tidewell.dispatch.host.ReplicaEnvironment;
+import tidewell.dispatch.overload.TickLength;
+import tidewell.dispatch.state.PoolState;
 import tidewell.protocol.ReplicatedLog;
 
 /** Has a planner made as soon as this replica is elected, a little at a time, so that its log goes on working meanwhile. */
@@ -10,6 +12,7 @@ public final class PlannerStarter {
 
     private final ReplicaEnvironment environment;
     private final ReplicatedLog log;
+    private final PoolState state;
     private final PrequalificationPlanner planner;
     private final Runnable readyAtLast;
 
@@ -19,9 +22,14 @@ public final class PlannerStarter {
 
     /** @param readyAtLast is run if it took more than one turn */
     public PlannerStarter(
-            ReplicaEnvironment environment, ReplicatedLog log, PrequalificationPlanner planner, Runnable readyAtLast) {
+            ReplicaEnvironment environment,
+            ReplicatedLog log,
+            PoolState state,
+            PrequalificationPlanner planner,
+            Runnable readyAtLast) {
         this.environment = environment;
         this.log = log;
+        this.state = state;
         this.planner = planner;
         this.readyAtLast = readyAtLast;
     }
@@ -44,9 +52,14 @@ public final class PlannerStarter {
         }
     }
 
+    /** Behind the ticks of a node that takes over a whole site's logs, a large one's many turns would outlast its units' holds. */
     private void awaitTurn() {
         awaitsTurn = true;
-        environment.loop().executeRoutine(this::takeTurn);
+        if (state.roster().size() >= TickLength.LARGE_POOL_UNITS) {
+            environment.loop().execute(this::takeTurn);
+        } else {
+            environment.loop().executeRoutine(this::takeTurn);
+        }
     }
 
     private void takeTurn() {

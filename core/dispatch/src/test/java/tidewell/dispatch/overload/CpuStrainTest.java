@@ -11,11 +11,24 @@ import tidewell.protocol.log.Setpoints;
 class CpuStrainTest {
     private static final List<Integer> PLANNED = List.of(0, 1_000, 2_000);
     private static final List<Integer> HALVED = List.of(1_000, 2_000, 2_000);
+    private static final List<Integer> PROVING = List.of(2_000, 2_000, 2_000);
     private static final List<Integer> SLOWEST = List.of(4_000, 4_000, 4_000);
 
     private final CpuStrain strain = new CpuStrain();
     private final LoadShedder shedder = new LoadShedder(() -> strain, new TriageTurn(() -> new PoolTriage(strain)));
     private long nowMillis;
+
+    @Test
+    void whileTargetsArePromptLateTicksCostReportsAlone() {
+        tick(40, 100);
+        assertThat(paces()).isEqualTo(PROVING);
+        tick(40, 650);
+        assertThat(paces()).isEqualTo(SLOWEST);
+        assertThat(strain.shed(nowMillis)).doesNotContain(Work.REVISIONS);
+
+        tick(3, 700);
+        assertThat(strain.shed(nowMillis)).containsExactly(Work.values());
+    }
 
     @Test
     void oneStallOrALittleLatenessChangesNothing() {
@@ -29,6 +42,7 @@ class CpuStrainTest {
 
     @Test
     void aNodeThatDoesNotCatchUpShedsAllWithinASecond() {
+        strain.expectLateTargets(Long.MAX_VALUE);
         for (; nowMillis < 1_000; nowMillis += 10) {
             strain.ticked(nowMillis - 300, nowMillis, 500);
         }
@@ -37,6 +51,7 @@ class CpuStrainTest {
 
     @Test
     void aNodeThatCatchesUpAfterEachBurstOfTargetsShedsNoRevisionsEvenAfterAnOverload() {
+        strain.expectLateTargets(Long.MAX_VALUE);
         for (; nowMillis < 30_000; nowMillis += 2) {
             strain.ticked(nowMillis - 300, nowMillis, 300);
         }
@@ -52,6 +67,7 @@ class CpuStrainTest {
 
     @Test
     void revisionsComeBackWithinTenSecondsHoweverOftenTheyWereShed() {
+        strain.expectLateTargets(Long.MAX_VALUE);
         for (int overload = 0; overload < 8; overload++) {
             tick(20, 100);
             assertThat(strain.shed(nowMillis)).contains(Work.REVISIONS);
@@ -79,6 +95,7 @@ class CpuStrainTest {
 
     @Test
     void workGivesWayInAFixedOrder() {
+        strain.expectLateTargets(Long.MAX_VALUE);
         var seen = new ArrayList<List<Work>>();
         for (int lateMillis = 0; lateMillis < 80; lateMillis++) {
             tick(5, lateMillis);
@@ -103,6 +120,7 @@ class CpuStrainTest {
 
     @Test
     void laterOnesCutThemFurtherForAWhileAndForLongerIfTheyComeBack() {
+        strain.expectLateTargets(Long.MAX_VALUE);
         tick(10, 100);
         assertThat(paces()).isEqualTo(SLOWEST);
         tick(CpuStrain.FIRST_DEEP_RELIEF_MILLIS / 100, 0);

@@ -27,7 +27,7 @@ class PoolTriageTest {
     private Runnable step = () -> nowMillis += STEP_MILLIS;
 
     PoolTriageTest() {
-        POOLS.forEach(pool -> triage.rank(rankOf(pool)));
+        POOLS.forEach(pool -> triage.rank(rankOf(pool), 1));
     }
 
     private static PoolRank rankOf(String pool) {
@@ -73,17 +73,44 @@ class PoolTriageTest {
     @Test
     void poolsAreServedByPriorityAndThenBySoldPower() {
         periods(20, 25);
-        triage.rank(PoolRank.of(Bench.POOL.toBuilder()
-                .setName("a199")
-                .setSoldW(1)
-                .setPriority(1)
-                .build()));
-        triage.rank(PoolRank.of(
-                Bench.POOL.toBuilder().setName("a198").setSoldW(200_000).build()));
-        triage.rank(PoolRank.of(
-                Bench.POOL.toBuilder().setName("a100").setSoldW(99_000).build()));
+        triage.rank(
+                PoolRank.of(Bench.POOL.toBuilder()
+                        .setName("a199")
+                        .setSoldW(1)
+                        .setPriority(1)
+                        .build()),
+                1);
+        triage.rank(
+                PoolRank.of(
+                        Bench.POOL.toBuilder().setName("a198").setSoldW(200_000).build()),
+                1);
+        triage.rank(
+                PoolRank.of(
+                        Bench.POOL.toBuilder().setName("a100").setSoldW(99_000).build()),
+                1);
 
         assertThat(periods(20, 25).getLast()).contains("a199", "a198", "a101").doesNotContain("a100", "a197");
+    }
+
+    @Test
+    void aPoolThatIsTooMuchByItselfIsPassedOver() {
+        triage.rank(rankOf(POOLS.getFirst()), 201);
+        loseAllUntilTheCut(3_000);
+
+        assertThat(POOLS.stream().filter(triage::hasRoomFor)).isEqualTo(POOLS.subList(1, 100));
+    }
+
+    @Test
+    void aStarvedNodeShedsRevisionsOnceMostTargetsAreLateAndForTenSecondsAtMostAfterThat() {
+        periods(5, 400);
+        assertThat(tickLength.strain().isStarved(nowMillis)).isTrue();
+        assertThat(tickLength.strain().shed(nowMillis)).doesNotContain(CpuStrain.Work.REVISIONS);
+
+        periods(2, 180);
+        assertThat(tickLength.strain().shed(nowMillis)).contains(CpuStrain.Work.REVISIONS);
+
+        periods(6, 400);
+        assertThat(tickLength.strain().shed(nowMillis)).doesNotContain(CpuStrain.Work.REVISIONS);
     }
 
     /** Each cut adds refusals, which make those ticks later still. */
@@ -148,11 +175,11 @@ class PoolTriageTest {
         var turn = new TriageTurn(() -> triage);
         turn.coordinatorSays(true, nowMillis);
 
-        turn.tick(rankOf(POOLS.getLast()), false, true, nowMillis, nowMillis + 5_000);
+        turn.tick(rankOf(POOLS.getLast()), 0, false, true, nowMillis, nowMillis + 5_000);
         assertThat(turn.isSetAside()).isTrue();
 
         turn.coordinatorSays(false, nowMillis + 5_000);
-        turn.tick(rankOf(POOLS.getLast()), false, true, nowMillis, nowMillis + 5_000);
+        turn.tick(rankOf(POOLS.getLast()), 0, false, true, nowMillis, nowMillis + 5_000);
         assertThat(turn.isSetAside()).isFalse();
     }
 

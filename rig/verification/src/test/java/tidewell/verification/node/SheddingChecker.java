@@ -18,6 +18,9 @@ record SheddingChecker(Town town) {
     /** With a tick, more than the age at which a picture is stale. */
     private static final long BLINDING_BACKLOG_MILLIS = 3_050;
 
+    /** From here on revisions are shed too, even while targets are prompt. */
+    private static final long FAR_BEHIND_MILLIS = 700;
+
     private static final long LOOK_MILLIS = 1_000;
 
     /** From the start of a backlog on these nodes, for as long as it lasts. */
@@ -60,10 +63,14 @@ record SheddingChecker(Town town) {
                 continue;
             }
             town.count("looks at a starved node");
-            List<CpuStrain.Work> shed =
-                    node.program().tickLength().strain().shed(node.program().nowMillis());
+            CpuStrain strain = node.program().tickLength().strain();
+            List<CpuStrain.Work> shed = strain.shed(node.program().nowMillis());
             town.timeline.require(
-                    shed.equals(List.of(CpuStrain.Work.values())),
+                    strain.isStarved(node.program().nowMillis())
+                            && shed.contains(
+                                    backlogMillis < FAR_BEHIND_MILLIS
+                                            ? CpuStrain.Work.REPORTS
+                                            : CpuStrain.Work.REVISIONS),
                     Check.SHEDS,
                     "%s is starved, and sheds only %s",
                     node.program().computer.name,
