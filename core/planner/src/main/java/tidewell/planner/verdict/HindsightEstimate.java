@@ -3,6 +3,7 @@ package tidewell.planner.verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.OptionalDouble;
 import tidewell.planner.model.Aggregate;
@@ -59,13 +60,7 @@ final class HindsightEstimate {
         double highWatts = Double.NEGATIVE_INFINITY;
         double lowWatts = Double.POSITIVE_INFINITY;
         for (Sample sample : path) {
-            long countedMillis = Math.min(sample.millis, untilMillis);
-            double watts = sample.watts
-                    + errors.stream()
-                            .filter(error -> Math.abs(error.millis - countedMillis) <= AVERAGED_MILLIS)
-                            .mapToDouble(Sample::watts)
-                            .average()
-                            .orElse(0);
+            double watts = sample.watts + meanWattsAround(Math.min(sample.millis, untilMillis), errors);
             double doubtWatts =
                     nowMillis < approach.deadlineMillis ? DOUBT_SHARE * approach.doubtOf(sample.doubtWatts) : 0;
             highWatts = Math.max(highWatts, watts - doubtWatts);
@@ -75,13 +70,27 @@ final class HindsightEstimate {
         return ShortfallSize.larger(Math.max(0, targetWatts - highWatts), Math.min(0, targetWatts - lowWatts));
     }
 
+    /** 0 if there is none. It runs for each step of each open target, where a stream was a small pool's hottest code. */
+    private static double meanWattsAround(long millis, List<Sample> samples) {
+        var near = new DoubleSummaryStatistics();
+        for (Sample sample : samples) {
+            if (Math.abs(sample.millis - millis) <= AVERAGED_MILLIS) {
+                near.accept(sample.watts);
+            }
+        }
+        return near.getAverage();
+    }
+
     /** How much more the counters show than was estimated. */
     private List<Sample> errors(long sinceMillis, Proof proof) {
-        return past.stream()
-                .filter(sample -> sample.millis >= sinceMillis)
-                .map(sample -> new Sample(sample.millis, proof.countedAt(sample.millis) - sample.watts, 0))
-                .filter(error -> Double.isFinite(error.watts))
-                .toList();
+        var errors = new ArrayList<Sample>();
+        for (Sample sample : past) {
+            double watts = sample.millis < sinceMillis ? Double.NaN : proof.countedAt(sample.millis) - sample.watts;
+            if (Double.isFinite(watts)) {
+                errors.add(new Sample(sample.millis, watts, 0));
+            }
+        }
+        return errors;
     }
 
     private List<Sample> path(TargetApproach approach, long nowMillis, Estimate estimate) {

@@ -14,6 +14,7 @@ import tidewell.protocol.log.Change;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Order;
+import tidewell.settlement.segment.Hash;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.Revisions;
 import tidewell.settlement.segment.Segment;
@@ -44,6 +45,7 @@ final class LedgerBook {
     private volatile RecentAlarms alarms = RecentAlarms.NONE;
     private LedgerRoster roster = LedgerRoster.EMPTY;
     private @Nullable SigningKey key;
+    private long logId;
     private @Nullable Pending pending;
     private Link head;
     private Seal headSeal = Seal.getDefaultInstance();
@@ -121,7 +123,7 @@ final class LedgerBook {
     /** A step may be proposed twice, or by two coordinators. The first holds. */
     private void apply(Bookkeeping step, long nowMillis) {
         if (step.hasKey() && key == null) {
-            key = step.getKey();
+            takeKey(step.getKey());
         } else if (step.hasCut() && pending == null && step.getCut().getNumber() == head.number() + 1) {
             pending = new Pending(step.getCut(), position, roster);
             margins = margins.cutThrough(step.getCut().getThroughStamp());
@@ -221,6 +223,16 @@ final class LedgerBook {
         return Optional.ofNullable(key);
     }
 
+    /** Each founding draws a key, and this follows from it. It is 0 until that is committed. */
+    long logId() {
+        return logId;
+    }
+
+    private void takeKey(@Nullable SigningKey drawn) {
+        key = drawn;
+        logId = drawn == null ? 0 : Hash.of(drawn.getPublicKey().toByteArray()).first() | 1;
+    }
+
     Optional<Pending> pending() {
         return Optional.ofNullable(pending);
     }
@@ -308,7 +320,7 @@ final class LedgerBook {
         if (state.getFormat() != FORMAT) {
             throw new InvalidProtocolBufferException("it is in format " + state.getFormat() + ", not " + FORMAT);
         }
-        key = state.hasKey() ? state.getKey() : null;
+        takeKey(state.hasKey() ? state.getKey() : null);
         restoration = state.getRestoration();
         headSeal = state.getHead();
         head = headSeal.getLink().isEmpty() ? Link.origin(pool) : Link.parse(headSeal.getLink());

@@ -3,7 +3,6 @@ package tidewell.settlement.ledger;
 import tidewell.protocol.LogIds;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
-import tidewell.settlement.segment.Hash;
 
 /** A blank log that the catalog knows to have had a record, or another id: all its replicas have lost their disks. */
 public final class LostRecord {
@@ -16,14 +15,7 @@ public final class LostRecord {
         PoolSettings settings = book.roster().settings();
         int log = Shards.numberOf(book.head().pool());
         long stored = LogIds.stored(settings, log);
-        return settings.getRecordedLogsList().contains(log) || (stored != 0 && stored != idOf(book));
-    }
-
-    /** Each founding draws a key. It is 0 until that is committed. */
-    static long idOf(LedgerBook book) {
-        return book.key()
-                .map(key -> Hash.of(key.getPublicKey().toByteArray()).first() | 1)
-                .orElse(0L);
+        return settings.getRecordedLogsList().contains(log) || (stored != 0 && stored != book.logId());
     }
 
     public static String refusal(String log) {
