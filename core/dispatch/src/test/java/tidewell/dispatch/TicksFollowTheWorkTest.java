@@ -11,13 +11,14 @@ import tidewell.dispatch.overload.TickLength;
 import tidewell.dispatch.wire.PeerMessage;
 import tidewell.planner.model.Outlook;
 import tidewell.protocol.Layout;
+import tidewell.protocol.LongDeadline;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
 
 /** Each tick sends one summary to each peer, so those count the ticks. */
 class TicksFollowTheWorkTest {
-    private final Bench bench = new Bench();
+    private Bench bench = new Bench();
 
     private void crowd() {
         List<Layout.Holder> holders = IntStream.range(0, 3)
@@ -68,6 +69,25 @@ class TicksFollowTheWorkTest {
         bench.run(100);
 
         assertThat(ticksWithin(4_000, () -> {})).isBetween(2 * 10L, 2 * 11L);
+        assertThat(bench.heard).first().extracting(Notice::getKind).isEqualTo(Notice.Kind.SHORT);
+    }
+
+    @Test
+    void aPoolWithALongDeadlineTicksOnceASecondWithATargetTooAndIsJudgedInFull() {
+        bench = new Bench(Bench.POOL.toBuilder()
+                .setDeadlineMs(LongDeadline.LEAST_MILLIS)
+                .setKeepTargetMs(120_000)
+                .build());
+        crowd();
+        bench.answer(0, 1, 10_000);
+        bench.run(20_000);
+
+        assertThat(ticksWithin(10_000, () -> {})).isEqualTo(2 * 10);
+
+        bench.heard.clear();
+        bench.node(0).planner.outlook = new Outlook.Shortfall(5_000, "the units are empty");
+        assertThat(bench.answer(0, 2, 10_000)).isInstanceOf(Answer.Accepted.class);
+        bench.run(2_000);
         assertThat(bench.heard).first().extracting(Notice::getKind).isEqualTo(Notice.Kind.SHORT);
     }
 

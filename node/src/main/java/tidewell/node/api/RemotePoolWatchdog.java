@@ -37,6 +37,9 @@ public final class RemotePoolWatchdog {
     /** Nodes are asked this often while no warning is near. */
     private static final int ASKED_EVERY_LOOKS = 5;
 
+    /** The usual deadline. A pool that is assured for longer costs the nodes no question until then. */
+    private static final int ASKED_WITHIN_LOOKS = 40;
+
     /** They are asked at each look from two round trips before the last such round. This is enough on the slowest links. */
     private static final int MOST_NEAR_LOOKS = 20;
 
@@ -145,7 +148,9 @@ public final class RemotePoolWatchdog {
         watch(view.pools().get());
         long tripMillis = roundTripMillis.updateAndGet(millis -> millis * 63 / 64);
         long nearLooks = Math.min(MOST_NEAR_LOOKS, ASKED_EVERY_LOOKS + 2 * tripMillis / LOOK_EVERY_MILLIS);
-        Predicate<Watched> isAsked = pool -> asking || (pool.post().left >= 0 && pool.post().left <= nearLooks);
+        Predicate<Watched> isAsked = pool -> asking
+                ? pool.post().left <= ASKED_WITHIN_LOOKS
+                : pool.post().left >= 0 && pool.post().left <= nearLooks;
         List<String> asked = watched.stream().filter(isAsked).map(Watched::pool).toList();
         if (!asked.isEmpty()) {
             assured(view.assuredHere().apply(asked));

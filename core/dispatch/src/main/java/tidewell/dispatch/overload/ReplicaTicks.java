@@ -3,6 +3,7 @@ package tidewell.dispatch.overload;
 import java.util.function.LongConsumer;
 import tidewell.dispatch.host.ReplicaEnvironment;
 import tidewell.dispatch.state.PoolState;
+import tidewell.protocol.LongDeadline;
 
 /**
  * A replica's timer. A pool with no target is idle, and on a crowded node it then ticks once a second. If no unit reports
@@ -32,6 +33,10 @@ public final class ReplicaTicks {
     private long leaderlessMillis = Long.MIN_VALUE;
     private boolean resting;
     private boolean idle;
+
+    /** It is idle, or has a {@link LongDeadline}. */
+    private boolean unhurried;
+
     private boolean sparse;
     private boolean setAside;
     /** Such a tick is prompt on a full machine too, so it says nothing of the strain. */
@@ -88,13 +93,14 @@ public final class ReplicaTicks {
                 && pool.settings().getDeadlineMs() >= SPARSE_TICKS_PER_DEADLINE * TickLength.SPARSE_MILLIS
                 && tickLength.isCrowdedFor(units);
         idle = mayBeSparse && !failingOver && nowMillis - activeMillis >= REST_AFTER_MILLIS;
-        sparse = idle || (mayBeSparse && tickLength.starves(nowMillis));
+        unhurried = idle || (mayBeSparse && !failingOver && LongDeadline.isOf(pool.settings()));
+        sparse = unhurried || (mayBeSparse && tickLength.starves(nowMillis));
         return (sparse ? TickLength.SPARSE_MILLIS : millis) - TickLength.USUAL_MILLIS;
     }
 
     /** How much later than a resting replica's the next tick is, for want of work and not of processor. */
     public int idleMillis() {
-        return idle ? TickLength.SPARSE_MILLIS - TickLength.LONGEST_MILLIS : 0;
+        return unhurried ? TickLength.SPARSE_MILLIS - TickLength.LONGEST_MILLIS : 0;
     }
 
     /** All the work of a pool that is set aside waits for that of the others, and even for their ticks. */

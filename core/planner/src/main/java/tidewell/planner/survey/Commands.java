@@ -52,7 +52,9 @@ public final class Commands {
         Setpoints.Builder setpoints = Setpoints.newBuilder().setFenceMs(fenceMillis);
         for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
             setpoints.addSlots(slot).addWatts(watts[slot]).addHoldMs(holdMillis[slot]);
-            if (table.rows() >= ReportPace.FEWEST_UNITS) {
+            if (table.renewals.areRare()) {
+                setpoints.addPaceMs(ReportPace.IDLE_MILLIS);
+            } else if (table.rows() >= ReportPace.FEWEST_UNITS) {
                 setpoints.addPaceMs(ReportPace.millis(
                         slot,
                         table.value(slot, UnitTable.NAMEPLATE_WATTS),

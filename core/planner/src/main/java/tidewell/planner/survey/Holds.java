@@ -25,6 +25,11 @@ public final class Holds {
     /** For a maker that nothing could replace. An early end of its holds would only begin the shortfall sooner. */
     private static final double LONG_CYCLE_SECONDS = 6.25;
 
+    /** In a pool with a long deadline. Its ticks may be a second apart, and a round allows for a late one. */
+    private static final double RARE_CYCLE_SECONDS = 5.5;
+
+    static final double RARE_ROUND_SECONDS = 1.3;
+
     /** A renewal that is this late does not wait for a round. */
     public static final double OVERDUE_SECONDS = 0.35;
 
@@ -33,6 +38,7 @@ public final class Holds {
 
     static {
         assert ROUND_SECONDS + (1 + JITTER_SHARE) * LONG_CYCLE_SECONDS <= SentCommands.LONGEST_RENEWAL_SECONDS;
+        assert RARE_ROUND_SECONDS + (1 + JITTER_SHARE) * RARE_CYCLE_SECONDS <= SentCommands.LONGEST_RENEWAL_SECONDS;
     }
 
     private final CommandDelays delays;
@@ -76,6 +82,9 @@ public final class Holds {
     }
 
     private double cycleSeconds(int slot) {
+        if (survey.table.renewals.areRare()) {
+            return RARE_CYCLE_SECONDS;
+        }
         if (makersBeyondCover.get((int) survey.table.value(slot, UnitTable.MAKER))) {
             return LONG_CYCLE_SECONDS;
         }

@@ -2,10 +2,13 @@ package tidewell.planner.survey;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import tidewell.protocol.LongDeadline;
+import tidewell.protocol.log.PoolSettings;
 
 /** When each unit needs its next command, in narrow columns, so that those who are due are found without reading a row. */
 public final class Renewals {
     private final UnitTable table;
+    private boolean rare;
     private double[] bySeconds = {};
 
     /** What the {@code RunOut} has added to the last hold, or taken off it. */
@@ -13,6 +16,15 @@ public final class Renewals {
 
     Renewals(UnitTable table) {
         this.table = table;
+    }
+
+    public void settings(PoolSettings pool) {
+        rare = LongDeadline.isOf(pool);
+    }
+
+    /** The pool has a {@link LongDeadline}. */
+    boolean areRare() {
+        return rare;
     }
 
     void grow(int room) {

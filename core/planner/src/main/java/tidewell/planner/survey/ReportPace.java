@@ -13,7 +13,9 @@ final class ReportPace {
     private static final int QUICKEST_MILLIS = 0;
 
     private static final int SAMPLED_MILLIS = 1_000;
-    private static final int IDLE_MILLIS = 2_000;
+
+    /** Also for all units of a pool with a long deadline. */
+    static final int IDLE_MILLIS = 2_000;
 
     /** A smaller pool costs little anyway. */
     static final int FEWEST_UNITS = 2_500;

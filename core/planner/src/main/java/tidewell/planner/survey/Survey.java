@@ -288,7 +288,7 @@ public final class Survey {
 
     /** The longest from one round of renewals to the next. */
     double roundSeconds() {
-        return Holds.ROUND_SECONDS + rhythm.laterSeconds();
+        return table.renewals.areRare() ? Holds.RARE_ROUND_SECONDS : Holds.ROUND_SECONDS + rhythm.laterSeconds();
     }
 
     public void spaceRevisions(double seconds) {
