@@ -24,7 +24,7 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [A bound on loads that no target asks for](decisions/a-bound-on-opposed-loads.md)
 - [A revision that may be the last](decisions/harmless-as-the-last.md)
 - [A unit may give more than it was told](decisions/unasked-power.md)
-- [The worst case of a move that no reading has shown (tried, and not in)](decisions/worst-case-of-a-move.md)
+- [The worst case of a move that no reading has shown](decisions/worst-case-of-a-move.md)
 - [A bound on overdrive, and errors toward zero](decisions/overdrive.md)
 
 ## Real batteries

@@ -1,4 +1,4 @@
-# P2e: A split stopped its parent's opposed loads all at once (partly open)
+# P2e: A split stopped its parent's opposed loads all at once
 
 Found by: a developer, while fixing or checking related bugs.
 
@@ -33,4 +33,5 @@ follow no change of it for the few seconds that their holds have left.
 
 **Open again.** With [the bound on overdrive](../decisions/overdrive.md), seed 50 of `evenAsWholeUnitsAreReplaced` overshoots by 3.2%, where 3% is allowed. It is not known whether that change caused it, or only shifted the run. The test is expected to fail, and another holds its other 99 seeds.
 
-**Still open.** A tester of these fixes split a real pool of 24 units at a steady target. With units that ring by 20% it passed the target by 3.5 to 9.2% in 13 runs of 13, as it did before the fix. With very quick units it did so by up to 3.8% in 3 of 13, and with plain ones in none of 7. That was not traced, and no fix was tried. `aSmallPoolOfUnitsThatRingStaysInItsBand` shows it in the lab, at up to 4.3%.
+**In small pools.** A tester of these fixes split a real pool of 24 units at a steady target. With units that ring by 20% it passed the target by 3.5 to 9.2% in 13 runs of 13, as it did before the fix. With very quick units it did so by up to 3.8% in 3 of 13, and with plain ones in none of 7. In the lab, one shard stopped short of a fall to allow for its ringing, while another rang past the rise that replaced it.
+A shard no longer does the first, and [the bound on the worst case](../decisions/worst-case-of-a-move.md) allows for the second. Retired units' loads are now taken to end 0.2 s late. The test is `aSmallPoolOfUnitsThatRingStaysInItsBand`. The runs on real processes were not repeated.

@@ -7,7 +7,7 @@
 | Stray power after the last target | [Fixed](P3-stray-power.md). |
 | Stray power with no majority | [A third of what it was in small pools](P3d-holds-that-end-unevenly.md). The rest is open. |
 | A late limit of zero | [Open](P60-a-late-limit-of-zero.md). |
-| Overshoot at jumps | [Open](P57-unasked-power-at-a-jump.md) for two dozen homes with late meters. |
+| Overshoot at jumps | [Mended](P57-unasked-power-at-a-jump.md). |
 | Turning targets that are not reached | Late and told: [a figure](../decisions/ceilings.md). |
 | Power off a schedule, or past its step | A figure. The worst of either is just under 3% of the sold power. |
 | Short of, or past, the award | A figure. Nothing was tried. |

@@ -156,7 +156,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P2b: Shards kept shares that cancelled each other](P2b-shares-that-cancel.md)
 - [P2c: Load was handed over while slow units still carried it](P2c-load-that-lingers.md)
 - [P2d: A log went on delivering load that had gone to another](P2d-a-share-that-has-moved.md)
-- [P2e: A split stopped its parent's opposed loads all at once (partly open)](P2e-the-last-units-of-a-parent.md)
+- [P2e: A split stopped its parent's opposed loads all at once](P2e-the-last-units-of-a-parent.md)
 - [P2f: A shard's revision did not add up within its pool's band](P2f-a-share-beyond-the-target.md)
 - [P2g: A successor gave a split's parent its load back](P2g-a-successor-in-a-split.md)
 - [P2h: An heir that was back took load that its parent still delivered (partly open as P2)](P2h-an-heir-that-comes-back.md)
@@ -513,7 +513,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P54: An inverter that resumed came on top of its substitutes](P54-a-stopped-inverter-resumes.md)
 - [P55: A shard that was lost just after a failover was replaced at once](P55-a-new-leader-had-no-run-down.md)
 - [P56: A suspended unit was sent a small load](P56-load-for-a-dismissed-unit.md)
-- [P57: A jump can bring over 3% of unasked power (partly open)](P57-unasked-power-at-a-jump.md)
+- [P57: A jump can bring over 3% of unasked power](P57-unasked-power-at-a-jump.md)
 - [P58: A dark pool of homes got its critical alarm too late](P58-a-late-critical-alarm.md)
 - [P59: One direction's energy was over 0.5% short through trips](P59-trips-in-a-small-direction.md)
 - [P60: A limit of zero that is loaded late is passed](P60-a-late-limit-of-zero.md)
@@ -714,7 +714,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N176: A `short` had false bounds behind late meters](N176-fresh-seeds-with-false-bounds.md)
 - [N177: A proof that ended before a target bounded what it lacked](N177-an-old-proof-bounded-a-new-target.md)
 - [P120: Healthy units stayed unreachable for as long as their pool was stopped](P120-unreachable-for-as-long-as-a-stop.md)
-- [P190: A small pool that started again from rest gave far too much (open, part of P57)](P190-a-start-from-rest.md)
+- [P190: A small pool that started again from rest gave far too much (part of P57)](P190-a-start-from-rest.md)
 - [R120: Every local user could read the signing keys](R120-folders-open-to-all.md)
 - [R121: A backup to a URL stayed on the machine](R121-a-backup-to-a-url-stayed-local.md)
 - [R122: `lost+found` hid the size of the data folder](R122-lost-and-found-hid-the-disks-use.md)

@@ -113,10 +113,10 @@ On 90 seeds, 30 of them the test's, seed 3 falls from 11.1 bands to 0.7, the med
 
 ## The award as a bound on setpoints
 
-**It is not in.** With a target that is cut to the award, the setpoints may still sum to more than the award, to make up for slow or weak units.
-[`award-bounds-setpoints.patch`](../patches/award-bounds-setpoints.patch), on 4e205881, has steering keep their sum within it. No test has been run with it.
+[It is in](worst-case-of-a-move.md#what-the-third-form-added), in a later form. With a target that is cut to the award, the setpoints could sum to more than the award, to make up for slow or weak units.
+A first trial, on 4e205881, had steering keep their sum within it.
 
-| 120 real units, a reversal between targets of 130%, 60 seeds | now | with the patch |
+| 120 real units, a reversal between targets of 130%, 60 seeds | before | in that trial |
 | --- | --- | --- |
 | Setpoints past the award, mean and worst of each run's most, % | 5.1, 8.3 | 1.2, 23.5 |
 | Power past the award, worst, % | 0.0 | 0.0 |

@@ -16,7 +16,7 @@ A trial that started each kind from another pool's fit gained 8 points in pools 
 
 **A wrong guess.** The first findings had the gain. In three pools of 300 units, 5 of 22 findings of quick kinds had 0.90 to 0.94, from one or two weak units. Another pool would have sent 10% too much. Gain is now each unit's own.
 
-**What it gains,** by itself: 6 points with 40 real units on a sharp signal, and 3 with 120. It does not cure unasked power: see [the table](worst-case-of-a-move.md#the-whole-patch). A pool that starts from a finding vouches for nothing until its own units have moved, so no finding confirms itself.
+**What it gains,** by itself: 6 points with 40 real units on a sharp signal, and 3 with 120. It does not cure unasked power: see [the table](worst-case-of-a-move.md#the-whole-rule). A pool that starts from a finding vouches for nothing until its own units have moved, so no finding confirms itself.
 
 **Not done.** Nothing is measured before the first target, and a backup has no findings.
 

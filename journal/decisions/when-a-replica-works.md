@@ -52,7 +52,7 @@ Those pools reach their targets, and then leave the corridor. A large quick unit
 The whole of `crowded-sites` on five cores now delivers 94.1%, and 56% at the worst moment of the outage, with 4.8% of unasked power. Over half of its misses are in the cold start.
 The earlier 96.6% was on seven cores. From 40 s on it delivers 97.1%.
 
-None of these trials was kept. What could help is a hold that ends in a ramp, which changes the unit protocol, or less load on each large unit. The higher unasked power with long ticks is the worst of 100 pools, and was not traced.
+None of these trials was kept. What could help is a hold that ends in a ramp, which changes the unit protocol, or less load on each large unit. The higher unasked power with long ticks came from [silent loads that outlasted their presumed end together](worst-case-of-a-move.md#what-the-third-form-added).
 
 ## The ticks
 

@@ -1,6 +1,6 @@
-# The worst case of a move that no reading has shown (built twice, and not in)
+# The worst case of a move that no reading has shown
 
-**Problem.** [The bound on the setpoints' sum](overdrive.md) leaves [P57](../bugs/P57-unasked-power-at-a-jump.md) and [P2e](../bugs/P2e-the-last-units-of-a-parent.md). In traced runs the sum was within its bound, and power was not.
+**Problem.** [The bound on the setpoints' sum](overdrive.md) left [P57](../bugs/P57-unasked-power-at-a-jump.md) and [P2e](../bugs/P2e-the-last-units-of-a-parent.md). In traced runs the sum was within its bound, and power was not.
 
 | trace | cause |
 | --- | --- |
@@ -20,14 +20,15 @@ Three more were traced when the rule was built for the second time.
 | 24 real units, 14% | A large unit's load against the target could not be changed for 1.4 s. The others cancelled it, and then it stopped at once. |
 
 **The rule.** The sum of the setpoints, with what unread orders may bring beyond it, stays within what was asked in the last 8 s.
-It is [a patch](../patches/worst-case-of-a-move.patch), whose change to the planner's page has the terms. Only its room for lost inverters is in (`LostInverters`).
+[The planner's page](../../core/planner/README.md#unasked-power) has the terms.
 
 | an unread order | may bring | these add |
 | --- | --- | --- |
 | A rise | Twice its kind's overshoot, and 20% while the kind is not measured | up |
 | To a unit that seems to stand | All that was taken off it, and 30% of its step | up |
-| A cut | 40% of it, and all of it on probation | as squares |
-| To a unit out of reach, or a load against the target that cannot be changed now | All of it | as squares |
+| A cut | 40% of it | as squares |
+| To a unit out of reach, or a cut on a failing link, if it is over 1.5% of the sold power | All of it | up |
+| Any smaller one of those, or a load against the target that cannot be changed now | All of it | as squares |
 
 A split that passes the bound is made again with smaller rises. Trades between tiers get a quarter of the room, and a forecast past the bound costs ten times as much as leaving the corridor.
 The rule replaces the bound's terms for blind moves and for strong ringing, and all margins at an award but one constant.
@@ -50,7 +51,7 @@ These are the lab's figures while the rule was built, so each row has the parts 
 | A shard does not stop short of a small fall | a split of 24 ringing units, 60 runs | overshoot up to 1% | under 0.5% |
 | One margin at an award, and 0.4 of a small pool's room | reversal at the award, 3 shards of 40 | 91.9% of it in the 6 s after | 93.0%, and 0.9% past it at worst |
 
-## The whole patch
+## The whole rule
 
 Targets delivered in %, and runs with over 3% of unasked power. The seeds begin at 3001, and nothing was tuned on them. The units are real.
 
@@ -62,20 +63,34 @@ Targets delivered in %, and runs with over 3% of unasked power. The seeds begin 
 | Both | 79.3, 0 | 79.9, 0 | 93.2, 0 | 62.0, 0 | 87.5, 0 |
 
 A first target of 200 ringing homes passes 3% in 6 runs of 10 without it, and in none with it. Known kinds alone do not cure unasked power: the worst of those reversals gave 9.6%.
-The gate, a drill, the seeded worlds and the cost in processor time were not run with the patch.
+That table is of the second form, before the next section's changes. [The gate](lab-gate.md) has the cost in each family.
 
-**Why it is not in.** It had too little time to pass the tests, of which the lab's alone take a quarter of an hour on five cores. Its first form failed 15 of them, and these were real faults of the rule:
-room was made for frozen meters whose inverters still follow, and for loads that only the log knew of; prompt units that rest were held back; and a reversal at the award was late. All are mended in the patch.
-Each later form failed three or four, and seldom the same. These are known of the last two forms, on which most of the suite did not run:
+The rule was built twice before it came in, since the lab's tests alone take a quarter of an hour on five cores. Its first form failed 15 of them, and these were real faults of the rule:
+room was made for frozen meters whose inverters still follow, and for loads that only the log knew of; prompt units that rest were held back; and a reversal at the award was late.
+That form also had a false `met` on one seed, and its code is lost. No run of a later form had one.
 
-| test | seed | found, and allowed |
+## What the third form added
+
+Each row is measured by itself, on paired seeds.
+
+| change | why | runs | without | with |
+| --- | --- | --- | --- | --- |
+| A cut on a link of over 0.5 s lingers whole | A renewal came 0.9 s late, so a unit with 13% of the sold power outlasted its hold. It was heard, and not on probation. | start from rest, seed 62 | 5.0% unasked | none |
+| Large silent loads add up | Units of one maker fall silent together, so one renewal reaches all or none. Eight homes of 4.7 kW counted as 13 kW, and gave 37. | a maker's outage, 30 to 110 real units, ticks of 400 ms, 200 runs from 5001 | 3 over 3%, worst 6.7; 78.1% delivered | none, worst 1.7; 76.5% |
+| The award bounds the setpoints' sum, and only what is unread may pass it | The sum had 1.6% of room. | reversal at the award, 3 shards of 40, 60 runs | 0.9% past it at worst; 92.7% of it in the next 6 s | 0.3%; 92.7% |
+| The margin after a rise waits until the next target is overdue | It guards against passing a last target, and the band has room for that error until then. | `all-slow-sharp`, 10 runs from 5001 | 84.2% delivered | 87.6%, ± 1.4 |
+| | | 200 slow pools after their last target | strays by 0.5% at worst | 0.8% |
+
+The lab's tests then found these. Each row is one seed, so it shows a cause and measures no gain.
+
+| found | cause | change |
 | --- | --- | --- |
-| `OvershootWithoutFaultTest.noJumpBringsUnaskedPower` | 29 | 3.8%, and 3. It was not traced. |
-| `norAStartFromRest`, which the patch adds | 62 | 5.0%, and 3. A unit with late commands went on after its hold was taken to have ended. |
-| `CloudOutageOvershootTest.butTheirPoolDoesNotPassZero` | 6 | 4.8 kW past zero, of 2,000 sold, and none. |
-| `MarkedNoticeTest.promptMetersProveIt…` | 41 | One notice that awaits meters, and none. See below. |
-
-The next attempt should begin with these, and land before other changes of timing. The first form of the rule, whose code is lost, had a false `met` on one seed. No run of this form had one.
+| A start from rest gave 4.4% | Two large units had late links at once, and their loads were added as squares. | Large loads on late links add up, as silent ones do. |
+| 500 units passed their award by 1.2% | The forecast of a reversal was 1.5% off, and the rule had replaced all margins for that. | A tenth of what late meters have on its way is kept again. |
+| 120 units were 10% of their sold power late in a fall to almost nothing | The bound kept back the load that cancels a tail, though the tail hides any swing of it. | At small targets the tail is set off against what is unread. It was then 6.7% late. |
+| `pool-silent` 2 gave 3.7% | 70% of the pool stopped in 1.5 s, so a tenth of a second was worth 4% of the sold power. | A forecast fall may come a step late. |
+| Five shards passed zero by 0.1% of their sold power | Two were paused with load against their tails. | A small shard cancels 5% of its sold power, and not 6.2. |
+| A false `met`, 0.1% outside the band, as all meters began to read 5% high | Weak units pulled down their kind's mean share of its setpoints, so their own readings were cut too little. | Half as much again is taken off, of what that mean has beyond 1.02. |
 
 ## What was tried and lost
 
@@ -87,13 +102,18 @@ The next attempt should begin with these, and land before other changes of timin
 | Ringing takes away a large pool's wider room | Ringing fleets delivered 78% and not 87, and one run still gave 4.4%. |
 | Unmeasured kinds with prompt meters count 20% in a pool of any size | The first move then comes in dribbles, gain and lag are learned worse, and slow pools of 120 strayed by over 1% in 4 runs of 200. So only logs of up to 60 units do so. |
 | Trades are limited with prompt meters too | It gained nothing there, and left other loads on units than the tests' seeds had. |
-| No rule on power that meters have shown | A kind that small moves have measured is not known for a large one: slow pools passed their first jump. The patch keeps it. |
+| No rule on power that meters have shown | A kind that small moves have measured is not known for a large one: slow pools passed their first jump. It stays. |
 | No margin for unseen moves (`AimClearance`) | With known kinds it gains 0 points at 40 units and 2.6 at 120. Without them, reversals over 1.5% went from 1 to 7 of 400, and one passed 3%. It stays. |
-| No margin after a rise (`SettlingMargin`) | `all-slow-sharp` goes from 80.9 to 88.0%. But 8 of 200 slow pools then pass their last target by over 1% of the sold power. It stays. |
+| No margin after a rise (`SettlingMargin`) | `all-slow-sharp` goes from 80.9 to 88.0%. But 8 of 200 slow pools then pass their last target by over 1% of the sold power. |
 | No stopping short for ringing | 10 of 40 ringing runs passed 3%. It stays. |
-| The award bounds the setpoints' sum with no room at all | Nothing passed it by over 0.2%, but a reversal delivered 92.0% of it, and its test asks 92.4. |
+| No room at an award for what is unread either | A reversal delivered 91.7% of it, and its test asks 92.4. |
+| Silent loads add up from 0.7% of the sold power | The worst outage gave 0.5% for 1.7, and delivery fell by 2.0 points more. |
+| Only 80% of each large silent load | It gained 0.1 points, and the worst gave 2.3%. |
+| A rise counts only as far as its ramp limit lets it swing | 0.3 ± 0.2 points at 120 units, and none at 40. |
+| Plans go 1.2% of the sold power beyond the band, and not 0.5% | 3 points at 40 units and 1 at 120. But the worst of 400 reversals of 24 units gave 2.6 to 3.0%, and not 1.4. |
+| No bound and no margin at all, to see what they cost | With known kinds, 40 units deliver 81.4% for 75.8, and 120 deliver 90.1% for 85.2. Nine of 60 small pools then pass 2.6%. **So margins are not what keeps these pools from 90 and 96%.** They are too slow for a jump, and each late jump costs two targets. |
 
-Several of the lab's tests hold only on their own seeds. `StrayPowerTest.alsoWithNoQuickUnits` failed on 2 of the next 200 seeds without the patch.
+Several of the lab's tests hold only on their own seeds. `StrayPowerTest.alsoWithNoQuickUnits` failed on 2 of the next 200 seeds without the rule.
 In `MarkedNoticeTest`, seed 41 has a sound meter whose noise repeats a value three times at 76 s, and the test fails whenever that unit has a load. Each change of steering draws such luck anew.
 
 | wrong guess | what showed |

@@ -18,6 +18,9 @@ class UnaskedPowerOfFamiliesTest {
         "tiny-outage, 9, a large silent unit got its renewal",
         "tiny-outage, 110, the silence of a few units is dated early",
         "outage-in-steps, 102, a reversal reached units as they were cut off",
+        "pool-silent, 2, substitutes set out before most of the pool has stopped",
+        "each-meter-1s, 1, a first target is overdriven on unmeasured units",
+        "each-setpoint-step, 26, a rise is made and the cut beside it is not",
         "unasked-power, 117, inverters that their agents have lost go on"
     })
     void noneComesThough(String family, int seed, String cause) {

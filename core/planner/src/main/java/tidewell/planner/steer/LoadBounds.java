@@ -30,14 +30,14 @@ public final class LoadBounds {
     /** So much more may cancel the power of units that have been told to stop, and are slow to. */
     private static final double TAIL_SHARE = 0.035;
     /** A small shard keeps no load standing, so its tails are long. The errors of a larger pool's shards partly cancel. */
-    private static final double SMALL_SHARDS_TAIL_SHARE = 0.062;
+    private static final double SMALL_SHARDS_TAIL_SHARE = 0.05;
 
     /** And as much of it as prompt meters show will outlast a hold, which is this long on average. */
     private static final double HOLD_SECONDS = 2.6;
     /** But no more than this for each unit. A few would only be turned against their own power. */
     private static final double TAIL_SHARE_PER_UNIT = 0.002;
     /** That power is read at this step of the forecast, by when quick units have answered. */
-    private static final int TAIL_STEP = 10;
+    static final int TAIL_STEP = 10;
     /** A small shard may have no quick unit, and its homes answer only by this one. */
     private static final int SMALL_SHARDS_TAIL_STEP = 20;
     /** With this share of the units out of reach or on probation, nobody knows when the load that is cancelled will end. */

@@ -37,6 +37,9 @@ public final class PowerCourse {
 
     static final int LAST_ABANDONED_STEP = (int) Math.round(ABANDONED_SECONDS / STEP_SECONDS);
 
+    /** No shortfall to come, such as at the end of many holds, is worth unasked power now. */
+    private static final double UNASKED_WEIGHT = 10 * CORRIDOR_WEIGHT;
+
     /** When the planned moves are made, from now. */
     private static final double[] MOVE_SECONDS = {0, 0.5, 1, 2};
 
@@ -57,6 +60,11 @@ public final class PowerCourse {
     private final List<Reach> reaches = new ArrayList<>();
     private final double unwoundShare;
     private final double scale;
+    private final int direction;
+
+    /** At each step, power beyond this in that direction is unasked. */
+    private final double[] unasked = new double[STEPS + 1];
+
     private final double[] moveSeconds;
 
     /** @param correctionWatts what the survey's forecast is known to leave out */
@@ -83,6 +91,8 @@ public final class PowerCourse {
             furthest = Math.max(furthest, step <= LAST_FIXED_STEP ? 0 : Math.abs(free[step]));
         }
         scale = furthest;
+        direction = targets.lastSign();
+        markUnasked(survey, targets, correctionWatts);
         lead(targets, survey.nowSeconds());
         stopShort(RingingOvershoot.of(survey, targets), survey.nowSeconds());
         double commitSeconds = survey.commitTime.seconds();
@@ -116,6 +126,17 @@ public final class PowerCourse {
         double toAimBands = Math.max(0, sign * (aim[step] - free[step]));
         double mostBands = Math.min(Math.abs(bands(0)), toAimBands + survey.trustedLoadWatts(sign) / target.bandWatts);
         return sign * Math.clamp(Math.abs(bands) - STANDING_BANDS, 0, mostBands);
+    }
+
+    /** A fall that is forecast, as at the end of many holds, may come a step late. That uses up the harmless room first. */
+    private void markUnasked(Survey survey, RecentTargets targets, double correctionWatts) {
+        double latelyWatts = targets.latelyWatts(direction, survey.nowSeconds());
+        double harmlessWatts = UnaskedEdge.harmlessWatts(survey, targets);
+        for (int step = 0; step <= STEPS; step++) {
+            double fallWatts = direction * (survey.watts()[Math.max(0, step - 1)] - survey.watts()[step]);
+            double roomWatts = Math.clamp(harmlessWatts - fallWatts, 0, harmlessWatts);
+            unasked[step] = bands(direction * (latelyWatts + roomWatts) + correctionWatts);
+        }
     }
 
     /** Units take longer to start than is left until the next target, so they can set out for it before it has come. */
@@ -235,6 +256,8 @@ public final class PowerCourse {
             slope[step] = weight / scale * off;
             curvature[step] = weight / scale;
             cost += penalty(outside(path, step), weight * CORRIDOR_WEIGHT, step, slope, curvature);
+            double beyond = direction * Math.max(0, direction * (path[step] - unasked[step]));
+            cost += penalty(beyond, weight * UNASKED_WEIGHT, step, slope, curvature);
         }
         for (Reach reach : reaches) {
             double gap = Math.max(0, gap(reach, path));

@@ -42,6 +42,10 @@ record RingingOvershoot(double bands, double fromSeconds, double untilSeconds, b
     /** The tiers are taken to share the step by their claims on a move. */
     private static RingingOvershoot of(Survey survey, RecentTargets.Target target, RecentTargets targets) {
         double stepWatts = targets.stepWatts(target);
+        if (survey.isSplit && stepWatts * target.watts < 0 && Math.abs(stepWatts) < Math.abs(target.watts)) {
+            // Another log may take this load up at once, and a swing toward zero makes room for that.
+            return NONE;
+        }
         double pull = Tier.sum(survey.movableTiers(), Tier::pull);
         double watts = 0;
         double lagWeighted = 0;

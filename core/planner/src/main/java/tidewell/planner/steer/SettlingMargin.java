@@ -19,7 +19,7 @@ final class SettlingMargin {
     private static final double FEW_UNITS = 300;
 
     /** Power is kept below the target by up to this share of it, so that an error the other way does not pass zero. */
-    private static final double MOST_FALLEN_SHARE = 0.75;
+    private static final double MOST_FALLEN_SHARE = 0.55;
 
     /** By this much less while the fall is still unread: homes first swing too far, and their tails come later. */
     private static final double SWINGING_SHARE = 0.5;
@@ -42,8 +42,12 @@ final class SettlingMargin {
     private double fallenWatts;
     private double risenWatts;
 
-    /** It is positive, and follows a survey that came so many seconds after the last. */
-    double watts(Survey survey, RecentTargets.Target target, double seconds) {
+    /**
+     * It is positive, and follows a survey that came so many seconds after the last.
+     *
+     * @param mayBeLast the next target is overdue. Until then the band has room for the error of a rise.
+     */
+    double watts(Survey survey, RecentTargets.Target target, double seconds, boolean mayBeLast) {
         double sign = Math.signum(target.watts);
         double kept = Math.exp(-seconds / MEMORY_SECONDS);
         double risingWatts = sign * Tier.sum(survey.usedTiers(), tier -> tier.levelWatts - tier.meteredWatts);
@@ -54,6 +58,9 @@ final class SettlingMargin {
         double mostShare = MOST_FALLEN_SHARE - SWINGING_SHARE * fallingWatts / Math.max(1, fallenWatts);
         double errorWatts = FALLEN_SHARE * fallenWatts * Math.min(1, Math.pow(FEW_UNITS / survey.table.rows(), 2));
         double fallWatts = Math.clamp(errorWatts - target.bandWatts, 0, mostShare * Math.abs(target.watts));
+        if (!mayBeLast) {
+            return fallWatts;
+        }
         double riseWatts = Math.max(
                 RISING_SHARE * risingWatts, Math.min(RISEN_SHARE * risenWatts, MOST_RISEN_BANDS * target.bandWatts));
         return Math.max(fallWatts, Math.min(slowness(survey) * riseWatts, MOST_RISING_SHARE * Math.abs(target.watts)));

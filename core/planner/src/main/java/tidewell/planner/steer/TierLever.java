@@ -122,6 +122,11 @@ public final class TierLever {
                 this, within((lowWatts - loadWatts) / bandWatts), within((highWatts - loadWatts) / bandWatts));
     }
 
+    /** The same tier, if it may move no further than this against the sign. */
+    public TierLever cutBy(int sign, double bands) {
+        return sign > 0 ? new TierLever(this, within(-bands), most) : new TierLever(this, least, within(bands));
+    }
+
     /** The move that leaves it with no net load. */
     private double toRest() {
         return -tier.levelWatts / bandWatts;

@@ -16,6 +16,9 @@ public final class RecentTargets {
     private static final int MAX_REMEMBERED = 4_096;
     private static final double PROVABLE_SECONDS = 16;
 
+    /** Power counts as late, and not as unasked, for 12 s after its target was replaced. Slow units need the last 4 to stop. */
+    private static final double LATELY_SECONDS = 8;
+
     private static final long AT_REST = -1;
 
     /** The next step of the target is foretold from this many earlier ones. */
@@ -277,6 +280,18 @@ public final class RecentTargets {
             }
         }
         return sign * edge;
+    }
+
+    /** The furthest that was lately asked in the direction of the sign. It is positive. */
+    public double latelyWatts(int sign, double nowSeconds) {
+        double watts = 0;
+        for (int i = targets.size() - 1; i >= 0; i--) {
+            watts = Math.max(watts, sign * targets.get(i).watts);
+            if (targets.get(i).dueSeconds <= nowSeconds - LATELY_SECONDS) {
+                break;
+            }
+        }
+        return watts;
     }
 
     /** The same edge, of only those targets that belong to the corridor throughout a span of time. */

@@ -14,7 +14,7 @@ final class StandingOrders {
     private static final int LATE_STEPS = 4;
 
     /** The same for a unit that is told to stop, whose time is known but for its inverter's cycle. */
-    private static final int TOLD_LATE_STEPS = 1;
+    private static final int TOLD_LATE_STEPS = 2;
 
     /** Many such units stop at once, so this share of a large load counts. */
     private static final double DISMISSED_SHARE = 0.3;

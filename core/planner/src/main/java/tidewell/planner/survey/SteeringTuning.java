@@ -34,30 +34,12 @@ public final class SteeringTuning {
     public static final double BAND_SHARE = 0.3;
 
     /** Power is steered this far inside a limit, so that the share of the band that it keeps to ends short of that. */
-    public static final double LIMIT_BANDS = 0.5;
+    public static final double LIMIT_BANDS = 0.4;
 
-    /** And by this share of what units with late meters have lately had on its way. */
+    /** And by this share of what units with late meters still have on its way. */
     public static final double UNSEEN_SHARE_AT_LIMIT = 0.1;
 
-    /** Their readings correct the forecast for about this long after such a move. */
-    public static final double LIMIT_MEMORY_SECONDS = 2.5;
-
-    /** Or, if that is more, by this share of the move that no reading of a late meter has shown yet. */
-    public static final double UNREAD_SHARE_AT_LIMIT = 0.13;
-
-    /** Or by this many times what readings have lately been off their predictions in all. */
-    public static final double SURPRISE_MARGIN = 1.5;
-
-    /** Those errors are summed over about this long, which is how late a late meter is. */
-    public static final double SURPRISE_SECONDS = 2;
-
-    /** A forecast that was wrong is likely to be so for about this long, until its units have been learned. */
-    public static final double SURPRISE_MEMORY_SECONDS = 8;
-
-    /** With half a band kept anyway, more than this would cost delivery and add no safety. */
-    public static final double MOST_SURPRISE_BANDS = 0.75;
-
-    /** A target is approached short by this share of what they still have on its way. More would miss its deadline. */
+    /** A target is approached short by this share of what units with late meters still have on its way. More would miss its deadline. */
     public static final double UNSEEN_SHARE = 0.15;
 
     /** Less this many bands, which an error may take up. */

@@ -42,6 +42,9 @@ public final class Survey {
 
     public double soldWatts = 1;
 
+    /** Whether the pool has other logs. */
+    public boolean isSplit;
+
     private final Totals totals;
     private final Forecast certain = new Forecast();
     private final Forecast doubtful = new Forecast();

@@ -20,6 +20,12 @@ public final class Tier {
 
     public static final int CLASSES = 6;
 
+    // A fit of prompt meters finds this much ringing in units that have none. In others it may find only a fifth of
+    // what it finds at best, which is the last.
+    private static final double NOISE_SHARE = 0.006;
+    private static final double UNDERRATED = 5;
+    private static final double RINGING_SHARE = 0.12;
+
     // The running sums. Each side's follow these, and then each side's usable power by the number of the maker.
     private static final int UNITS = 0;
     private static final int LEVEL = 1;
@@ -318,7 +324,9 @@ public final class Tier {
     /** How far it swings past the end of a step of this size. Its ramp limit bounds the speed that carries it there. */
     public double overshootWatts(double stepWatts) {
         double freeWatts = RINGING_RAMP_TAUS * tauSeconds() * rampWattsPerSecond;
-        return overshootWeighted / swingWatts * Math.min(stepWatts, freeWatts);
+        double share = overshootWeighted / swingWatts;
+        double likelyShare = Math.min(RINGING_SHARE, UNDERRATED * (share - NOISE_SHARE));
+        return (kind == Kind.FREE ? Math.max(share, likelyShare) : share) * Math.min(stepWatts, freeWatts);
     }
 
     /** The share of a small step by which it swings past. */

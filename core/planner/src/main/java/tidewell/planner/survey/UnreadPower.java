@@ -1,0 +1,153 @@
+package tidewell.planner.survey;
+
+import tidewell.planner.estimate.TrackedUnit;
+
+/**
+ * What orders that no reading has shown may bring beyond the sum of the setpoints, in one direction. Errors that a whole kind
+ * shares add up, and those of single units add as squares. See journal/decisions/worst-case-of-a-move.md.
+ */
+public final class UnreadPower {
+    /** A unit may swing past a rise by this share, until its kind is measured. */
+    private static final double SWING_SHARE = 0.2;
+
+    /** In a log of more units, only those with late meters are held back so. Prompt ones learn more from a whole step. */
+    private static final int FEW_UNITS = 60;
+
+    /** One that starts from a stall behind a late meter makes its whole step unseen. */
+    private static final double STALLED_SWING_SHARE = 0.3;
+
+    /** The share of a load that was taken off which may outlast its substitutes' start. */
+    private static final double LINGERING_SHARE = 0.4;
+
+    /** An order may show this much later than its unit's dead time says, and a fence window later still if its link has failed. */
+    private static final double LATE_SECONDS = 0.5;
+
+    /** A unit whose reading is within this share of nameplate of its goal has nothing unread. */
+    private static final double READ_SHARE = 0.02;
+
+    /** A larger log is judged by an even sample of so many units, so that a revision's cost does not grow with it. */
+    private static final int MOST_UNITS = 512;
+
+    private static final int IN_DOUBT =
+            UnitTable.MOVING | UnitTable.WAITING | UnitTable.FELL_SHORT | UnitTable.ON_PROBATION;
+
+    private final UnitTable table;
+    private final int sign;
+    private final int stride;
+    private double sharedWatts;
+    private double squareWatts;
+
+    /** As it is once these commands have left. */
+    public UnreadPower(Survey survey, int sign, Commands commands) {
+        table = survey.table;
+        this.sign = sign;
+        stride = strideOf(table);
+        for (int slot = 0; slot < table.rows(); slot += stride) {
+            if (!table.is(slot, UnitTable.STEERED)) {
+                addAbsent(slot, survey.nowSeconds());
+            } else if (commands.has(slot) || !isRead(slot)) {
+                addSteered(slot, commands);
+            } else {
+                addOpposed(slot);
+            }
+        }
+    }
+
+    private static int strideOf(UnitTable table) {
+        return Math.max(1, Math.ceilDiv(table.rows(), MOST_UNITS));
+    }
+
+    /** The share of the steered units' power whose response is still a guess. */
+    public static double unmeasuredShare(UnitTable table) {
+        double unmeasuredWatts = 0;
+        double allWatts = 0;
+        for (int slot = 0, stride = strideOf(table); slot < table.rows(); slot += stride) {
+            if (table.is(slot, UnitTable.STEERED)) {
+                double watts = table.value(slot, UnitTable.UP_WATTS) + table.value(slot, UnitTable.DOWN_WATTS);
+                unmeasuredWatts += table.unit(slot).kind.unmeasuredShare() * watts;
+                allWatts += watts;
+            }
+        }
+        return unmeasuredWatts / Math.max(1, allWatts);
+    }
+
+    private boolean isRead(int slot) {
+        return !table.is(slot, IN_DOUBT)
+                && Math.abs(table.value(slot, UnitTable.GOAL_WATTS) - table.value(slot, UnitTable.ANCHOR_WATTS))
+                        < READ_SHARE * table.value(slot, UnitTable.NAMEPLATE_WATTS);
+    }
+
+    private void addSteered(int slot, Commands commands) {
+        TrackedUnit unit = table.unit(slot);
+        double setWatts = Math.max(0, sign * commands.wattsOr(slot, table.value(slot, UnitTable.SETPOINT_WATTS)));
+        double readWatts = sign * unit.delivery.watts();
+        // An earlier, higher order may still be in its dead time.
+        double orderedWatts = unit.commands.furthestWatts(sign, unit.delivery.seconds() - lateSeconds(unit));
+        double mostWatts = Math.max(Math.max(setWatts, readWatts), orderedWatts);
+        double offWatts = mostWatts - setWatts;
+        if (table.is(slot, UnitTable.WAITING | UnitTable.FELL_SHORT)) {
+            // It seems to stand, but may have set out since it was read.
+            double believedWatts = Math.max(0, sign * unit.watts());
+            double unseenWatts = Math.clamp(mostWatts - believedWatts, 0, offWatts);
+            sharedWatts += unseenWatts
+                    + (table.is(slot, UnitTable.SELDOM_HEARD) ? STALLED_SWING_SHARE : swingShare(unit))
+                            * Math.max(0, mostWatts - believedWatts);
+            offWatts -= unseenWatts;
+        } else if (setWatts > 0) {
+            sharedWatts += swingShare(unit) * Math.max(0, unit.response.gain() * setWatts - readWatts);
+        }
+        if (table.is(slot, UnitTable.ON_PROBATION) || unit.link.latencySeconds() > LATE_SECONDS) {
+            addOutlasting(offWatts);
+        } else {
+            addAlone(LINGERING_SHARE * offWatts);
+        }
+        if (!commands.has(slot)) {
+            addOpposed(slot);
+        }
+    }
+
+    private double swingShare(TrackedUnit unit) {
+        boolean unseen = table.is(unit.slot, UnitTable.SELDOM_HEARD) || table.rows() <= FEW_UNITS;
+        return Math.max(
+                unseen ? SWING_SHARE * unit.kind.unmeasuredShare() : 0,
+                SteeringTuning.OVERSHOOT_MARGIN * table.value(unit.slot, UnitTable.OVERSHOOT));
+    }
+
+    /** A load the other way that cannot be changed now comes off all at once, and sooner than others can make room. */
+    private void addOpposed(int slot) {
+        if (!table.is(slot, UnitTable.IN_BUDGET) || table.is(slot, UnitTable.LOCKED)) {
+            addAlone(Math.max(0, -sign * table.value(slot, UnitTable.SETPOINT_WATTS)));
+        }
+    }
+
+    private void addAbsent(int slot, double nowSeconds) {
+        if (!table.is(slot, UnitTable.SPENT)) {
+            TrackedUnit unit = table.unit(slot);
+            addOutlasting(unit.commands.furthestWatts(sign, nowSeconds - lateSeconds(unit)));
+        }
+    }
+
+    /** Links fail together, so the loads behind them outlast their presumed ends together. Only many small ones end evenly. */
+    private void addOutlasting(double watts) {
+        if (watts > table.largeWatts()) {
+            sharedWatts += watts;
+        } else {
+            addAlone(watts);
+        }
+    }
+
+    /** How long after its expected end an order may still show. */
+    private double lateSeconds(TrackedUnit unit) {
+        boolean slowLink = table.is(unit.slot, UnitTable.DEAF | UnitTable.ON_PROBATION);
+        return unit.response.deadSeconds() + LATE_SECONDS + (slowLink ? unit.link.fenceSeconds() : 0);
+    }
+
+    private void addAlone(double watts) {
+        squareWatts += watts * watts;
+    }
+
+    /** It is positive. */
+    public double watts() {
+        return stride * sharedWatts + Math.sqrt(stride * squareWatts);
+    }
+}
