@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import tidewell.agent.DirectUnit;
 import tidewell.agent.Inverter;
@@ -27,6 +28,7 @@ final class LiveUnits {
     private final Thread thread;
     private volatile boolean closed;
     private volatile boolean silent;
+    private volatile LongToIntFunction houseWattsByMillis = _ -> 0;
 
     private interface Use {
         void run() throws Exception;
@@ -69,7 +71,7 @@ final class LiveUnits {
         @Override
         public void read(Report.Builder report) {
             report.setDeliveredW(watts)
-                    .setBaselineW(0)
+                    .setBaselineW(houseWatts())
                     .setChargePct(50)
                     .setDischargeLimitW(5_000)
                     .setChargeLimitW(5_000);
@@ -107,6 +109,21 @@ final class LiveUnits {
     /** Nothing comes or goes meanwhile, and the agents run on. */
     void cutOff(boolean isCutOff) {
         silent = isCutOff;
+    }
+
+    /** What each battery does for its house, by the time since the start. */
+    void houses(LongToIntFunction wattsByMillis) {
+        houseWattsByMillis = wattsByMillis;
+    }
+
+    private int houseWatts() {
+        return houseWattsByMillis.applyAsInt(nowMillis());
+    }
+
+    synchronized int totalWatts() {
+        return sites.values().stream()
+                .mapToInt(site -> site.watts + houseWatts())
+                .sum();
     }
 
     synchronized boolean anyDelivers() {

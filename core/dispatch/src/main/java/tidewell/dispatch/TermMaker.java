@@ -172,7 +172,7 @@ final class TermMaker {
                     environment, state, planner, peers, target, notices, shedder, watchdog, open, schedule, breaks);
             var controlRoom = new ControlRoomOrders(environment, log, state, ledger, target, notices, proposer);
             var intake = new TargetIntake(environment, log, state, target, notices, acceptance, controlRoom);
-            var steps = new ScheduleSteps(environment, state, ledger, notices);
+            var steps = new ScheduleSteps(environment, state, ledger, notices, statuses.baseline());
             leader = new Coordinator(
                     environment,
                     log,

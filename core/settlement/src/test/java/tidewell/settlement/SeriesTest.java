@@ -23,6 +23,7 @@ import tidewell.protocol.Counted;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Timeline;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Declarations;
 import tidewell.protocol.log.Second;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Shard;
@@ -57,6 +58,33 @@ class SeriesTest {
         assertThat(settleAt(1_080)).isEqualTo(2);
         assertThat(at(20)).isEqualTo("2027-01-15T08:00:20Z,5,0,-1,4.02,9,8,5,4.94,5.06,good");
         assertThat(settleAt(1_980)).isZero();
+    }
+
+    @Test
+    void aSecondHasTheBaselineThatWasFirstDeclaredForItAndWhatThePoolCouldHold() throws IOException {
+        var declared = Declarations.newBuilder().addAtS(second(1)).addWatts(-2_000);
+        books.revise(Books.epoch(1, -305_000).setDeclared(declared));
+        var revision = Books.epoch(2, 2_000).setDeclared(declared.setWatts(0, 777));
+        revision.addSecondsBuilder()
+                .setAtS(second(1))
+                .setUp(Second.Cover.newBuilder()
+                        .setEnergyWh(1_000)
+                        .setFirmW(3_000)
+                        .setInTimeW(5_000)
+                        .setLastingW(7_000))
+                .setDown(Second.Cover.newBuilder()
+                        .setEnergyWh(2_000)
+                        .setFirmW(4_000)
+                        .setInTimeW(6_000)
+                        .setLastingW(8_000));
+        books.revise(revision);
+        books.replicas.sealAll();
+        assertThat(at(1)).endsWith(",good,-2,1,2,3,4,5,6,7,8");
+
+        settleAt(1_080);
+        assertThat(at(1)).endsWith(",good,-2,1,2,3,4,5,6,7,8");
+        assertThat(books.rows(Document.SERIES, period(1, 2), Edition.EIGHTH).getFirst())
+                .doesNotContainKey("firm_up_kw");
     }
 
     @Test
@@ -339,9 +367,14 @@ class SeriesTest {
         return rows(period(second, second + 1)).getFirst();
     }
 
+    /** Without the nine columns after the quality, if all of them are empty. */
     private List<String> rows(Question question) throws IOException {
         var out = new ByteArrayOutputStream();
         Document.SERIES.write(record(), question, out);
-        return out.toString(UTF_8).lines().skip(1).toList();
+        return out.toString(UTF_8)
+                .lines()
+                .skip(1)
+                .map(row -> row.replaceFirst(",{9}$", ""))
+                .toList();
     }
 }

@@ -57,7 +57,7 @@ class ExportedSeriesTest {
 
         assertThat(Files.readAllLines(series))
                 .hasSize(61)
-                .anyMatch(row -> row.matches(".*14:00:03Z,.*,4.321,0,0,5,.*,good"));
+                .anyMatch(row -> row.matches(".*14:00:03Z,.*,4.321,0,0,5,.*,good,{9}"));
         assertThat(export.resolve("evidence/0000000001.segment")).doesNotExist();
         assertThat(Desk.offline("verify", export).text()).contains("ok series.csv");
 
@@ -71,7 +71,7 @@ class ExportedSeriesTest {
         export("--from=2027-01-15T12:00Z", "--to=2027-01-15T12:01Z");
         Path series = export.resolve("series.csv");
         String settled = Files.readString(series);
-        String blanked = settled.replaceAll("(?m)^(20.*)(,[^,\n]*){3}(,[a-z_]*)$", "$1,,,$3");
+        String blanked = settled.replaceAll("(?m)^(20.*)(,[^,\n]*){3}(,[a-z_]*,{9})$", "$1,,,$3");
         assertThat(blanked).isNotEqualTo(settled);
         var evidence = new SegmentFolder(export.resolve("evidence"));
 

@@ -74,7 +74,10 @@ final class Image {
     }
 
     private Value value(Binding binding, Plant.Pool pool, long nowMillis) {
-        Point point = binding.point();
+        // With no lead, the baseline that is announced is the present one.
+        Point point = binding.point() == Point.BASELINE_AHEAD && pool.settings().getBaselineLeadS() == 0
+                ? Point.BASELINE
+                : binding.point();
         boolean fresh = feed != null && nowMillis - readMillis <= STALE_MILLIS;
         if (point == Point.READY && !fresh) {
             return new Value(0, 0);
@@ -90,6 +93,10 @@ final class Image {
     /** A sum of meters has only the units that answer. Others cover for the rest, but its power is not known. */
     private static int quality(Point point, Feed feed) {
         Figures figures = feed.figures();
+        if (point == Point.BASELINE_AHEAD) {
+            // It is from the log, so it is as good on a node that has just lost its coordinator.
+            return figures.announced().isPresent() ? 0 : INVALID;
+        }
         boolean lacksSilentUnits = point == Point.POWER || point == Point.BASELINE;
         boolean sumsMeters = lacksSilentUnits || point == Point.DELIVERY;
         if (sumsMeters && figures.read() == 0) {

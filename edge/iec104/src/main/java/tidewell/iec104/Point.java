@@ -2,6 +2,7 @@ package tidewell.iec104;
 
 import tidewell.dispatch.status.Condition;
 import tidewell.dispatch.wire.Alarm;
+import tidewell.planner.model.AnnouncedBaseline;
 import tidewell.protocol.log.PoolSettings;
 
 /** The information objects of a pool. Their addresses and units here are the standard ones, which a point table may replace. */
@@ -12,6 +13,7 @@ enum Point {
     BASELINE(103, Kind.SIGNED, "kW", "What the units would do anyway, and the energy schedule"),
     ECHO(104, Kind.SIGNED, "kW", "The last accepted setpoint"),
     SHORTFALL(105, Kind.SIGNED, "kW", "The part of the setpoint that will not be met"),
+    BASELINE_AHEAD(106, Kind.SIGNED, "kW", "The baseline that is declared for baseline_lead_s from now"),
     AVAILABLE_UP(111, Kind.PLAIN, "kW", "Usable power upward"),
     AVAILABLE_DOWN(112, Kind.PLAIN, "kW", "Usable power downward"),
     FIRM_UP(113, Kind.PLAIN, "kW", "Power upward after losing the worst failure domain"),
@@ -62,6 +64,8 @@ enum Point {
             case DELIVERY -> figures.deliveredWatts() / 1e3;
             case POWER -> (figures.deliveredWatts() + figures.baselineWatts()) / 1e3;
             case BASELINE -> figures.baselineWatts() / 1e3;
+            case BASELINE_AHEAD ->
+                figures.announced().map(AnnouncedBaseline::watts).orElse(0L) / 1e3;
             case SHORTFALL -> feed.shortWatts() / 1e3;
             case AVAILABLE_UP -> figures.up().usableWatts() / 1e3;
             case AVAILABLE_DOWN -> figures.down().usableWatts() / 1e3;

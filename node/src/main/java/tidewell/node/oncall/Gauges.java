@@ -139,6 +139,12 @@ final class Gauges {
             add("pool_usable_watts", "What answering units can deliver", labels, way.usableKw() * 1_000);
             add("pool_in_time_watts", "What they reach from rest by the deadline", labels, way.inTimeKw() * 1_000);
             add("pool_firm_watts", "What is left after losing the worst failure domain", labels, way.firmKw() * 1_000);
+            add(
+                    "pool_lasting_watts",
+                    "The firm power that the charge sustains for 45 minutes",
+                    labels,
+                    way.lastingKw() * 1_000);
+            add("pool_energy_joules", "What answering units can still give or take", labels, way.energyKwh() * 3.6e6);
             add("pool_reserve_watts", "Headroom beyond the target", labels, way.reserveKw() * 1_000);
             add("pool_withheld_watts", "What the grid's limits keep back", labels, way.withheldKw() * 1_000);
             add("pool_covered", "1 if firm power lasts for what was sold", labels, one(way.covered()));

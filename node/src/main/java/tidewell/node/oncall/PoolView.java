@@ -1,5 +1,6 @@
 package tidewell.node.oncall;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -19,6 +20,7 @@ import tidewell.node.api.AlarmView;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.ReplicaSighting;
 import tidewell.planner.figures.Rebalance;
+import tidewell.planner.model.AnnouncedBaseline;
 import tidewell.planner.model.Figures;
 import tidewell.protocol.Award;
 import tidewell.protocol.Orders;
@@ -74,6 +76,7 @@ public record PoolView(
         double bandKw,
         double deliveredKw,
         double baselineKw,
+        @Nullable BaselineAhead baselineAhead,
         String quality,
         double heldKw,
         double uncoveredKw,
@@ -104,6 +107,16 @@ public record PoolView(
 
         PoolFinding.Cause known() {
             return PoolFinding.Cause.valueOf(cause.toUpperCase(Locale.ROOT));
+        }
+    }
+
+    /** See {@link AnnouncedBaseline}. */
+    public record BaselineAhead(String at, double kw, double errorKw) {
+        static BaselineAhead of(AnnouncedBaseline baseline) {
+            return new BaselineAhead(
+                    Instant.ofEpochSecond(baseline.atSecond()).toString(),
+                    kilo(baseline.watts()),
+                    kilo(baseline.errorWatts()));
         }
     }
 
@@ -210,6 +223,7 @@ public record PoolView(
                 kilo(Math.round(Pools.bandWatts(settings, targetWatts))),
                 kilo(figures.deliveredWatts()),
                 kilo(figures.baselineWatts()),
+                figures.announced().map(BaselineAhead::of).orElse(null),
                 status.map(PoolStatus::quality).orElse(MeterSumQuality.SILENT).word(),
                 kilo(figures.heldWatts()),
                 kilo(figures.uncoveredWatts()),

@@ -1748,6 +1748,14 @@ components:
         band_kw: {type: number}
         delivered_kw: {type: number}
         baseline_kw: {type: number}
+        baseline_ahead:
+          description: "The baseline that is declared for `baseline_lead_s` from now. Absent while there is none."
+          type: object
+          required: [at, kw, error_kw]
+          properties:
+            at: {type: string, description: The second that it is for.}
+            kw: {type: number}
+            error_kw: {type: number, description: "What firm power sets aside, each way, for the forecast's error."}
         quality: {enum: [good, partial, unknown, silent], description: "Of those two sums, as in the series."}
         held_kw: {type: number}
         uncovered_kw:
@@ -1887,6 +1895,7 @@ components:
         limit_to_award: {type: boolean}
         unfenced_kw: {type: number}
         priority: {type: integer}
+        baseline_lead_s: {type: integer}
         keep_target_ms: {type: integer}
         ramp_down_ms: {type: integer}
         schedule_ramp_ms: {type: integer}

@@ -25,6 +25,7 @@ import tidewell.common.Subcommand;
 import tidewell.common.Words;
 import tidewell.planner.Planner;
 import tidewell.planner.figures.Proposal;
+import tidewell.protocol.Baselines;
 import tidewell.protocol.Findings;
 import tidewell.protocol.Shards;
 import tidewell.scenario.Hardware;
@@ -107,6 +108,22 @@ public final class LabCommand implements Subcommand, Runnable {
             description = "Start the product's planner from what it measures of the hardware on three other seeds.")
     boolean knownKinds;
 
+    // Shows what a declared baseline costs. Off by default, as the pool setting is. Turn it on after a change to the
+    // forecast or the verdicts. See journal/decisions/declared-baseline.md.
+    @Option(
+            names = "--baseline-lead",
+            paramLabel = "SECONDS",
+            description = "Declare the baseline this far ahead, and score true total power against it.")
+    int baselineLeadSeconds;
+
+    @Option(
+            names = "--series",
+            paramLabel = "DIR",
+            description =
+                    "Write here what each pool whose houses have a day could hold, for `tidewell offer --series`.")
+    @Nullable
+    Path seriesFolder;
+
     @Option(names = "--threads", paramLabel = "N", description = "Pools tried at once. Default: one for each core.")
     int threads = defaultThreads();
 
@@ -121,6 +138,9 @@ public final class LabCommand implements Subcommand, Runnable {
         requireWithin("--threads", threads, MAX_THREADS);
         if (tradeNoticeMinutes != null) {
             requireWithin("--trade", tradeNoticeMinutes, Proposal.MAX_NOTICE_MINUTES);
+        }
+        if (baselineLeadSeconds != 0) {
+            requireWithin("--baseline-lead", baselineLeadSeconds, Baselines.LONGEST_LEAD_SECONDS);
         }
         if (shards != null) {
             requireWithin("--shards", shards, Shards.MAX_AT_ONCE);
@@ -165,18 +185,26 @@ public final class LabCommand implements Subcommand, Runnable {
                         .forEach(pool -> {
                             Recording recording = Trial.run(
                                     pool,
+                                    pool.settings().toBuilder()
+                                            .setBaselineLeadS(baselineLeadSeconds)
+                                            .build(),
                                     planners,
                                     Optional.ofNullable(tradeNoticeMinutes).map(Duration::ofMinutes));
                             PoolScore score = pool.judge(recording);
                             tally.add(pool, recording, score);
                             total.add(pool, recording, score);
+                            String file = String.join(
+                                    "-",
+                                    Path.of(name).getFileName().toString(),
+                                    Words.of(contender),
+                                    "" + seed,
+                                    pool.pool().name());
+                            if (seriesFolder != null) {
+                                recording.cover.write(
+                                        seriesFolder.resolve(file + ".csv"),
+                                        pool.units().getFirst().day().startHour());
+                            }
                             if (traceFolder != null) {
-                                String file = String.join(
-                                        "-",
-                                        Path.of(name).getFileName().toString(),
-                                        Words.of(contender),
-                                        "" + seed,
-                                        pool.pool().name());
                                 Trace.write(traceFolder.resolve(file + ".csv"), pool, recording, score);
                             }
                         }));

@@ -113,7 +113,7 @@ record PoolCase(
 
     PoolScore judge(Recording recording) {
         double[] scheduledKw = IntStream.range(0, targets.size())
-                .mapToDouble(target -> recording.desk.scheduledKw(dueMillis(target)))
+                .mapToDouble(target -> recording.scheduledKw(dueMillis(target)))
                 .toArray();
         return PoolScore.judge(
                 (double) pool.soldWatts() / 1e3, deadlineMillis, targets, scheduledKw, recording.power());

@@ -79,7 +79,7 @@ final class ScoreTally {
         turns += recording.wear.turnsOfTheWorst();
         commands += recording.commands;
         claims += recording.claims.count();
-        falseClaims += recording.claims.falseOnes(recording.samples);
+        falseClaims += recording.claims.falseOnes(recording.unitSamples);
         double seconds = recording.samples.getLast().micros() / 1e6
                 - pool.targets().getFirst().atSeconds();
         poolSeconds += seconds;

@@ -38,7 +38,10 @@ public enum SimColumn {
     COUNTER_STEP_WH(0, 1e6, 0),
     REVERT_MS(0, RevertTimes.MAX_REVERT_MILLIS, 0),
     COMMAND_DELAY_MS(0, RevertTimes.MAX_COMMAND_DELAY_MILLIS, 0),
-    STATES_REVERT(0, 1, 1);
+    STATES_REVERT(0, 1, 1),
+    SUN_KW(0, FleetRow.MAX_RATING_KW, 0),
+    EVENING_KW(0, FleetRow.MAX_RATING_KW, 0),
+    START_H(0, 1e6, 0);
 
     static final List<String> HEADERS =
             Arrays.stream(values()).map(SimColumn::header).toList();
@@ -58,7 +61,7 @@ public enum SimColumn {
         return header;
     }
 
-    /** The columns of {@link Hardware} are written only where they say something. */
+    /** The columns of {@link Hardware} and {@link HouseDay} are written only where they say something. */
     boolean isHardware() {
         return compareTo(REPORT_MS) >= 0;
     }
@@ -92,6 +95,9 @@ public enum SimColumn {
             case TAU_MS -> unit.tauMillis();
             case GAIN -> unit.gain();
             case HOUSE_KW -> unit.houseKw();
+            case SUN_KW -> unit.day().sunKw();
+            case EVENING_KW -> unit.day().eveningKw();
+            case START_H -> unit.day().startHour();
             case DROPS_PER_H -> unit.dropsPerHour();
             case DROP_S -> unit.dropSeconds();
             case REPORT_MS -> unit.hardware().reportMillis();

@@ -16,7 +16,35 @@ public record SimUnit(
         double houseKw,
         double dropsPerHour,
         double dropSeconds,
-        Hardware hardware) {
+        Hardware hardware,
+        HouseDay day) {
+    /** A unit whose house knows no day or night. */
+    public SimUnit(
+            FleetRow nameplate,
+            double socPct,
+            double latencyMillis,
+            double deadMillis,
+            double rampPctPerSecond,
+            double tauMillis,
+            double gain,
+            double houseKw,
+            double dropsPerHour,
+            double dropSeconds,
+            Hardware hardware) {
+        this(
+                nameplate,
+                socPct,
+                latencyMillis,
+                deadMillis,
+                rampPctPerSecond,
+                tauMillis,
+                gain,
+                houseKw,
+                dropsPerHour,
+                dropSeconds,
+                hardware,
+                HouseDay.NONE);
+    }
 
     /** A unit with ideal hardware. */
     public SimUnit(
@@ -75,6 +103,10 @@ public record SimUnit(
                         values.applyAsDouble(SimColumn.REVERT_MS),
                         values.applyAsDouble(SimColumn.COMMAND_DELAY_MS),
                         values.applyAsDouble(SimColumn.STATES_REVERT) > 0));
+        var day = new HouseDay(
+                values.applyAsDouble(SimColumn.SUN_KW),
+                values.applyAsDouble(SimColumn.EVENING_KW),
+                values.applyAsDouble(SimColumn.START_H));
         return new SimUnit(
                 nameplate,
                 values.applyAsDouble(SimColumn.SOC_PCT),
@@ -86,6 +118,7 @@ public record SimUnit(
                 values.applyAsDouble(SimColumn.HOUSE_KW),
                 values.applyAsDouble(SimColumn.DROPS_PER_H),
                 values.applyAsDouble(SimColumn.DROP_S),
-                hardware.equals(Hardware.IDEAL) ? Hardware.IDEAL : hardware);
+                hardware.equals(Hardware.IDEAL) ? Hardware.IDEAL : hardware,
+                day.equals(HouseDay.NONE) ? HouseDay.NONE : day);
     }
 }

@@ -3,6 +3,7 @@ package tidewell.simulator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tidewell.scenario.Hardware;
+import tidewell.scenario.HouseDay;
 import tidewell.scenario.SimUnit;
 
 /**
@@ -32,6 +33,7 @@ final class Battery {
 
     private final Hardware.Revert revert;
     private final RandomGenerator random;
+    private final @Nullable Daylight daylight;
     private long writtenMicros = Long.MIN_VALUE;
     private long revertsMicros = Long.MAX_VALUE;
 
@@ -40,6 +42,7 @@ final class Battery {
     private int setpointWatts;
     private double storedShare;
     private double houseWatts;
+    private double dayWatts;
     private double dischargeLimitWatts;
     private double chargeLimitWatts;
     private double baselineWatts;
@@ -63,6 +66,10 @@ final class Battery {
                 : null;
         storedShare = unit.socPct() / 100;
         houseWatts = meanHouseWatts;
+        daylight = unit.day().equals(HouseDay.NONE)
+                ? null
+                : new Daylight(unit.day(), unit.nameplate().unit(), startMicros);
+        dayWatts = daylight == null ? 0 : daylight.wattsAt(startMicros);
         nowMicros = startMicros;
         applyLimits();
     }
@@ -120,8 +127,12 @@ final class Battery {
         applyLimits();
     }
 
-    /** One step of a random walk that is pulled back to the mean. */
+    /** One step of a random walk that is pulled back to the mean, on top of what the time of day adds. */
     void wander(double seconds, RandomGenerator random) {
+        if (daylight != null) {
+            dayWatts = daylight.wattsAt(nowMicros);
+            applyLimits();
+        }
         if (meanHouseWatts != 0) {
             double pull = seconds / WANDER_SECONDS;
             double kickWatts = WANDER_SHARE * meanHouseWatts * Math.sqrt(2 * pull) * random.nextGaussian();
@@ -215,7 +226,7 @@ final class Battery {
         boolean atBackup = chargePercent() <= condition.backupPct;
         dischargeLimitWatts = atBackup ? 0 : dischargeWatts * tapered(storedShare);
         chargeLimitWatts = chargeWatts * tapered(1 - storedShare);
-        baselineWatts = between(-chargeLimitWatts, houseWatts, dischargeLimitWatts);
+        baselineWatts = between(-chargeLimitWatts, houseWatts + dayWatts, dischargeLimitWatts);
         double allowedWatts = within(stage.watts());
         if (allowedWatts != stage.watts()) {
             stage.stopAt(allowedWatts);

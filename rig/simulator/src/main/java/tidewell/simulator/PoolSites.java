@@ -27,8 +27,17 @@ final class PoolSites {
 
     PoolSites(String name, long startMicros, History history) {
         this.name = name;
-        this.samples = new PowerSamples(
-                startMicros, (micros, delivered, up, down) -> history.power(micros, name, delivered, up, down));
+        this.samples = new PowerSamples(startMicros, new PowerSamples.Reader() {
+            @Override
+            public void baseline(long atMicros, double watts) {
+                history.baseline(atMicros, name, watts);
+            }
+
+            @Override
+            public void sample(long atMicros, double deliveredWatts, double upWatts, double downWatts) {
+                history.power(atMicros, name, deliveredWatts, upWatts, downWatts);
+            }
+        });
     }
 
     void add(Site site) {

@@ -10,12 +10,16 @@ final class PowerSamples {
 
     interface Reader {
         void sample(long atMicros, double deliveredWatts, double upWatts, double downWatts);
+
+        /** Comes just before the sample of its time. */
+        default void baseline(long atMicros, double watts) {}
     }
 
     private final Reader reader;
     private final double[] deliveredWatts = new double[OPEN_SAMPLES];
     private final double[] upWatts = new double[OPEN_SAMPLES];
     private final double[] downWatts = new double[OPEN_SAMPLES];
+    private final double[] baselineWatts = new double[OPEN_SAMPLES];
     private long oldestOpenMicros;
     private long completeAfterMicros;
 
@@ -40,6 +44,7 @@ final class PowerSamples {
     void add(long atMicros, Battery battery, boolean steerable) {
         int i = index(atMicros);
         deliveredWatts[i] += battery.deliveredWatts();
+        baselineWatts[i] += battery.baselineWatts();
         if (steerable) {
             upWatts[i] += battery.upWatts();
             downWatts[i] += battery.downWatts();
@@ -50,7 +55,9 @@ final class PowerSamples {
     void closeThrough(long micros) {
         for (; oldestOpenMicros <= micros; oldestOpenMicros += Fleet.SAMPLE_MICROS) {
             int i = index(oldestOpenMicros);
+            reader.baseline(oldestOpenMicros, baselineWatts[i]);
             reader.sample(oldestOpenMicros, deliveredWatts[i], upWatts[i], downWatts[i]);
+            baselineWatts[i] = 0;
             deliveredWatts[i] = 0;
             upWatts[i] = 0;
             downWatts[i] = 0;

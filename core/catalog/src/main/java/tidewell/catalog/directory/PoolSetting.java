@@ -8,6 +8,7 @@ import tidewell.catalog.wire.PoolEdit;
 import tidewell.common.Numbers;
 import tidewell.common.Table;
 import tidewell.common.Words;
+import tidewell.protocol.Baselines;
 import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.log.PoolSettings;
 
@@ -27,7 +28,8 @@ public enum PoolSetting {
     SCHEDULE_RAMP_MS(PoolSettings.SCHEDULE_RAMP_MS_FIELD_NUMBER, 0, EnergySchedule.LONGEST_RAMP_MILLIS),
     FENCE_MS(PoolSettings.FENCE_MS_FIELD_NUMBER, 500, PoolSetting.MAX_FENCE_MILLIS),
     UNFENCED_KW(PoolSettings.UNFENCED_W_FIELD_NUMBER, 0, tidewell.common.PoolRow.MAX_SOLD_KW),
-    PRIORITY(PoolSettings.PRIORITY_FIELD_NUMBER, 0, 100);
+    PRIORITY(PoolSettings.PRIORITY_FIELD_NUMBER, 0, 100),
+    BASELINE_LEAD_S(PoolSettings.BASELINE_LEAD_S_FIELD_NUMBER, 0, Baselines.LONGEST_LEAD_SECONDS);
 
     /** A failover waits out the fence, and setpoints would run out during a longer one. */
     public static final int MAX_FENCE_MILLIS = 3_000;

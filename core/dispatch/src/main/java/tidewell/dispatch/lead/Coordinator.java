@@ -478,6 +478,7 @@ public final class Coordinator implements Leader {
         long leastAgeMillis = target.leastAgeMillis(nowMillis);
         boolean none = state.prequalificationStage(environment.clock(), ledger) == Prequalifications.Stage.OVER
                 && schedule.watts() == 0
+                && !schedule.hasBaselineToDeclare()
                 && last.getScheduledW() == 0;
         // An overtaken target whose age is known is about to be replaced, or else taken up.
         if (none || (isOvertaken() && (target.dueMillis().isPresent() || !schedule.hasWaited(leastAgeMillis)))) {
@@ -564,6 +565,7 @@ public final class Coordinator implements Leader {
 
     private boolean propose(Allocation.Builder allocation, Plan plan, long dueMillis, long givenUpWatts) {
         judge.openTargets().listIn(allocation);
+        schedule.declareIn(allocation);
         allocation.addAllStoredEpochs(acceptance.unloggedStoredEpochs());
         return reviser.propose(allocation, plan, dueMillis, givenUpWatts, Reviser.Leave.NOT_NEEDED);
     }

@@ -2,12 +2,14 @@ package tidewell.dispatch.shares;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import tidewell.dispatch.wire.ShardStatus;
 import tidewell.planner.model.Figures;
+import tidewell.planner.model.UnheardBaseline;
 import tidewell.planner.model.WithheldByGrid;
 import tidewell.protocol.Shards;
 
@@ -25,6 +27,7 @@ public final class Statuses {
                 .setUnreadW(figures.unreadWatts())
                 .setUp(of(figures.up()))
                 .setDown(of(figures.down()));
+        figures.unheardBaseline().map(Statuses::of).ifPresent(status::setUnheardBaseline);
         figures.makers()
                 .forEach(maker -> status.addMakersBuilder()
                         .setName(maker.name())
@@ -36,6 +39,24 @@ public final class Statuses {
                         .setUnit(suspect.unit())
                         .setTrouble(suspect.trouble().name()));
         return status;
+    }
+
+    private static ShardStatus.UnheardBaseline of(UnheardBaseline unheard) {
+        return ShardStatus.UnheardBaseline.newBuilder()
+                .setWatts(unheard.watts())
+                .setDoubtW(unheard.doubtWatts())
+                .setUnknownUnits(unheard.unknownUnits())
+                .build();
+    }
+
+    private static UnheardBaseline read(ShardStatus.UnheardBaseline unheard) {
+        return new UnheardBaseline(unheard.getWatts(), unheard.getDoubtW(), unheard.getUnknownUnits());
+    }
+
+    private static Optional<UnheardBaseline> unheardBaseline(List<ShardStatus> shards) {
+        return shards.stream().allMatch(ShardStatus::hasUnheardBaseline)
+                ? shards.stream().map(shard -> read(shard.getUnheardBaseline())).reduce(UnheardBaseline::plus)
+                : Optional.empty();
     }
 
     private static ShardStatus.Direction.Builder of(Figures.Direction way) {
@@ -54,6 +75,10 @@ public final class Statuses {
     /** What is left to say of a shard that is out of reach: its units count as silent. */
     static ShardStatus lost(ShardStatus last, long heldWatts) {
         var lost = ShardStatus.newBuilder().setHeldW(heldWatts);
+        if (last.hasUnheardBaseline()) {
+            lost.setUnheardBaseline(of(read(last.getUnheardBaseline())
+                    .plus(new UnheardBaseline(last.getBaselineW(), Math.abs(last.getBaselineW()), 0))));
+        }
         last.getMakersList()
                 .forEach(maker -> lost.addMakersBuilder()
                         .setName(maker.getName())
@@ -88,7 +113,9 @@ public final class Statuses {
                         .toList(),
                 total(shards, ShardStatus::getUncoveredW),
                 shards.stream().mapToInt(ShardStatus::getUnread).sum(),
-                total(shards, ShardStatus::getUnreadW));
+                total(shards, ShardStatus::getUnreadW),
+                unheardBaseline(shards),
+                Optional.empty());
     }
 
     private static Figures.Maker plus(Figures.Maker one, Figures.Maker other) {

@@ -60,6 +60,7 @@ public final class PoolState {
     private final Retirements retirements = new Retirements();
     private final EpochTokens tokens = new EpochTokens();
     private final UnreadUnits unread = new UnreadUnits();
+    private final DeclaredBaselines declared = new DeclaredBaselines();
     private final NavigableMap<Long, AcceptedTarget> recentBySeq = new TreeMap<>();
     private final RunningSums recentWatts = new RunningSums(MAX_RECENT_TARGETS);
     private Allocation last = Allocation.getDefaultInstance();
@@ -130,6 +131,7 @@ public final class PoolState {
         retirements.apply(allocation);
         unread.apply(allocation.getSetpoints());
         issued.add(allocation);
+        declared.apply(allocation.getDeclared());
         if (allocation.hasOrder() && !settings().hasShard()) {
             orderIsUntold |= allocation.getOrder().getNumber() != order.getNumber();
             order = allocation.getOrder();
@@ -140,7 +142,11 @@ public final class PoolState {
             recentBySeq.clear();
         }
         boolean stood = newTarget || !last.hasRunOut();
-        var next = allocation.toBuilder().clearSetpoints().clearEchoes().clearStoredEpochs();
+        var next = allocation.toBuilder()
+                .clearSetpoints()
+                .clearEchoes()
+                .clearStoredEpochs()
+                .clearDeclared();
         last = Timeline.complete(next.build(), settings(), last);
         if (stood) {
             untoldEndEpoch = last.hasRunOut() && !last.getOutdated() ? last.getEpoch() : 0;
@@ -243,6 +249,10 @@ public final class PoolState {
     /** How long past its hold a unit in an area may keep a setpoint, of those whose agents state more than is enrolled. */
     public long statedOutlastMillis() {
         return unread.statedOutlastMillis(roster);
+    }
+
+    public DeclaredBaselines declared() {
+        return declared;
     }
 
     public Retirements retirements() {
@@ -513,6 +523,9 @@ public final class PoolState {
         if (order.getNumber() > 0) {
             head.setOrder(order).setOrderIsUntold(orderIsUntold);
         }
+        if (!declared.isEmpty()) {
+            head.setDeclared(declared.snapshot());
+        }
         tokens.addTo(head);
         Arrays.stream(storedThrough).forEach(head::addStoredThrough);
         return Stream.concat(Stream.of(head.build().toByteString()), roster.chunks().stream())
@@ -551,6 +564,7 @@ public final class PoolState {
         records.restore(head.getStoredRuns());
         issued.restore(head.getIssued());
         tokens.restore(head);
+        declared.restore(head.getDeclared());
         unread.restore(head.getUnreadList());
         return chunks.subList(end, chunks.size());
     }

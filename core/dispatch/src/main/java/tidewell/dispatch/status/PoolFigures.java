@@ -29,6 +29,7 @@ public final class PoolFigures {
     private final ReportBreaks breaks;
     private final Consumer<Figures> listener;
 
+    private final BaselineKeeper baseline;
     private final SumWholeness wholeness = new SumWholeness();
     private Figures figures = Figures.NONE;
     private MeterSumQuality quality = MeterSumQuality.SILENT;
@@ -39,7 +40,13 @@ public final class PoolFigures {
     private long dueMillis = Long.MIN_VALUE;
     private long knownUntilMillis = Long.MIN_VALUE;
 
-    public PoolFigures(PoolState state, PoolPlanner planner, ReportBreaks breaks, Consumer<Figures> listener) {
+    public PoolFigures(
+            PoolState state,
+            PoolPlanner planner,
+            ReportBreaks breaks,
+            BaselineKeeper baseline,
+            Consumer<Figures> listener) {
+        this.baseline = baseline;
         this.breaks = breaks;
         this.listener = listener;
         this.state = state;
@@ -51,6 +58,7 @@ public final class PoolFigures {
         if (nowMillis >= dueMillis && state.roster().defined()) {
             take(planner.figures(nowMillis), state.roster().version(), nowMillis, nowMillis);
             justWoken = breaks.hasJustWoken(nowMillis);
+            baseline.read(figures, !justWoken, nowMillis);
             dueMillis = nowMillis + lifeMillis();
             told = false;
         }
@@ -67,6 +75,7 @@ public final class PoolFigures {
                 nowMillis,
                 sentMillis + 2L * stretchMillis);
         justWoken = leaders.getJustWoken();
+        baseline.read(figures, !justWoken && areKnown(nowMillis), nowMillis);
     }
 
     private void take(Figures newer, long version, long nowMillis, long agingFromMillis) {
@@ -79,6 +88,10 @@ public final class PoolFigures {
         listener.accept(newer);
         enrolmentVersion = version;
         knownUntilMillis = agingFromMillis + lifeMillis() + PATIENCE_MILLIS;
+    }
+
+    BaselineKeeper baseline() {
+        return baseline;
     }
 
     boolean areKnown(long nowMillis) {

@@ -55,12 +55,22 @@ public final class ShownSeconds {
                 .setBaselineW(figures.baselineWatts())
                 .setAvailableUpW(figures.up().usableWatts())
                 .setAvailableDownW(figures.down().usableWatts())
+                .setUp(cover(figures.up()))
+                .setDown(cover(figures.down()))
                 .setAnswering(
                         switch (quality) {
                             case GOOD -> Second.Answering.MOST;
                             case LACKS_UNITS, LACKS_POWER, UNKNOWN -> Second.Answering.SOME;
                             case SILENT -> Second.Answering.NONE;
                         });
+    }
+
+    private static Second.Cover.Builder cover(Figures.Direction way) {
+        return Second.Cover.newBuilder()
+                .setFirmW(way.firmWatts())
+                .setInTimeW(way.inTimeWatts())
+                .setLastingW(way.lastingWatts())
+                .setEnergyWh(way.energyWattHours());
     }
 
     /** Notes that wait are lost with their coordinator. Those of a target that has stood for long are seldom news. */

@@ -16,8 +16,8 @@ import tidewell.dispatch.state.PoolState;
 import tidewell.dispatch.verdict.Notices;
 import tidewell.dispatch.verdict.OpenTargets;
 import tidewell.dispatch.wire.ShardStatus;
-import tidewell.planner.figures.BesideSchedule;
 import tidewell.planner.model.Figures;
+import tidewell.protocol.Baselines;
 import tidewell.protocol.Ledger;
 import tidewell.protocol.Orders;
 import tidewell.protocol.ReplicatedLog;
@@ -102,15 +102,11 @@ public final class StatusReader {
                 last.getSeq(),
                 overridden ? order.getWatts() : state.lastTargetWatts(),
                 target.isFollowed(nowMillis) && !overridden ? state.meanTargetWatts() : 0,
-                last.getScheduledW(),
+                Baselines.tradedWatts(last),
                 epochAgeMillis + last.getKeptMs(),
                 feed.unitsWithUnstoredRecords() + planner.shards().unstoredUnits(),
-                new BesideSchedule(
-                                state.settings(),
-                                last.getScheduledW(),
-                                environment.clock().wallSeconds())
-                        .figures(figures.current(nowMillis)),
-                figures.quality(nowMillis),
+                baseline().shown(figures.current(nowMillis)),
+                baseline().shown(figures.quality(nowMillis)),
                 episode.open(),
                 notices.outlet().restoration().markedSince(nowMillis - OpenTargets.METERS_AWAITED_MILLIS),
                 hadTarget && !overridden && target.hasRunOut(nowMillis) && !shedder.turnsTargetsAway(last, nowMillis),
@@ -120,6 +116,10 @@ public final class StatusReader {
                 order,
                 LingeringLack.Troubles.NONE);
         return Optional.of(bare.with(lingering.after(bare, nowMillis)));
+    }
+
+    public BaselineKeeper baseline() {
+        return figures.baseline();
     }
 
     public boolean isReady() {

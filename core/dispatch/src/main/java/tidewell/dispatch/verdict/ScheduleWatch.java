@@ -2,6 +2,7 @@ package tidewell.dispatch.verdict;
 
 import tidewell.dispatch.host.ReplicaEnvironment;
 import tidewell.dispatch.state.PoolState;
+import tidewell.protocol.Baselines;
 import tidewell.protocol.Orders;
 import tidewell.protocol.Pools;
 
@@ -35,7 +36,7 @@ public final class ScheduleWatch {
     public long untakenWatts() {
         return Orders.scheduledWatts(
                         state.order(), state.settings(), environment.clock().wallMicros() / 1_000)
-                - state.last().getScheduledW();
+                - Baselines.tradedWatts(state.last());
     }
 
     public boolean isTakenUp() {

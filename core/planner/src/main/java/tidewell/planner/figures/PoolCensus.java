@@ -2,6 +2,7 @@ package tidewell.planner.figures;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import tidewell.planner.estimate.Maker;
 import tidewell.planner.estimate.TrackedUnit;
@@ -46,6 +47,7 @@ public final class PoolCensus {
     private final double deadlineSeconds;
     private final double bandShare;
     private final int shardsInPool;
+    private final boolean declaresBaseline;
     private int steerable;
 
     private final UnitDiagnosis diagnosis;
@@ -168,6 +170,7 @@ public final class PoolCensus {
         deadlineSeconds = settings.getDeadlineMs() / 1e3;
         bandShare = settings.getBandPct() / 100;
         shardsInPool = Shards.slotsOf(settings).getModulus();
+        declaresBaseline = settings.getBaselineLeadS() > 0;
         this.makers = makers;
         this.nowSeconds = nowSeconds;
         this.listenedSeconds = listenedSeconds;
@@ -219,7 +222,9 @@ public final class PoolCensus {
                 diagnosis.suspects(),
                 Math.round(uncoveredWatts),
                 count.unread(),
-                Math.round(count.unreadWatts() + doubtWatts));
+                Math.round(count.unreadWatts() + doubtWatts),
+                declaresBaseline ? Optional.of(count.unheardBaseline()) : Optional.empty(),
+                Optional.empty());
     }
 
     private void add(TrackedUnit unit) {

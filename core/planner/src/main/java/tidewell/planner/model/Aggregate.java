@@ -64,6 +64,21 @@ public record Aggregate(
                 stray);
     }
 
+    /** The same, if this much more may flow besides. */
+    public Aggregate beside(StrayPower more) {
+        return new Aggregate(
+                up,
+                down,
+                heldWatts,
+                forecastWatts,
+                unexplainedWatts,
+                countedOffWatts,
+                wantedFenceMillis,
+                doubtWatts,
+                disputedWatts,
+                stray.plus(more));
+    }
+
     /** The same, with a forecast that begins so much later. */
     public Aggregate after(long millis) {
         return new Aggregate(

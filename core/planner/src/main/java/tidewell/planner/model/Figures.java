@@ -1,6 +1,7 @@
 package tidewell.planner.model;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -12,6 +13,8 @@ import java.util.function.LongUnaryOperator;
  * @param unread the answering units that delivery leaves out, since their readings cannot be true
  * @param unreadWatts the most that those may give or take together, with any silent ones whose load is not known to end,
  *     and what the ages of the readings leave in doubt
+ * @param unheardBaseline only while the pool declares its baseline, and all its logs have told theirs
+ * @param announced only in a pool's status, and once the log has it
  */
 public record Figures(
         int units,
@@ -25,8 +28,9 @@ public record Figures(
         List<Suspect> suspects,
         long uncoveredWatts,
         int unread,
-        long unreadWatts) {
-
+        long unreadWatts,
+        Optional<UnheardBaseline> unheardBaseline,
+        Optional<AnnouncedBaseline> announced) {
     private static final Direction NO_POWER = new Direction(0, 0, 0, 0, 0, 0, 0, 0);
 
     /** Of a planner that knows no unit. */
@@ -40,6 +44,37 @@ public record Figures(
 
     /** A few units are always away, so a flag for any silent one would never go out. */
     private static final double LEAST_SHARE_ANSWERING = 0.9;
+
+    /** Of a pool that declares no baseline. */
+    public Figures(
+            int units,
+            int answering,
+            long deliveredWatts,
+            long baselineWatts,
+            long heldWatts,
+            Direction up,
+            Direction down,
+            List<Maker> makers,
+            List<Suspect> suspects,
+            long uncoveredWatts,
+            int unread,
+            long unreadWatts) {
+        this(
+                units,
+                answering,
+                deliveredWatts,
+                baselineWatts,
+                heldWatts,
+                up,
+                down,
+                makers,
+                suspects,
+                uncoveredWatts,
+                unread,
+                unreadWatts,
+                Optional.empty(),
+                Optional.empty());
+    }
 
     /** Figures that name no suspect. */
     public Figures(
@@ -68,7 +103,33 @@ public record Figures(
                 suspects,
                 uncoveredWatts,
                 unread,
-                unreadWatts + Math.max(keptUpWatts, keptDownWatts));
+                unreadWatts + Math.max(keptUpWatts, keptDownWatts),
+                unheardBaseline,
+                announced);
+    }
+
+    /**
+     * As the operator of a pool with a lead sees them.
+     *
+     * @param unheardWatts the baselines of units that do not answer, which the declared one counts
+     * @param errorWatts of the forecast. It may need power either way
+     */
+    public Figures declaring(long unheardWatts, long errorWatts, Optional<AnnouncedBaseline> ahead) {
+        return new Figures(
+                units,
+                answering,
+                deliveredWatts,
+                baselineWatts + unheardWatts,
+                heldWatts,
+                up.less(errorWatts),
+                down.less(errorWatts),
+                makers,
+                suspects,
+                uncoveredWatts,
+                unread,
+                unreadWatts,
+                unheardBaseline,
+                ahead);
     }
 
     /** How many units' readings delivery is the sum of. */

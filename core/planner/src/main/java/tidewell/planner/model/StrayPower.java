@@ -33,6 +33,10 @@ public record StrayPower(long upWatts, long downWatts, long drawWatts, long ownW
         }
     }
 
+    public static StrayPower eitherWay(long watts) {
+        return new StrayPower(watts, watts, 0, 0, Kept.NONE);
+    }
+
     /** The furthest that power may stay from zero, with its sign, whatever the units are told. */
     public double lastingWatts() {
         return ShortfallSize.larger((double) (ownWatts + upWatts), (double) (ownWatts - downWatts));

@@ -1,5 +1,7 @@
 package tidewell.planner.survey;
 
+import tidewell.planner.model.UnheardBaseline;
+
 /** Who answers, and what they give: the figures that one pass over the {@link UnitTable} tells. */
 public final class Headcount {
     /** Usable power that differs by less than this share is alike. Baselines wander by as much. */
@@ -24,6 +26,9 @@ public final class Headcount {
     private double deliveredWatts;
     private double lostFromSightWatts;
     private double baselineWatts;
+    private double unheardBaselineWatts;
+    private double unheardBaselineSquares;
+    private int neverHeard;
     private double upWatts;
     private double downWatts;
 
@@ -42,6 +47,7 @@ public final class Headcount {
         int maker = (int) table.value(slot, UnitTable.MAKER);
         if (!table.isAnswering(slot, listenedSeconds)) {
             silent[maker]++;
+            keepBaseline(table, slot, listenedSeconds);
             leaveOut(table, slot, 0);
             if (table.seconds(slot, UnitTable.ANSWERS_UNTIL) > listenedSeconds - JUST_NOW_SECONDS) {
                 lostFromSightWatts += table.value(slot, UnitTable.METERED_WATTS);
@@ -70,6 +76,26 @@ public final class Headcount {
             upWatts += table.value(slot, UnitTable.UP_WATTS);
             downWatts += table.value(slot, UnitTable.DOWN_WATTS);
         }
+    }
+
+    private void keepBaseline(UnitTable table, int slot, double listenedSeconds) {
+        double silentSeconds = listenedSeconds - table.seconds(slot, UnitTable.HEARD);
+        if (Double.isFinite(silentSeconds)) {
+            double watts = table.value(slot, UnitTable.BASELINE_WATTS)
+                    * Math.clamp(1 - silentSeconds / UnheardBaseline.FADING_SECONDS, 0, 1);
+            unheardBaselineWatts += watts;
+            unheardBaselineSquares += watts * watts;
+        } else {
+            neverHeard++;
+        }
+    }
+
+    /** All of the silent units may have tripped, or each house may have changed by its own size. */
+    public UnheardBaseline unheardBaseline() {
+        return new UnheardBaseline(
+                Math.round(unheardBaselineWatts),
+                Math.round(Math.abs(unheardBaselineWatts) + Math.sqrt(unheardBaselineSquares)),
+                neverHeard);
     }
 
     private void allowForAge(UnitTable table, int slot, double reading) {

@@ -60,8 +60,26 @@ public final class Verdicts {
     private final CorridorLapses lapses = new CorridorLapses(corridor);
     private final HindsightEstimate hindsight = new HindsightEstimate();
     private final UnrestJudge unrest = new UnrestJudge();
+    private final BaselineDrift drift = new BaselineDrift();
     private PoolSettings settings = PoolSettings.getDefaultInstance();
     private long seenMillis = Long.MIN_VALUE;
+
+    /** Every verdict allows for it. */
+    public BaselineDrift drift() {
+        return drift;
+    }
+
+    private Proof drifted(Proof proof, long fromMillis, long toMillis) {
+        return drift.isEmpty() ? proof : proof.with(StrayPower.eitherWay(drift.doubtWatts(fromMillis, toMillis)));
+    }
+
+    private Estimate estimate(Aggregate sums, long nowMillis) {
+        return new Estimate(
+                drift.isEmpty()
+                        ? sums
+                        : sums.beside(
+                                StrayPower.eitherWay(drift.doubtWatts(nowMillis - Proof.BLUR_MILLIS, nowMillis))));
+    }
 
     /** As {@code Planner.aim}. */
     public void aim(PoolSettings pool, long epoch, Aim aim, long dueMillis) {
@@ -105,9 +123,13 @@ public final class Verdicts {
         if (corridor.isEmpty()) {
             return new CorridorStanding(CorridorStanding.NEVER, notFollowed(), false, false);
         }
-        var estimate = new Estimate(sums);
+        var estimate = estimate(sums, nowMillis);
         see(nowMillis, estimate, sums);
-        return lapses.standing(nowMillis, proof, estimate, new TargetSupply(corridor.newest(), sums, absentUnits));
+        return lapses.standing(
+                nowMillis,
+                drifted(proof, nowMillis - pool.getDeadlineMs() - pool.getPeriodMs(), nowMillis),
+                estimate,
+                new TargetSupply(corridor.newest(), sums, absentUnits));
     }
 
     /** As {@code Planner.unrest}. */
@@ -120,12 +142,14 @@ public final class Verdicts {
     }
 
     /** As {@code Planner.outlook}, from the same. */
-    public Outlook outlook(long epoch, long nowMillis, boolean lastCall, Proof proof, Aggregate sums, int absentUnits) {
+    public Outlook outlook(
+            long epoch, long nowMillis, boolean lastCall, Proof ofUnits, Aggregate sums, int absentUnits) {
         TargetApproach approach = approaches.get(epoch);
         if (approach == null) {
             return lastCall ? notFollowed() : new Outlook.Open();
         }
-        var estimate = new Estimate(sums);
+        Proof proof = drifted(ofUnits, approach.dueMillis, approach.deadlineMillis);
+        var estimate = estimate(sums, nowMillis);
         see(nowMillis, estimate, sums);
         approach.count(proof);
         double unheardWatts = proof.unheardWatts(approach.dueMillis, readUpTo(approach.deadlineMillis, proof));
@@ -147,7 +171,7 @@ public final class Verdicts {
         TargetApproach approach = approaches.get(epoch);
         return approach == null
                 || byMillis >= approach.deadlineMillis - SAME_DEADLINE_MILLIS
-                || isProved(approach, proof.get(), byMillis);
+                || isProved(approach, drifted(proof.get(), approach.dueMillis, byMillis), byMillis);
     }
 
     private static boolean isProved(TargetApproach approach, Proof proof, long byMillis) {

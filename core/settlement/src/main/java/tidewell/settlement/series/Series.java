@@ -70,7 +70,7 @@ public final class Series {
         if (toSecond - fromSecond > MOST_DAYS * 86_400L) {
             throw new InputException("a series covers " + MOST_DAYS + " days at most: give a day, or from and to");
         }
-        var table = new SeriesTable(fromSecond, toSecond, stepSeconds, out);
+        var table = new SeriesTable(fromSecond, toSecond, stepSeconds, edition, out);
         long end = Math.ceilDiv(toSecond, Quarters.SECONDS);
         for (long quarter = Math.floorDiv(fromSecond, Quarters.SECONDS); quarter < end; quarter += MOST_QUARTERS) {
             write(quarter * Quarters.SECONDS, Math.min(end, quarter + MOST_QUARTERS) * Quarters.SECONDS, table);

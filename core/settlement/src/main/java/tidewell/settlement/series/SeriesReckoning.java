@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Function;
+import tidewell.protocol.Baselines;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.Prequalifications;
 import tidewell.protocol.Seconds;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Declarations;
 import tidewell.protocol.log.Prequalification;
 import tidewell.protocol.log.Second;
 import tidewell.settlement.query.RevisionFinder;
@@ -39,6 +41,7 @@ final class SeriesReckoning {
 
     private long lastRevisedSecond;
     private double unheardShare;
+    private boolean declares;
     private int threads = 1;
 
     /** One of the two methods that give a stretch is then called, once. */
@@ -66,7 +69,12 @@ final class SeriesReckoning {
         revisions.poolRevisions(revision -> {
             revised(revision.getAllocation().getProposedUs() / SECOND_MICROS);
             take(revision.getAllocation(), Optional::of, edition);
+            declares |= revision.getAllocation().hasDeclared()
+                    || revision.getAllocation().getBaselineDoubtW() > 0;
         });
+        if (declares) {
+            readDeclarations();
+        }
         PoolSeconds stated = settled
                 ? PoolSeconds.settled(fromMicros, quarters, revisions, scanner.scan(period), threads)
                 : PoolSeconds.asked(fromMicros, quarters, revisions, edition);
@@ -78,6 +86,22 @@ final class SeriesReckoning {
         }
         markDisputedTargets();
         return settled ? settle(stated) : stretch;
+    }
+
+    /** From the revisions that made them, since no failover loses those. */
+    private void readDeclarations() throws IOException {
+        long aheadMicros = (Baselines.LONGEST_LEAD_SECONDS + Baselines.LOGGED_EARLY_SECONDS) * SECOND_MICROS;
+        double[] watts = stretch.watts(Column.DECLARED_BASELINE);
+        scanner.scan(Selection.period(fromMicros - aheadMicros, period.toMicros()))
+                .poolRevisions(revision -> {
+                    Declarations declared = revision.getAllocation().getDeclared();
+                    for (int i = 0; i < declared.getAtSCount(); i++) {
+                        long t = declared.getAtS(i) - stretch.fromSecond;
+                        if (t >= 0 && t < stretch.seconds && Double.isNaN(watts[(int) t])) {
+                            watts[(int) t] = (double) declared.getWatts(i);
+                        }
+                    }
+                });
     }
 
     /** Of the units under test. */
@@ -167,6 +191,10 @@ final class SeriesReckoning {
         atWork.set(t);
         stretch.watts(Column.AVAILABLE_UP)[t] = (double) shown.getAvailableUpW();
         stretch.watts(Column.AVAILABLE_DOWN)[t] = (double) shown.getAvailableDownW();
+        if (shown.hasUp()) {
+            take(t, shown.getUp(), Column.ENERGY_UP, Column.FIRM_UP, Column.IN_TIME_UP, Column.LASTING_UP);
+            take(t, shown.getDown(), Column.ENERGY_DOWN, Column.FIRM_DOWN, Column.IN_TIME_DOWN, Column.LASTING_DOWN);
+        }
         if (shown.getAnswering() == Second.Answering.NONE) {
             stretch.qualities[t] = timeInDoubt && doubtComesFirst ? Quality.TIME_IN_DOUBT : Quality.SILENT;
             return;
@@ -176,6 +204,13 @@ final class SeriesReckoning {
         stretch.qualities[t] = timeInDoubt
                 ? Quality.TIME_IN_DOUBT
                 : shown.getAnswering() == Second.Answering.MOST ? Quality.GOOD : Quality.PARTIAL;
+    }
+
+    private void take(int t, Second.Cover cover, Column energy, Column firm, Column inTime, Column lasting) {
+        stretch.watts(energy)[t] = (double) cover.getEnergyWh();
+        stretch.watts(firm)[t] = (double) cover.getFirmW();
+        stretch.watts(inTime)[t] = (double) cover.getInTimeW();
+        stretch.watts(lasting)[t] = (double) cover.getLastingW();
     }
 
     private int place(long second) {

@@ -2,15 +2,19 @@ package tidewell.settlement.series;
 
 import java.io.OutputStream;
 import java.time.Instant;
-import java.util.List;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.stream.Collectors;
 import tidewell.common.TableWriter;
 import tidewell.common.Words;
+import tidewell.settlement.statement.Edition;
 import tidewell.settlement.wire.Page.Quality;
 
 /** The series as CSV. A step has the means of its seconds and their worst quality, and no figure that one of them lacks. */
 final class SeriesTable {
-    private static final List<Column> COLUMNS = List.of(Column.values());
+    private static final Set<Column> BEFORE_QUALITY = EnumSet.range(Column.TARGET, Column.SETTLED_HIGH);
+
+    private final Set<Column> afterQuality;
 
     private final long fromSecond;
     private final long toSecond;
@@ -18,23 +22,31 @@ final class SeriesTable {
     private final TableWriter table;
 
     /** A quarter-hour is a whole number of steps. */
-    SeriesTable(long fromSecond, long toSecond, int stepSeconds, OutputStream out) {
+    SeriesTable(long fromSecond, long toSecond, int stepSeconds, Edition edition, OutputStream out) {
+        afterQuality =
+                edition.includes(Edition.NINTH) ? EnumSet.complementOf(EnumSet.copyOf(BEFORE_QUALITY)) : Set.of();
         this.fromSecond = fromSecond;
         this.toSecond = toSecond;
         this.stepSeconds = stepSeconds;
-        table = TableWriter.to(
-                out,
-                COLUMNS.stream().map(column -> column.heading).collect(Collectors.joining(",", "time,", ",quality")));
+        table = TableWriter.to(out, "time" + headings(BEFORE_QUALITY) + ",quality" + headings(afterQuality));
+    }
+
+    private static String headings(Set<Column> columns) {
+        return columns.stream().map(column -> "," + column.heading).collect(Collectors.joining());
+    }
+
+    private void write(Set<Column> columns, Stretch stretch, int t) {
+        columns.forEach(column -> table.number(meanWatts(stretch.watts(column), t) / 1_000));
     }
 
     void write(Stretch stretch) {
         int end = Math.clamp(toSecond - stretch.fromSecond, 0, stretch.seconds);
         for (int t = Math.clamp(fromSecond - stretch.fromSecond, 0, stretch.seconds); t < end; t += stepSeconds) {
             table.text(Instant.ofEpochSecond(stretch.fromSecond + t).toString());
-            for (Column column : COLUMNS) {
-                table.number(meanWatts(stretch.watts(column), t) / 1_000);
-            }
-            table.text(Words.of(worst(stretch.qualities, t))).endRow();
+            write(BEFORE_QUALITY, stretch, t);
+            table.text(Words.of(worst(stretch.qualities, t)));
+            write(afterQuality, stretch, t);
+            table.endRow();
         }
     }
 

@@ -46,9 +46,10 @@ final class Stretch {
     static Stretch of(Page page) {
         var stretch = new Stretch(page.getFromS(), page.getQualitiesCount());
         Arrays.setAll(stretch.qualities, page::getQualities);
-        Iterator<Page.Column> columns = page.getColumnsList().iterator();
-        for (double[] watts : stretch.watts.values()) {
-            Page.Column column = columns.next();
+        // An older page lacks the last columns.
+        Iterator<double[]> columns = stretch.watts.values().iterator();
+        for (Page.Column column : page.getColumnsList()) {
+            double[] watts = columns.next();
             long level = 0;
             for (int t = 0; t < stretch.seconds; t++) {
                 if (column.getChanges(t) != 0) {

@@ -20,7 +20,7 @@ public enum Edition {
     SEVENTH,
     /** Its series has the schedule as a statement does, also where the pool made no revision, and hides no doubt of time. It lists an unmatched record once. */
     EIGHTH,
-    /** Adds the column {@code time_in_doubt}. */
+    /** Adds the column {@code time_in_doubt}, and the series' columns after {@code quality}. */
     NINTH;
 
     public static final Edition CURRENT = NINTH;

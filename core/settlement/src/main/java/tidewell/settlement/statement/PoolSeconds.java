@@ -26,7 +26,7 @@ public final class PoolSeconds {
         this.day = day;
         PowerCurve.Parts parts = day.curves();
         envelope = parts.envelope();
-        scheduledWatts = parts.scheduled().wattsBySecond();
+        scheduledWatts = parts.traded().wattsBySecond();
         missedWatts = parts.missed().wattsBySecond();
         targetWatts = new double[day.seconds()];
         Arrays.fill(targetWatts, Double.NaN);

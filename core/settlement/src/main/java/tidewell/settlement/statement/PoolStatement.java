@@ -64,13 +64,13 @@ public final class PoolStatement {
         power = parts.delivered();
         requested = Stream.generate(Energy::new).limit(day.quarters).toList();
         envelope = parts.envelope();
-        scheduled = parts.scheduled();
-        scheduledWatts = scheduled.wattsBySecond();
+        scheduled = parts.traded();
+        scheduledWatts = parts.scheduled().wattsBySecond();
         missedWatts = parts.missed().wattsBySecond();
         targetWatts = new double[day.seconds()];
         soldWatts = new double[day.seconds()];
         awards = new Award[day.seconds()];
-        corridors = new Corridors(day.requests.all(), scheduled, day.fromMicros);
+        corridors = new Corridors(day.requests.all(), parts.scheduled(), day.fromMicros);
         day.scheduled.forEach(stretch -> scheduleAlone.set(
                 second(stretch.fromMicros()), second(stretch.toMicros() + ScheduledPower.LONGEST_HOLD_MICROS)));
         day.requests.all().forEach(this::add);

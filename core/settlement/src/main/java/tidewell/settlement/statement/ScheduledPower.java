@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import tidewell.protocol.Baselines;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.log.Allocation;
@@ -24,8 +25,11 @@ final class ScheduledPower {
 
     private static final long STEP_MICROS = 1_000_000;
 
-    /** @param runningOut it follows the last revision before a stop, so its setpoints may have ended at any time */
-    record Stretch(long fromMicros, long toMicros, long watts, boolean runningOut) {}
+    /**
+     * @param tradedWatts the part that is no correction to a declared baseline
+     * @param runningOut it follows the last revision before a stop, so its setpoints may have ended at any time
+     */
+    record Stretch(long fromMicros, long toMicros, long watts, long tradedWatts, boolean runningOut) {}
 
     private record Span(long fromMicros, long toMicros) {}
 
@@ -98,7 +102,8 @@ final class ScheduledPower {
         }
         for (Stretch after : afterStops) {
             cover(after.fromMicros(), after.toMicros())
-                    .forEach(span -> keep(span.fromMicros(), span.toMicros(), after.watts(), true));
+                    .forEach(
+                            span -> keep(span.fromMicros(), span.toMicros(), after.watts(), after.tradedWatts(), true));
         }
         List<PoolSettings> newestFirst = settings.reversed().stream()
                 .filter(EnergySchedule::exists)
@@ -113,7 +118,7 @@ final class ScheduledPower {
                 long watts = edition.includes(Edition.EIGHTH)
                         ? tradedWatts(traded, millis, rampMillisAt(millis, newestFirst.getLast()))
                         : asOnceExported(newestFirst, millis);
-                keep(micros, toMicros, watts, true);
+                keep(micros, toMicros, watts, watts, true);
             }
         }
         return stretches;
@@ -149,17 +154,18 @@ final class ScheduledPower {
     private void stop(long resumedMicros) {
         long lastMicros = Math.max(fromMicros, last.getProposedUs());
         keepUntil(Math.min(lastMicros, resumedMicros));
-        afterStops.add(new Stretch(lastMicros, lastMicros + LONGEST_HOLD_MICROS, last.getScheduledW(), true));
+        afterStops.add(new Stretch(
+                lastMicros, lastMicros + LONGEST_HOLD_MICROS, last.getScheduledW(), Baselines.tradedWatts(last), true));
     }
 
     private void keepUntil(long endsMicros) {
         cover(fromMicros, endsMicros);
-        keep(fromMicros, endsMicros, last.getScheduledW(), false);
+        keep(fromMicros, endsMicros, last.getScheduledW(), Baselines.tradedWatts(last), false);
     }
 
-    private void keep(long beginsMicros, long endsMicros, long watts, boolean runningOut) {
+    private void keep(long beginsMicros, long endsMicros, long watts, long tradedWatts, boolean runningOut) {
         if (watts != 0 && endsMicros > beginsMicros) {
-            stretches.add(new Stretch(beginsMicros, endsMicros, watts, runningOut));
+            stretches.add(new Stretch(beginsMicros, endsMicros, watts, tradedWatts, runningOut));
         }
     }
 

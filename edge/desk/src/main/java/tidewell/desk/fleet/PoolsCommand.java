@@ -24,7 +24,7 @@ public final class PoolsCommand implements Subcommand {
     private static final String REASON = "Why, for the record. The grid operator can read it.";
     private static final String KEYS =
             "Any of sold_kw, period_ms, deadline_ms, band_pct, band_floor_pct, offtake_positive, "
-                    + "limit_to_award, keep_target_ms, ramp_down_ms, schedule_ramp_ms, fence_ms, unfenced_kw, priority, replicas, common_address, shards and expected_units. "
+                    + "limit_to_award, keep_target_ms, ramp_down_ms, schedule_ramp_ms, fence_ms, unfenced_kw, priority, baseline_lead_s, replicas, common_address, shards and expected_units. "
                     + "market=de-afrr, be-afrr or pjm sets the period, deadline and band that are not given.";
 
     record Listing(List<Map<String, Object>> pools) {

@@ -1,0 +1,51 @@
+# A baseline that is declared ahead
+
+## The problem
+
+Some operators judge total power against a baseline that was announced a minute before. A trial of 0.7.0 found that the live baseline moved by more than
+the band within a minute in 63% of seconds, so forwarding it late would miss most targets. The pool has to steer to what it announced.
+
+## How it reaches the units
+
+These were weighed against the code, and only the last was built.
+
+| option | against |
+| --- | --- |
+| Each agent holds its own baseline for the lead | Every agent and the unit protocol would change, and each battery would make up its own house's noise, which mostly cancels in a pool. |
+| The planner steers total power | Its estimates, proofs and records all speak of power beyond the unit's baseline. All would need a second meaning. |
+| **Each epoch's scheduled power is the declared baseline less the houses' power** | It is fixed for the epoch's 2 s, while the houses move. |
+
+Epochs with a [scheduled power](energy-schedule.md) already go on without an operator, through shards, and into the statements. Only the part that was traded had to be told apart.
+
+A revision carries only the seconds that it newly declares, and the state keeps the first value of each. Repeating all 300 in every revision would have needed no state, and about a kilobyte a revision.
+Values are logged 10 s before they are announced, so a failover leaves no gap. That makes the forecast 10 s older.
+
+## What stays true
+
+**Proof.** A proof is of the units' power beyond their baselines. `BaselineDrift` widens it by the range of what the declared baseline needed during the target's time, plus the largest recent step for what no reading shows yet.
+Shifting each tick of the proof by the reading of its time would prove more, but baselines come once a second and with no bound on their lag.
+
+**Silent units** leave the live sums, but their houses go on. Without their last baselines, a maker's outage would have the rest make up its houses' whole power. They may have tripped instead, so all of that sum is doubt.
+A successor's planner has never heard them. Putting baselines into the lessons would have changed every pool's checkpoints. Every replica gets the leader's figures anyway, so each keeps the forecast and carries the sum across a takeover.
+
+**The forecast** is the mean of the last 10 s. No other was tried. A trend would help at sunrise, and a pull to a longer mean would suit the simulated houses only.
+
+## What it costs
+
+Seeds 811 to 813, one pool of 5,000 units, scored on true total power. Nothing was tuned on them. Each pair is with no lead, and with 60 s.
+
+| family | delivered, % | called `met`, % | false alarms, % | energy through the batteries |
+| --- | --- | --- | --- | --- |
+| `real-calm` | 100, 100 | 98, 99 | 0, 0 | 1.00, 1.10 |
+| `real-everyday` | 100, 100 | 91, 81 | 0, 1.6 | 1.02, 1.07 |
+| `real-three-failures` | 96.4, 96.4 | 64, 63 | 0.7, 3.5 | 1.05, 1.16 |
+| `real-failovers` | 99.0, 99.7 | 51, 27 | 4.2, 23.5 | 1.21, 1.24 |
+| `maker-outage` | 100, 100 | 89, 70 | 0, 4.3 | 1.00, 1.01 |
+| `share-trip` | 94.6, 94.6 | 100, 75 | 0, 0 | 1.00, 1.01 |
+
+No run had a false `met` or a silent miss. The last column has the corrections' own energy, also of the 95 s before the first target. The false alarms around failovers are the worst cost, and were not traced.
+The likely cause is that a new leader has not heard its slowest units for some seconds, and their baselines then count as doubt.
+
+In the simulator a unit that trips keeps its baseline. If its baseline goes too, the pool is off by that much for as long as the unit is silent, and can only say `unconfirmed`. `DeclaredBaselineTest` has that case.
+
+A statement's bounds do not allow for the houses' movement while the pool was down, since no revision says how large that was.
