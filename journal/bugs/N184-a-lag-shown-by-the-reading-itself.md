@@ -4,13 +4,31 @@ Found by: seed 112 of the node world, on 9521bf44.
 
 **Showed.** A target of -8.8 kW was `met`, and power never passed -7.2.
 
-**Cause.** One unit's meter was 1.15 s late, and the fleet table did not say so. The unit took -7.2 kW for half a second, and the proof still had that load 0.35 s after it had ended.
-[N176](N176-fresh-seeds-with-false-bounds.md) allows for such a lag once the dead time seems over 0.5 s, but that was asked only before a reading was judged. This reading raised the dead time from 0.45 to 0.56 s, and its path went by the new one with no allowance.
+**Cause.** One unit's meter was 1.15 s late, and the fleet table did not say so. [N176](N176-fresh-seeds-with-false-bounds.md) allowed for such a lag only once the dead time seemed over 0.5 s.
+The first fix asked that again after a reading that was far off its prediction. It left every lag that had not been learned yet.
 
-**Rule.** The question is asked again after a reading that was far off its prediction while a load came and went. Both must exceed a tenth of the nameplate.
+**A second cause.** `UnlistedRegistersTest` sends three new units anywhere, and holds each deadline's proof against true power. It showed that the lag was the smaller part.
+A register may show samples, and the proof took each for a mean. So it carried the reading on past anything that the unit was told, even with no lag at all.
 
-**Tried first.** Asking again after every reading mends it too. That acted seven times in this seed alone, mostly for a few hundred watts, and gave the run another course from 28 s on. The rule above acts once in this seed, at the faulty reading, and once in 92 seeds from 0 on.
+**Rule.** For a register with no enrolled lag, in `UnlistedRegister`:
 
-**Left.** An unlisted lag that has so far taught a dead time under 0.5 s still gets no allowance.
+- On both sides of a reading that misses its prediction by more than noise, power may have been at anything that the unit was told.
+- An order may have been followed at once, for as long as the readings do not rule out such a lag.
 
-**Test.** That seed, in `WholeNodeTest`. A change that shifts the seed leaves this without a test that fails.
+Both count as a deviation of the unit's own, so they cover one unit in full and add up as squares in a pool. A lag that has been learned stays a bound, since a kind shares it.
+
+| rule | false proofs of 72,000: means, late | samples, late | samples, prompt | `met` in `each-meter-1s` and `-2s`, % |
+| --- | --- | --- | --- | --- |
+| Before | 96 | 366 | 1,067 | 100 |
+| A bound for any lag that is not ruled out | 43 | 265 | 1,044 | |
+| A bound of 1.7 s for every order | 37 | 215 | 957 | |
+| The second row, and bounds beside each surprise | 0 | 0 | 0 | 56 |
+| A deviation beside each surprise, alone (of 60,000) | 6 | 0 | 0 | 98 |
+| **Both as deviations** (of 60,000) | **0** | **0** | **0** | **96** |
+
+**Cost.** Those two families have prompt registers of means and enrol no lag, so their baseline of `met` falls by 4 points. A fleet that enrols a lag is not affected, and no command changes.
+
+**Left.** On 2,000 fresh seeds of each kind, 15 of 960,000 proofs were off by over 1% of the pool's rating, all behind late samples. With bounds in place of deviations it was 15 of 1,440,000, and the first of each such run was off by under 2%.
+A register of samples whose lag *is* enrolled is still taken for one of means, and was not tried.
+
+**Tests.** `UnlistedRegistersTest` and `UnlistedLagTest`.

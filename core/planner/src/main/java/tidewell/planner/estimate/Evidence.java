@@ -34,6 +34,9 @@ public interface Evidence {
      */
     default void unsure(double aboveWatts, double belowWatts, double fromSeconds, double toSeconds) {}
 
+    /** It may have been off all that by up to so much either way, and other units in ways of their own. */
+    default void scattered(double mostWatts, double fromSeconds, double toSeconds) {}
+
     /** No reading covers the time from the unit's last one up to this. */
     default void unseen(TrackedUnit unit, boolean commandsKnown, double toSeconds) {}
 }
