@@ -76,7 +76,7 @@ final class CommitEffects {
      */
     private void missed(Allocation revision, boolean likelySent, long nowMillis) {
         Setpoints setpoints = Leases.planned(revision.getSetpoints());
-        if (likelySent && target.isProposalDated()) {
+        if (likelySent && target.isProposalCloselyDated()) {
             long stamp = Stamp.of(revision.getEpoch(), revision.getRevision());
             planner.commanded(stamp, setpoints, Math.min(nowMillis, target.proposedByMillis()));
         } else {

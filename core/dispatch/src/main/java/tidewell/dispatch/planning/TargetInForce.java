@@ -32,6 +32,7 @@ public final class TargetInForce {
     private long loggedByMillis;
     private long proposedByMillis;
     private boolean proposalDated;
+    private boolean proposalCloselyDated;
     /** When a revision ended the target at the latest. It is far ahead until one has. */
     private long endedMillis = PeerClock.UNBOUNDED_MILLIS;
 
@@ -46,6 +47,7 @@ public final class TargetInForce {
         DueTime dated = peerTimes.of(allocation, arrivedMillis);
         proposedByMillis = dated.latestMillis() + allocation.getAgeMs();
         proposalDated = dated.isDated();
+        proposalCloselyDated = dated.isClose();
         endedMillis = state().hasRunOut() ? Math.min(endedMillis, proposedByMillis) : PeerClock.UNBOUNDED_MILLIS;
         if (due == null || isNewValue(allocation)) {
             loggedByMillis = proposedByMillis;
@@ -79,6 +81,11 @@ public final class TargetInForce {
     /** False if it can have been any time before that. */
     public boolean isProposalDated() {
         return proposalDated;
+    }
+
+    /** False if it can have been well before that. */
+    public boolean isProposalCloselyDated() {
+        return proposalCloselyDated;
     }
 
     /** See {@code LastTarget}. */

@@ -180,9 +180,10 @@ public final class LinkEstimate {
         closed = true;
     }
 
+    /** A replica that catches up is told of past commands, which a charge for unknown ones may have covered already. */
     public void commandSent(double atSeconds) {
         sentSeconds = atSeconds;
-        paidUntilSeconds = Math.max(paidUntilSeconds, atSeconds) + SECONDS_PER_COMMAND;
+        charge(1, atSeconds);
     }
 
     /** Counts commands that had left by a time. However many they were, their sender kept to the budget. */
