@@ -167,13 +167,16 @@ public final class ScriptedPlanner implements Planner {
         return Optional.ofNullable(lapse).filter(own -> own instanceof Outlook.Unconfirmed doubt && !doubt.onTrack());
     }
 
+    /** Its estimate is outside the corridor, however briefly. */
+    public boolean astray;
+
     @Override
     public CorridorStanding standing(long nowMillis) {
         boolean inside = lapse == null || (halfway && nowMillis < dueMillis + Bench.POOL.getDeadlineMs());
         return new CorridorStanding(
                 inside ? nowMillis - proofAgeMillis : CorridorStanding.NEVER,
                 lapse == null ? ON_TRACK : lapse,
-                false,
+                astray,
                 dark);
     }
 

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.dispatch.host.Answer;
 import tidewell.dispatch.overload.CpuStrain;
 import tidewell.dispatch.overload.TickLength;
+import tidewell.dispatch.status.Condition;
 import tidewell.dispatch.wire.GroupMessage;
 import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.log.Allocation;
@@ -335,6 +336,7 @@ class SheddingTest {
             bench.run(4_000);
             assertThat(bench.heard).anyMatch(notice -> NoticeKinds.isAlarm(notice) && notice.getWatts() == 5_000);
         }
+        assertThat(bench.node(1).status().conditions()).doesNotContain(Condition.OPERATOR_SILENT);
         bench.run(20_000);
         bench.heard.clear();
         bench.run(20_000);

@@ -109,7 +109,7 @@ public final class StatusReader {
                 baseline().shown(figures.quality(nowMillis)),
                 episode.open(),
                 notices.outlet().restoration().markedSince(nowMillis - OpenTargets.METERS_AWAITED_MILLIS),
-                hadTarget && !overridden && target.hasRunOut(nowMillis) && !shedder.turnsTargetsAway(last, nowMillis),
+                hadTarget && !overridden && !target.isAsked(nowMillis) && !shedder.turnsTargetsAway(last, nowMillis),
                 hadTarget && target.isFollowed(nowMillis),
                 last.getEpoch() == 0 || PoolRest.hasBegun(state, planner, last, epochAgeMillis, nowMillis),
                 environment.clock().wallSeconds(),

@@ -175,6 +175,10 @@ public final class Notices {
                 .setDetail(detail));
     }
 
+    boolean isAlarmed() {
+        return episode.open().isPresent();
+    }
+
     static Alarm.Cause causeOf(Notice.Kind alarm) {
         return alarm == Notice.Kind.SHORT ? Alarm.Cause.SHORT : Alarm.Cause.AT_RISK;
     }

@@ -250,6 +250,15 @@ final class PowerVerdict {
                 >= Math.max(
                         assuredUntilMillis(), provedMillis + state.settings().getDeadlineMs());
         Outlook own = ofTheCommitted(owed && dark ? standing.owed() : standing);
+        // The estimate is given time to come back. One that has missed reports may have been off for long, as the alarm
+        // says.
+        if (astray
+                && sitting.recovering()
+                && notices.isAlarmed()
+                && own instanceof Outlook.Unconfirmed doubt
+                && doubt.onTrack()) {
+            own = new Outlook.Unconfirmed(doubt.size(), "by the estimate, the pool is not back on its target", false);
+        }
         return !asked && own instanceof Outlook.Shortfall lack
                 ? new Outlook.Unconfirmed(lack.size(), lack.cause(), false)
                 : sitting.temper(own);
