@@ -191,6 +191,11 @@ final class MixedPlanner implements Planner {
     }
 
     @Override
+    public void ordered(long watts) {
+        quick.ordered(watts - slow.setpointWatts());
+    }
+
+    @Override
     public void learn(int fromSlot, int toSlot, ByteString lessons, long takenMillis) {
         quick.learn(fromSlot, toSlot, slow.learn(fromSlot, toSlot, lessons, takenMillis / 1e3), takenMillis);
     }

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import tidewell.planner.figures.Reserve;
 import tidewell.planner.model.Figures;
 import tidewell.planner.model.Troubles;
+import tidewell.planner.model.UnheardBaseline;
 
 /** Adds a log's slow units to what people are shown of its quick ones. */
 final class SlowCensus {
@@ -66,7 +67,25 @@ final class SlowCensus {
                         .toList(),
                 quick.uncoveredWatts(),
                 quick.unread() + answering.size() - read.size(),
-                quick.unreadWatts() + Math.round(unreadWatts));
+                quick.unreadWatts() + Math.round(unreadWatts),
+                quick.unheardBaseline().map(unheardBaseline()::plus),
+                quick.announced());
+    }
+
+    private UnheardBaseline unheardBaseline() {
+        double watts = 0;
+        double squares = 0;
+        int neverHeard = 0;
+        for (SlowUnit unit : units) {
+            if (!unit.isAnswering(listenedSeconds)) {
+                double keptWatts =
+                        UnheardBaseline.fadedWatts(unit.charge.baselineWatts(), listenedSeconds - unit.heardSeconds());
+                watts += keptWatts;
+                squares += keptWatts * keptWatts;
+                neverHeard += Double.isFinite(unit.heardSeconds()) ? 0 : 1;
+            }
+        }
+        return UnheardBaseline.of(watts, squares, neverHeard);
     }
 
     /** Only units that meet the deadline count as firm. Each group is without its own worst maker, which errs low. */

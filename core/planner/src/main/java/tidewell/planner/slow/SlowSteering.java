@@ -22,7 +22,7 @@ public final class SlowSteering {
 
     // How often a unit is commanded: under load, while its last load may still show, and at rest.
     private static final double LOADED_SECONDS = 2;
-    private static final double TRAILING_SECONDS = 6;
+    private static final double TRAILING_SECONDS = 5;
     private static final double IDLE_SECONDS = 30;
 
     /** A command waits so long for a revision of the quick units, and then has one of its own. */

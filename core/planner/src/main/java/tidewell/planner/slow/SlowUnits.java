@@ -189,6 +189,15 @@ public final class SlowUnits {
         return bySlot.values();
     }
 
+    /** The sum of those that their agents are believed to follow. */
+    public long setpointWatts() {
+        long watts = 0;
+        for (SlowUnit unit : bySlot.values()) {
+            watts += unit.power.setpointWatts();
+        }
+        return watts;
+    }
+
     public SlowSums sums(double nowSeconds) {
         if (sums == null || nowSeconds > sums.nowSeconds() + SUMMED_EVERY_SECONDS) {
             double listenedSeconds = listenedSeconds(nowSeconds);

@@ -81,8 +81,7 @@ public final class Headcount {
     private void keepBaseline(UnitTable table, int slot, double listenedSeconds) {
         double silentSeconds = listenedSeconds - table.seconds(slot, UnitTable.HEARD);
         if (Double.isFinite(silentSeconds)) {
-            double watts = table.value(slot, UnitTable.BASELINE_WATTS)
-                    * Math.clamp(1 - silentSeconds / UnheardBaseline.FADING_SECONDS, 0, 1);
+            double watts = UnheardBaseline.fadedWatts(table.value(slot, UnitTable.BASELINE_WATTS), silentSeconds);
             unheardBaselineWatts += watts;
             unheardBaselineSquares += watts * watts;
         } else {
@@ -90,12 +89,8 @@ public final class Headcount {
         }
     }
 
-    /** All of the silent units may have tripped, or each house may have changed by its own size. */
     public UnheardBaseline unheardBaseline() {
-        return new UnheardBaseline(
-                Math.round(unheardBaselineWatts),
-                Math.round(Math.abs(unheardBaselineWatts) + Math.sqrt(unheardBaselineSquares)),
-                neverHeard);
+        return UnheardBaseline.of(unheardBaselineWatts, unheardBaselineSquares, neverHeard);
     }
 
     private void allowForAge(UnitTable table, int slot, double reading) {
