@@ -43,6 +43,10 @@ final class GuardedInverter {
         return read;
     }
 
+    int commandDelayMillis() {
+        return inverter.commandDelayMillis();
+    }
+
     int gapLeftMillis() {
         return inverter.gapLeftMillis();
     }

@@ -8,7 +8,7 @@ import tidewell.protocol.unit.DeliveryRecord;
 /** Makes one boot's records out of the running total of delivery. */
 final class RecordMeter {
     /** What the meter shows later than this after a setpoint has run out is no delivery. */
-    private static final int FALL_MILLIS = 10_000;
+    static final int FALL_MILLIS = 10_000;
 
     /** An agent that has not counted for so long was held up. A record may be a second longer than its hold. */
     private static final int HELD_UP_MILLIS = 900;

@@ -32,6 +32,9 @@ final class CloudBattery implements Inverter {
     private final LongSupplier clockMillis;
     private final Consumer<String> complaints;
 
+    /** Null behind a quick API. */
+    private final @Nullable StaleReadingDoubt stale;
+
     private Api.@Nullable Reading reading;
     private long askedMillis = Long.MIN_VALUE / 2;
     private double baselineWatts;
@@ -57,6 +60,7 @@ final class CloudBattery implements Inverter {
         this.orders = orders;
         this.clockMillis = clockMillis;
         this.complaints = complaints;
+        stale = maker.isSlow() ? new StaleReadingDoubt(maker) : null;
         standsIdle = maker.settings().ownControl() == MakerFile.OwnControl.NONE;
         baselineWatts = standsIdle ? 0 : Double.NaN;
         summedMillis = clockMillis.getAsLong();
@@ -70,7 +74,8 @@ final class CloudBattery implements Inverter {
         long nowMillis = clockMillis.getAsLong();
         sum(nowMillis);
         double powerWatts = plausible(next.powerWatts());
-        boolean rests = orders.hasRested(SETTLE_MILLIS, requestMillis);
+        boolean rests = orders.hasRested(
+                SETTLE_MILLIS + (stale == null ? 0 : maker.read().everyMillis()), requestMillis);
         boolean stated = maker.read().has("baseline_w");
         if (stated) {
             baselineWatts = plausible(next.baselineWatts());
@@ -79,7 +84,9 @@ final class CloudBattery implements Inverter {
             baselineWatts = standsIdle ? 0 : powerWatts;
         }
         double nextWatts = powerWatts - baselineWatts;
-        if (isRead() && !Double.isNaN(nextWatts)) {
+        if (stale != null && !Double.isNaN(nextWatts)) {
+            stale.read(isRead() ? deliveredWatts : nextWatts, nextWatts, nowMillis - askedMillis, requestMillis);
+        } else if (isRead() && !Double.isNaN(nextWatts)) {
             doubtJoules += unseenWatts(nextWatts) * (double) (nowMillis - askedMillis) / 1_000;
         }
         deliveredWatts = nextWatts;
@@ -116,7 +123,7 @@ final class CloudBattery implements Inverter {
         double unreadSeconds = (double) (nowMillis - summedMillis) / 1_000 - readSeconds;
         if (readSeconds > 0) {
             joules += deliveredWatts * readSeconds;
-            doubtJoules += doubtWatts * readSeconds;
+            doubtJoules += (doubtWatts + (stale == null ? 0 : stale.watts(deliveredWatts))) * readSeconds;
             if (nowMillis > freshUntilMillis) {
                 // No later reading bears this one out.
                 doubtJoules += (Math.abs(deliveredWatts) + highestWatts - lowestWatts) * maker.freshMillis() / 1_000;
@@ -145,6 +152,10 @@ final class CloudBattery implements Inverter {
 
     @Override
     public void steer(int setpointWatts, long holdMillis) {
+        if (stale != null) {
+            sum(clockMillis.getAsLong());
+            stale.steered(setpointWatts, clockMillis.getAsLong());
+        }
         offsetWatts = setpointWatts;
         lowestWatts = Math.min(lowestWatts, setpointWatts);
         highestWatts = Math.max(highestWatts, setpointWatts);
@@ -162,6 +173,16 @@ final class CloudBattery implements Inverter {
     @Override
     public int commandDelayMillis() {
         return maker.commandDelayMillis();
+    }
+
+    @Override
+    public int gapLeftMillis() {
+        return orders.waitMillis(clockMillis.getAsLong());
+    }
+
+    @Override
+    public double takeLateDoubtJoules() {
+        return stale == null ? 0 : stale.takeLateJoules();
     }
 
     @Override

@@ -7,6 +7,7 @@ import tidewell.gateway.api.Api.Order;
 import tidewell.gateway.api.MakerFile;
 import tidewell.gateway.journal.SharedJournal;
 import tidewell.protocol.Reverts;
+import tidewell.protocol.WriteBudget;
 
 /** What one battery should have, what it may have, and so what is to be written to it next. */
 final class Orders {
@@ -18,6 +19,10 @@ final class Orders {
     private final SharedJournal journal;
     private final SharedJournal.@Nullable Account account;
     private final Order release;
+    private final WriteBudget writes;
+
+    /** The last write had no answer. Its repeats are no further writes, until one has. */
+    private boolean unanswered;
 
     private Order wanted;
     private long holdEndsMillis;
@@ -59,6 +64,7 @@ final class Orders {
         this.maker = maker;
         this.journal = journal;
         this.account = account;
+        writes = maker.writeBudget();
         wanted = last = release = new Order(id, 0, 0);
         loaded = journal.loadedIds().contains(id);
         lastMillis = loadMillis = loaded ? nowMillis : Long.MIN_VALUE / 2;
@@ -107,8 +113,7 @@ final class Orders {
 
     private boolean runsOutTooSoon() {
         Integer seconds = maker.settings().timerSeconds();
-        return seconds != null
-                && lastMillis + 1_000L * seconds - maker.settings().delayMillis() < holdEndsMillis;
+        return seconds != null && lastMillis + 1_000L * seconds - maker.writeDelayMillis() < holdEndsMillis;
     }
 
     long sendByMillis() {
@@ -132,7 +137,7 @@ final class Orders {
             confirmed = confirmedBefore;
         };
         if (!order.equals(last) || !confirmed) {
-            overtakenUntilMillis = lastMillis + maker.settings().delayMillis();
+            overtakenUntilMillis = lastMillis + maker.writeDelayMillis();
         }
         last = order;
         lastMillis = nowMillis;
@@ -143,6 +148,13 @@ final class Orders {
     }
 
     void answered(Api.Answer answer, int batch, long nowMillis) {
+        boolean failed = answer instanceof Api.Answer.Failed;
+        if (failed
+                ? !unanswered
+                : answer instanceof Api.Answer.Done done && !done.failedIds().contains(id)) {
+            writes.spend(nowMillis / 1e3);
+        }
+        unanswered = failed;
         switch (answer) {
             case Api.Answer.Done done when done.failedIds().contains(id) -> refused(1, nowMillis);
             case Api.Answer.Done _ -> {
@@ -169,6 +181,11 @@ final class Orders {
         freeMillis = batch > 1 ? freeMillis : nowMillis + REFUSED_MILLIS;
     }
 
+    /** How long a new load must wait for the day's writes. */
+    int waitMillis(long nowMillis) {
+        return (int) Math.ceil(writes.waitSeconds(nowMillis / 1e3) * 1_000);
+    }
+
     /** The API has not confirmed a release that nothing can overtake. */
     boolean isLoaded() {
         return loaded;
@@ -176,14 +193,12 @@ final class Orders {
 
     /** It has had no load for so long, and since its release can have arrived. */
     boolean hasRested(long millis, long nowMillis) {
-        return !loaded
-                && nowMillis - releasedMillis >= millis + maker.settings().delayMillis();
+        return !loaded && nowMillis - releasedMillis >= millis + maker.writeDelayMillis();
     }
 
     /** The furthest offset in the direction of the sign that the battery may be following. It has no sign. */
     double mayGiveWatts(int sign, long nowMillis) {
-        boolean ranOut = nowMillis - loadMillis
-                > Reverts.outlastMillis(maker.revertMillis(), maker.settings().delayMillis());
+        boolean ranOut = nowMillis - loadMillis > Reverts.outlastMillis(maker.revertMillis(), maker.writeDelayMillis());
         return ranOut ? 0 : sign > 0 ? highestWatts : -lowestWatts;
     }
 }

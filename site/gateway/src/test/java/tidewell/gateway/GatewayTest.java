@@ -1,6 +1,7 @@
 package tidewell.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
@@ -342,6 +343,62 @@ class GatewayTest {
         assertThat(world.watts()).containsOnly(2_700);
         assertThat(List.of(world.report(0).getDeliveredW(), world.report(0).getDoubtW()))
                 .containsExactly(2_000, doubtWatts);
+    }
+
+    private static String[] slow(int everyMillis, int writesPerDay) {
+        return new String[] {
+            "every_ms: 500", "every_ms: " + everyMillis,
+            "timer_s: 15", "timer_s: 3600\nwrite_delay_ms: 60000\nwrites_per_day: " + writesPerDay
+        };
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20_000, 300_000, 900_000})
+    void behindASlowApiTheRecordsHoldWhetherALoadIsShortOrLong(int everyMillis) throws IOException {
+        world.arrivalMillis = () -> world.chance.nextLong(60_000);
+        world.givesReceipts = true;
+        start(slow(everyMillis, 288));
+        for (int millis : new int[] {10_000, 2_400_000, 100_000}) {
+            world.keep(2_000, millis);
+            world.pass(70_000);
+            assertRecordsHold(0);
+        }
+        world.pass(2L * everyMillis);
+
+        assertThat(world.watts()).containsOnly(0);
+        assertThat(world.complaints).isEmpty();
+        assertThat(world.report(0).getCommandDelayMs()).isEqualTo(61_000);
+    }
+
+    @Test
+    void aSteadyLoadBehindASlowApiIsInNoDoubtOnceItIsRead() throws IOException {
+        start(slow(60_000, 288));
+        world.keep(2_000, 600_000);
+
+        assertThat(world.report(0).getOpenRecord().getCounters().getDoubtJ()).isZero();
+        assertThat(world.orders()).hasSize(3);
+    }
+
+    @Test
+    void noBatteryGetsMoreWritesThanItsDayAllowsAndTheLastIsARelease() throws IOException {
+        start(slow(60_000, 48));
+        for (int step = 1; step <= 20; step++) {
+            world.keep(100 * step, 70_000);
+        }
+        world.pass(70_000);
+
+        assertThat(world.orders().stream().filter(order -> order.id().equals("b0")))
+                .hasSizeBetween(48 / 6 - 1, 48 / 6 + 1)
+                .last()
+                .matches(Order::isRelease);
+        assertThat(world.report(0).getGapLeftMs()).isPositive();
+        assertThat(world.watts()).containsOnly(0);
+    }
+
+    @Test
+    void aTimerThatWouldUseUpTheWritesIsRefused() {
+        assertThatThrownBy(() -> start("timer_s: 15", "timer_s: 15\nwrites_per_day: 96"))
+                .hasMessageContaining("more than writes_per_day. Give 1091 or more");
     }
 
     @Test

@@ -66,6 +66,7 @@ final class World implements Api, Links, Store {
     long answerMillis = 100;
     long syncMillis = 5;
     boolean diskFull;
+    boolean givesReceipts;
     int mostInFlight;
     long lastBatchMillis;
 
@@ -166,6 +167,13 @@ final class World implements Api, Links, Store {
                         .setSlot(slot)
                         .setBootId(report(slot).getBootId())
                         .setApplyByMs(nowMillis + 500)
+                        .setStoredEpoch(
+                                givesReceipts
+                                        ? records("north", slot).stream()
+                                                .mapToLong(DeliveryRecord::getEpoch)
+                                                .max()
+                                                .orElse(0)
+                                        : 0)
                         .setSetpointW(watts)
                         .setHoldMs(holdMillis)));
         gateway.orElseThrow()

@@ -22,6 +22,7 @@ final class Following {
     private static final int FORGIVEN_MILLIS = 180_000;
 
     private static final double FOLLOWED_SHARE = 0.25;
+    private static final double UNSHOWN_SHARE = 0.9;
 
     /** Of its two ratings together. A mean under this, over so long, may be its meter's noise. */
     private static final double NOISE_SHARE = 0.0025;
@@ -77,7 +78,7 @@ final class Following {
             hasFollowed = true;
             unfollowedMillis = 0;
             unfollowedFromMillis = failedMillis = NONE;
-        } else if (Math.abs((long) command.setpointWatts()) >= TELLING_WATTS) {
+        } else if (Math.abs((long) command.setpointWatts()) >= TELLING_WATTS && !isUnshown(command)) {
             unfollowedFromMillis = Math.min(unfollowedFromMillis, millis);
             unfollowedMillis += command.inForceMillis();
             failedMillis = unfollowedMillis < FAILED_MILLIS + (hasFollowed ? PAUSE_MILLIS : 0)
@@ -99,6 +100,15 @@ final class Following {
         return command.proposedMillis() <= loadEndsMillis + Commanding.LONGEST_METER_LAG_MILLIS
                 && Integer.signum(loadWatts) * (double) command.shown().netWattMillis()
                         > leastWatts * Math.max(NOISE_MILLIS, command.inForceMillis());
+    }
+
+    /** Its meter is minutes behind, so the record says that all of the load may have flowed. That is no failure. */
+    private static boolean isUnshown(Command command) {
+        return !command.counted().isBridged()
+                && (double) command.doubtOfRecordsWattMillis()
+                        >= UNSHOWN_SHARE
+                                * Math.abs((double) command.setpointWatts())
+                                * Math.max(1, command.inForceMillis());
     }
 
     /** If nothing shows that it ever followed, nothing shows that it would have before it failed. */

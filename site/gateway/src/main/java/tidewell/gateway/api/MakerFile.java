@@ -16,8 +16,10 @@ import tidewell.common.Default;
 import tidewell.common.InputException;
 import tidewell.common.Names;
 import tidewell.common.Range;
+import tidewell.common.SlowLimits;
 import tidewell.common.Yaml;
 import tidewell.protocol.Reverts;
+import tidewell.protocol.WriteBudget;
 
 /** A gateway's file, checked as a whole. docs/reference/gateway.md describes it. */
 public record MakerFile(Path folder, Settings settings, ReadForm read, WriteForm set, WriteForm release) {
@@ -33,7 +35,8 @@ public record MakerFile(Path folder, Settings settings, ReadForm read, WriteForm
     }
 
     /**
-     * @param delayMillis the longest from a request until its answer, and until the battery has a write
+     * @param delayMillis the longest from a request until its answer
+     * @param writeDelayMillis the same until the battery has a write, if that is later
      * @param timerSeconds null if nothing ends a setpoint but a release
      */
     public record Settings(
@@ -44,9 +47,14 @@ public record MakerFile(Path folder, Settings settings, ReadForm read, WriteForm
             String journal,
             Yaml url,
             @Range(min = 100, max = 10_000) int delayMillis,
+            @Default("0") @Range(min = 0, max = 300_000) int writeDelayMillis,
+
+            @Range(min = SlowLimits.LEAST_WRITES_PER_DAY, max = SlowLimits.MAX_WRITES_PER_DAY) @Nullable
+            Integer writesPerDay,
+
             @Range(min = 6, max = 6_000_000) int requestsPerMinute,
             @Default("32") @Range(min = 1, max = 1_024) int requestsAtOnce,
-            @Range(min = 1, max = 3_600) @Nullable Integer timerSeconds,
+            @Range(min = 1, max = 14_400) @Nullable Integer timerSeconds,
             @Default("unknown") OwnControl ownControl,
             @Default("{}") Map<String, Yaml> headerFiles,
             @Nullable OAuth oauth2,
@@ -76,20 +84,32 @@ public record MakerFile(Path folder, Settings settings, ReadForm read, WriteForm
         url(settings.url());
         Optional.ofNullable(settings.oauth2()).ifPresent(oauth -> url(oauth.tokenUrl()));
         int timerSeconds = Objects.requireNonNullElse(settings.timerSeconds(), 0);
-        int leastSeconds = Math.ceilDiv(Agent.MAX_HOLD_MILLIS + settings.delayMillis(), 1_000);
-        if (timerSeconds > 0 && timerSeconds < leastSeconds) {
-            throw yaml.get("timer_s").error("it must outlast a hold and delay_ms. Give " + leastSeconds + " or more.");
-        }
         var maker = new MakerFile(
                 file.toAbsolutePath().resolveSibling(".").normalize(),
                 settings,
                 new ReadForm(yaml.get("read")),
                 new WriteForm(yaml.get("set"), false, timerSeconds),
                 new WriteForm(yaml.get("release"), true, timerSeconds));
+        maker.checkTimer(yaml);
         if (!maker.read.polls() && settings.extension() == null) {
             throw yaml.get("read").error("with no extension that streams, the key path is missing. Add it.");
         }
         return maker;
+    }
+
+    private void checkTimer(Yaml yaml) {
+        Integer seconds = settings.timerSeconds();
+        int leastSeconds = Math.ceilDiv(Agent.MAX_HOLD_MILLIS + writeDelayMillis(), 1_000);
+        if (seconds != null && seconds < leastSeconds) {
+            throw yaml.get("timer_s")
+                    .error("it must outlast a hold and delay_ms, or write_delay_ms. Give " + leastSeconds
+                            + " or more.");
+        }
+        int sparingSeconds = leastSeconds + (int) Math.ceil(writeBudget().secondsPerWrite());
+        if (seconds != null && seconds < sparingSeconds) {
+            throw yaml.get("timer_s")
+                    .error("renewing it would take more than writes_per_day. Give " + sparingSeconds + " or more.");
+        }
     }
 
     /** Secrets travel in clear only on this machine. */
@@ -135,8 +155,23 @@ public record MakerFile(Path folder, Settings settings, ReadForm read, WriteForm
         return settings.delayMillis() + TURN_MILLIS;
     }
 
+    /** The longest from a request until the battery has its write. */
+    public int writeDelayMillis() {
+        return Math.max(settings.delayMillis(), settings.writeDelayMillis());
+    }
+
     public int commandDelayMillis() {
-        return waitMillis() + settings.delayMillis();
+        return waitMillis() + writeDelayMillis();
+    }
+
+    /** A new one, for one battery. */
+    public WriteBudget writeBudget() {
+        return new WriteBudget(Objects.requireNonNullElse(settings.writesPerDay(), 0));
+    }
+
+    /** Its readings or writes take longer than a record's fall, so a reading says little of the time in which it stands. */
+    public boolean isSlow() {
+        return Math.max(read.everyMillis(), writeDelayMillis()) > Agent.MAX_PERIOD_MILLIS;
     }
 
     public int revertMillis() {

@@ -11,9 +11,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tidewell.agent.Agent;
 import tidewell.common.Default;
 import tidewell.common.Range;
+import tidewell.common.SlowLimits;
 import tidewell.common.Yaml;
 import tools.jackson.databind.JsonNode;
 
@@ -39,7 +39,7 @@ public final class ReadForm {
     private record Entry(
             @Nullable Yaml path,
 
-            @Default("1000") @Range(min = 250, max = Agent.MAX_PERIOD_MILLIS)
+            @Default("1000") @Range(min = 250, max = SlowLimits.MAX_READING_EVERY_MILLIS)
             int everyMillis) {}
 
     private final int everyMillis;
