@@ -3,7 +3,8 @@ maker: sma
 met_hardware: false
 modbus_id: 3
 setpoint: battery
-timer_s: 60
+# One report has these limits lapse after 60 s, and another found a timeout of 600 s. The probe measures it.
+timer_s: 600
 
 sources:
   evcc: https://github.com/evcc-io/evcc/blob/bf828a7511fc/templates/definition/meter

@@ -5,7 +5,8 @@ met_hardware: false
 port: 1502
 word_order: low_first
 setpoint: battery
-timer_s: 12
+# It has no timer_s. Its timer ends the command, but no source says that it lifts the two limits, which would then cap the
+# battery's own control for ever. For the same reason it has no steered_if, so each start of the agent lifts them.
 # SolarEdge is quoted as warning that changing its Modbus settings again and again may damage the flash.
 flash_writes_per_day: 96
 
@@ -42,10 +43,9 @@ read:
 
 # Its timer returns to the default command, which must be self-consumption.
 requires: {control_mode: 4, default_command: 7}
-steered_if: {command: [3, 4]}
 
 take:
-  - {timeout: timer_s}
+  - {timeout: 12}
 discharge:
   - {discharge_limit: power_w}
   - {command: 4}

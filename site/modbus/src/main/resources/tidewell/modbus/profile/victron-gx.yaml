@@ -21,7 +21,8 @@ registers:
   ess_mode: {address: 2902, type: uint16, sources: [victron, openwb]}
 
 read:
-  # This is the inverter's DC side, so its losses stay in doubt unless the site meter shows the delivery.
+  # This is the inverter's DC side. Since battery_w is too, the agent takes 2% off it, and states the rest of up to 9% of
+  # losses as doubt, unless the site meter shows the delivery.
   ac_w: [sun, -charging]
   battery_w: -charging
   sun_w: sun
