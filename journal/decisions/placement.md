@@ -44,3 +44,9 @@ well the estimate is spread, and nothing of how good the estimate is.
   about 27,000 of them under that limit, and more replicas hardly help (30,000 with five).
 - **A node that has been silent for 15 s gets no new pools**, since a group is founded only once all its founders answer. A shorter
   time would let one slow start leave a node empty for good.
+
+## The warning that a lost site would be too much
+
+`status` scales each node's measured use of its cores by what it would lead after each site's loss, and warns above 70%.
+At full size, nodes that reached 54% in a lost site kept their ticks punctual. One at 63% was starved in calm, but its tunnel and its host took three more of its eight cores. The 70% allows for an ordinary kernel's part, and is an estimate.
+A table of units for each core was rejected, since processors differ by a factor of two. The price is that idle pools hide the lack.

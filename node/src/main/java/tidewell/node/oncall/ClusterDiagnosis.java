@@ -53,6 +53,7 @@ final class ClusterDiagnosis {
                     "the catalog has no leader, so units, pools and nodes cannot be changed",
                     "Dispatch does not depend on it. Bring back the nodes that are down."));
         }
+        diagnosis.found.addAll(new SiteRoom(pools).check(nodes, answers));
         // Last, since there can be enough of these to push a dead node off the screen.
         List<PoolView> ofPools =
                 views.stream().filter(view -> !Shards.isShard(view.pool())).toList();

@@ -11,6 +11,7 @@ import tidewell.web.identity.Identity;
  * @param processId differs after every start
  * @param version its release
  * @param ready every pool that it hosts is ready and whole
+ * @param busyShare of its cores, in the last minute, or null in its first minutes
  * @param diskBytes null while the data folder has not been measured
  * @param links the MQTT clients that are connected
  * @param shedding the work that gives way, since the node is short of processor
@@ -24,6 +25,7 @@ public record NodeStatus(
         long wallUs,
         long uptimeS,
         double cpuS,
+        @Nullable Double busyShare,
         long peakRssMb,
         @Nullable Long diskBytes,
         long diskFreeBytes,
@@ -56,6 +58,7 @@ public record NodeStatus(
                 wallUs,
                 uptimeS,
                 cpuS,
+                busyShare,
                 peakRssMb,
                 diskBytes,
                 diskFreeBytes,

@@ -80,6 +80,7 @@ public final class SelfCheck {
                 services.clock().wallMicros(),
                 (nowMillis - startedMillis) / 1_000,
                 usage.cpuSeconds(),
+                services.machine().busyShare().orElse(null),
                 usage.peakResidentBytes() >> 20,
                 folderBytes,
                 usage.freeBytes(),

@@ -203,7 +203,7 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     @Override
     public Poll.Processor processor() {
         CpuStrain strain = services.machine().tickLength().strain();
-        if (strain.isStarved(services.clock().nowMillis())) {
+        if (strain.staysStarved(services.clock().nowMillis())) {
             return Poll.Processor.STARVED;
         }
         return strain.isAtEase() ? Poll.Processor.AT_EASE : Poll.Processor.STRAINED;

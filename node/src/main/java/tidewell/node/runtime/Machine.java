@@ -2,6 +2,7 @@ package tidewell.node.runtime;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -41,6 +42,11 @@ public interface Machine {
 
     /** The same at each call. */
     TickLength tickLength();
+
+    /** The share of its cores that the process has lately used, if that is known. */
+    default Optional<Double> busyShare() {
+        return Optional.empty();
+    }
 
     Disk disk(Path folder);
 

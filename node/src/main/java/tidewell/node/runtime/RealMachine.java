@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -16,6 +17,7 @@ import tidewell.replication.storage.FileDisk;
 /** The threads, files and chance of this process. */
 public record RealMachine(Clock clock, TickLength tickLength) implements Machine {
     private static final SecureRandom RANDOM = new SecureRandom();
+    private static final ProcessorUse USE = ProcessorUse.ofThisProcess();
 
     public RealMachine(Clock clock) {
         this(clock, new TickLength());
@@ -34,6 +36,11 @@ public record RealMachine(Clock clock, TickLength tickLength) implements Machine
     @Override
     public Worker worker(String name) {
         return new WorkerThread(name);
+    }
+
+    @Override
+    public Optional<Double> busyShare() {
+        return USE.share();
     }
 
     @Override

@@ -1800,6 +1800,7 @@ components:
         wall_us: {type: integer, format: int64}
         uptime_s: {type: integer, format: int64}
         cpu_s: {type: number}
+        busy_share: {type: number, description: "The share of its cores that it used in the last minute. Left out in its first three minutes."}
         peak_rss_mb: {type: integer, format: int64}
         disk_bytes: {type: integer, format: int64, description: "Left out while the data folder could not be measured."}
         disk_free_bytes: {type: integer, format: int64}

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import tidewell.catalog.directory.NodeAddress;
 import tidewell.catalog.directory.Placement;
@@ -21,6 +22,7 @@ class ClusterDiagnosisTest {
     private static final List<Integer> NODES = List.of(0, 1, 2);
     private static final Map<String, Object> AMPLE = Map.of("covered", true);
 
+    private @Nullable Double busyShare;
     private List<String> pools = List.of("p1", "p2");
     private final Map<String, Object> view = new HashMap<>(Map.of(
             "ready",
@@ -48,6 +50,19 @@ class ClusterDiagnosisTest {
     void aHealthyClusterHasNoFindings() {
         assertThat(screen(0, 1, 2))
                 .startsWith("All is well. Node 0 sees 3 of 3 nodes, and 200 of 200 units answering.");
+    }
+
+    /** Node 0 leads all, so either of the others would lead half, at three times what it costs now. */
+    @Test
+    void aNodeWithoutRoomForALostOnesPoolsIsNamedBeforeThatIsLost() {
+        view.putAll(Map.of("replicas", NODES, "coordinator", 0));
+        busyShare = 0.23;
+        assertThat(screen(0, 1, 2)).startsWith("All is well.");
+
+        busyShare = 0.24;
+        assertThat(screen(0, 1, 2))
+                .contains("0 critical, 2 to watch", "node 2 would be short of processor if node 0 were lost");
+        assertThat(screen(1, 2)).doesNotContain("short of processor");
     }
 
     @Test
@@ -233,6 +248,7 @@ class ClusterDiagnosisTest {
                             0,
                             0,
                             0,
+                            busyShare,
                             0,
                             0L,
                             0,

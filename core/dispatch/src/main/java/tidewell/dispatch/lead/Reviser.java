@@ -8,7 +8,6 @@ import tidewell.dispatch.fence.ClockPairs;
 import tidewell.dispatch.fence.PeerClock;
 import tidewell.dispatch.host.ReplicaEnvironment;
 import tidewell.dispatch.links.Leases;
-import tidewell.dispatch.overload.CpuStrain;
 import tidewell.dispatch.overload.LoadShedder;
 import tidewell.dispatch.overload.TargetReplacement;
 import tidewell.dispatch.peers.ReplicaPeers;
@@ -221,7 +220,7 @@ public final class Reviser {
         int linksMillis = askedMillis == 0 ? state.settings().getFenceMs() : askedMillis;
         int wantedMillis = Math.max(state.settings().getFenceMs(), linksMillis);
         wantedMillis = Math.max(wantedMillis, Math.min(wantedMillis + delayMillis(), WHOLE_FENCE_MILLIS));
-        int starvedMillis = shedder.sheds(CpuStrain.Work.REVISIONS, environment.nowMillis())
+        int starvedMillis = shedder.isPoolStarved(environment.nowMillis())
                 ? (int) Math.min(Pools.wideFenceMillis(state.settings()), linksMillis + starvedDelayMillis())
                 : 0;
         int allowanceMillis = Math.max(allowanceMillis(), starvedMillis - wantedMillis);

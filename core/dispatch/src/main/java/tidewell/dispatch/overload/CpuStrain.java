@@ -96,6 +96,11 @@ public final class CpuStrain {
         return starved.holds(nowMillis) || isBehind(nowMillis);
     }
 
+    /** And they have not become punctual again, as they have some seconds before it ends. */
+    public synchronized boolean staysStarved(long nowMillis) {
+        return starved.goesOn(nowMillis);
+    }
+
     /** They are so late that they take turns with the targets. */
     boolean isBehind(long nowMillis) {
         return behind.holds(nowMillis) || farBehind.holds(nowMillis);

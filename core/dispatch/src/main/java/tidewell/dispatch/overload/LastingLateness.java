@@ -42,6 +42,11 @@ final class LastingLateness {
         }
     }
 
+    /** What is shed for it outlasts this. */
+    boolean goesOn(long nowMillis) {
+        return holds(nowMillis) && punctual.get() < RECOVERED_SHARE;
+    }
+
     boolean isSwamped() {
         return behindMillis >= SWAMPED_MILLIS;
     }

@@ -30,6 +30,17 @@ class CpuStrainTest {
         assertThat(strain.shed(nowMillis)).containsExactly(Work.values());
     }
 
+    /** Or it would hand its pools over just as they recover. */
+    @Test
+    void aNodeStopsAskingForReliefBeforeItStopsShedding() {
+        tick(40, 300);
+        assertThat(strain.staysStarved(nowMillis)).isTrue();
+
+        tick(15, 0);
+        assertThat(strain.isStarved(nowMillis)).isTrue();
+        assertThat(strain.staysStarved(nowMillis)).isFalse();
+    }
+
     @Test
     void oneStallOrALittleLatenessChangesNothing() {
         tick(1, 10_000);
