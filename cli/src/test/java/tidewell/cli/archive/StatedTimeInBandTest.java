@@ -21,7 +21,6 @@ import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFolder;
-import tidewell.testkit.ExpectedToFail;
 
 /** A statement's time in band and shortfall, against what true power did. */
 @Tag("slow")
@@ -31,8 +30,6 @@ class StatedTimeInBandTest {
 
     /** Bounds so wide say little, so the figure itself is held to this share. */
     private static final double FURTHEST_SHARE = 0.04;
-
-    private static final int SEED_WITH_A_BADLY_FITTED_UNIT = 7;
 
     @TempDir
     Path root;
@@ -46,16 +43,8 @@ class StatedTimeInBandTest {
 
             assertThat(run.trueSeconds()).as("seed %d", seed).isBetween(inBand.low(), inBand.high());
             assertThat(inBand.width()).as("seed %d", seed).isLessThan(WIDEST_SHARE * run.stated("requested_s"));
-            if (seed != SEED_WITH_A_BADLY_FITTED_UNIT) {
-                assertThat(run.offShare()).as("seed %d", seed).isLessThanOrEqualTo(FURTHEST_SHARE);
-            }
+            assertThat(run.offShare()).as("seed %d", seed).isLessThanOrEqualTo(FURTHEST_SHARE);
         }
-    }
-
-    @Test
-    @ExpectedToFail("M20")
-    void itIsAsCloseWhereTheModelFitsASlowUnitBadly() throws IOException {
-        assertThat(run(SEED_WITH_A_BADLY_FITTED_UNIT, root).offShare()).isLessThanOrEqualTo(FURTHEST_SHARE);
     }
 
     /** The figure is then further off, as docs/figures.md says. */
