@@ -36,6 +36,10 @@ The run's own logs were not at hand, so which of the two causes it had is not kn
 | An even share of each unheard nameplate | Delivers 2 points more, but the units that are heard last may carry more than their share. |
 | Waiting until all are heard | Not built. Every hold would end meanwhile. |
 
-**Left.** With 100 units that all report every 4 s, 2 runs of 60 gave up to 4.3%. Half of the pool was unheard, and the substitutes for its holds came too soon.
+With 100 units that all report every 4 s, 2 runs of 60 still gave up to 4.3%: half of the pool was unheard, and the substitutes for its holds came too soon.
+With [the bound on a move's worst case](../decisions/worst-case-of-a-move.md) the worst of them is 2.9%. That bound alone leaves 34%, since it cannot see load that the planner does not know of.
+
+**The first fix brought a fault that only a drill showed.** A restarted node presumes every unit's budget spent, and then added each command that it caught up on to that debt.
+As a successor it sent its quickest units nothing for 10 s, and a pool of 800 delivered 74%. The lab restarts from a snapshot, so it has no such entries. A unit's debt now never passes one burst (`CommandDebtTest`).
 
 **Tests.** `UnseenLoadTest`, and `QuickFailoverTest.aSuccessorThatWasBehindKnowsWhenTheRevisionsThatItMissedWereSent`.

@@ -18,6 +18,18 @@ A trial that started each kind from another pool's fit gained 8 points in pools 
 
 **What it gains,** by itself: 6 points with 40 real units on a sharp signal, and 3 with 120. It does not cure unasked power: see [the table](worst-case-of-a-move.md#the-whole-rule). A pool that starts from a finding vouches for nothing until its own units have moved, so no finding confirms itself.
 
-**Not done.** Nothing is measured before the first target, and a backup has no findings.
+**Not done.** A backup has no findings, and nothing is measured before the first target. The aim for that was 98% from 10 to 14 s in `crowded-sites`, and it is missed.
+The lab ran 300 pools of its sizes (9,000 real units in 75 pools, seeds 201 to 204).
+
+| the kinds are known | delivered from 10 to 14 s, % | from 14 to 18 s |
+| --- | --- | --- |
+| Never | 87.2 | 94.3 |
+| From 7.5 s on, by what the eight largest pools have found by then | 86.7 | 94.5 |
+| From 7.5 s on, as well as after 90 s | 88.0 | 96.5 |
+| Before the first target | 96.0 | 96.8 |
+
+So sharing sooner gains nothing: those misses come from the first move, and the first findings are too rough. Only loads before any target would help, and they would reach 96% at best.
+There are none to learn from, since test loads begin only under a target, and are too small for a fit. A pool would have to move batteries by 5% of nameplate for 4.5 s with no epoch to record or pay that under.
+That would save a third of a target for each pool, once in a cluster's life, so it was not built.
 
 **Tests.** `FindingsTest`, the catalog's `KindsTest`, and the lab's `KnownKindsTest`.

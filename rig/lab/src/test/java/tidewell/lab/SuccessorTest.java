@@ -34,6 +34,23 @@ class SuccessorTest {
         });
     }
 
+    /** Only a response that meters have shown may be overdriven, and this direction was last shown 19 s before the takeover. */
+    @Test
+    void oneOverdrivesSlowUnitsAsItsPredecessorWould() {
+        ManySeeds.upTo(2).allPass(seed -> {
+            Hearing run = Hearing.of("""
+                    seed: %d, units: 300, columns: {sim_tau_ms: 1500}, duration_s: 44,
+                    events: [{at_s: 33, do: kill, node: 0, for_s: 60}]
+                    """.formatted(seed), seconds -> seconds < 14 || seconds >= 40 ? -0.6 : 0.1)
+                    .runWithNoUnaskedPower();
+
+            assertThat(run.recording.revisions)
+                    .filteredOn(revision -> revision.atMillis() > 40_000 && revision.atMillis() < 41_000)
+                    .extracting(Recording.Revision::allocation)
+                    .anyMatch(revision -> (double) revision.getAllocatedW() < 1.12 * (double) revision.getTargetW());
+        });
+    }
+
     /** None of the reports that it reads was prompt, so they cannot show how late they are. */
     @Test
     void oneThatHasHeardOnlyLateReportsGoesOnSteeringBlind() {

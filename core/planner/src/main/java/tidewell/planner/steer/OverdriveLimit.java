@@ -1,5 +1,6 @@
 package tidewell.planner.steer;
 
+import tidewell.planner.estimate.Lesson;
 import tidewell.planner.survey.Commands;
 import tidewell.planner.survey.RecentTargets;
 import tidewell.planner.survey.Survey;
@@ -87,6 +88,16 @@ public final class OverdriveLimit {
         double beyondWatts = atLimit ? 0 : times * (targets.newest().bandWatts + HARMLESS_SHARE * survey.soldWatts);
         sumRoomWatts = askedWatts + beyondWatts - setWatts;
         worstRoomWatts = worstRoomWatts(NONE);
+    }
+
+    /** A successor that knew only the present direction would make its first reversal with no overdrive. */
+    public void recall(Lesson lesson) {
+        double upShare = lesson.wide(shownUpWatts / survey.soldWatts);
+        double downShare = lesson.wide(shownDownWatts / survey.soldWatts);
+        if (lesson.isRead()) {
+            shownUpWatts = upShare * survey.soldWatts;
+            shownDownWatts = downShare * survey.soldWatts;
+        }
     }
 
     /** A successor takes what it first finds to have lasted. */
