@@ -249,6 +249,23 @@ class KeptSetpointsTest {
         assertThat(run.kw(65_000, 80_000)).allMatch(kw -> kw > 150);
     }
 
+    /** Each unit is then between its last two setpoints, and not anywhere down to zero. */
+    @Test
+    void aTargetThatMovesSlowlyBehindADelayIsProved() {
+        Hearing run = hearing(
+                        pool(
+                                "sim_revert_ms: 17000, sim_command_delay_ms: 700, sim_meter_ms: 500, sim_dead_ms: 100, sim_tau_ms: 50, sim_ramp_pct_s: 1000",
+                                "",
+                                at -> 0.6 + 0.1 * Math.sin(at / 20)),
+                        0)
+                .run();
+
+        assertThat(run.falseMet()).isEmpty();
+        assertThat(run.recording.claims.falseOnes(run.recording.samples)).isZero();
+        assertThat(IntStream.range(10, 85).filter(target -> isMet(run, target)).count())
+                .isGreaterThan(37);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {700, 3_000, 20_000})
     void delayedCommandsProveNothingFalse(int delayMillis) {

@@ -25,6 +25,9 @@ public interface Evidence {
     /** It gave {@link Delivery#restWatts} besides, from this time up to its newest reading. */
     default void rested(TrackedUnit unit, double fromSeconds) {}
 
+    /** Its meter would have shown between these, from this time up to its newest reading. */
+    default void between(TrackedUnit unit, double lowWatts, double highWatts, double fromSeconds) {}
+
     /** It stayed between these. */
     default void bounded(double leastWatts, double mostWatts, double fromSeconds, double toSeconds) {}
 

@@ -444,6 +444,23 @@ public final class SentCommands {
         return furthest;
     }
 
+    /** The same up to a time, but with zero only if that may have been in force too. So it is negative if all were the other way. */
+    double furthestInForceWatts(int sign, double sinceSeconds, double untilSeconds) {
+        int first = confirmed - 1;
+        while (first >= 0 && get(first, START) + delaySeconds > sinceSeconds) {
+            first--;
+        }
+        if (first < 0 || mayLackLateOrders()) {
+            return furthestWatts(sign, sinceSeconds);
+        }
+        double furthest = Double.NEGATIVE_INFINITY;
+        for (int i = first; i < count; i++) {
+            boolean mayRunOut = get(i, END) < (i + 1 < confirmed ? get(i + 1, START) : untilSeconds);
+            furthest = Math.max(furthest, Math.max(sign * get(i, WATTS), mayRunOut ? 0 : furthest));
+        }
+        return furthest;
+    }
+
     /** When the first unconfirmed command against this power would start, or infinity. */
     double opposedSeconds(double watts) {
         for (int i = confirmed; i < count; i++) {

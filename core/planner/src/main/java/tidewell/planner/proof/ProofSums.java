@@ -89,12 +89,21 @@ final class ProofSums {
         return usualGain < ProofMargins.COMMONLY_LOW_GAIN ? Kind.LEAST_METER_GAIN : gain;
     }
 
+    /** The least that is true if the meter in hand shows this. */
+    double leastWatts(double watts) {
+        return watts * (watts > 0 ? nearShare : farShare);
+    }
+
+    double mostWatts(double watts) {
+        return watts * (watts > 0 ? farShare : nearShare);
+    }
+
     /** Adds a unit whose meter shows this, or would. */
     void metered(long tick, double watts, double noise, double variance) {
         int row = row(tick);
         rows[row + VARIANCE] += variance;
-        rows[row + LEAST] += watts * (watts > 0 ? nearShare : farShare);
-        rows[row + MOST] += watts * (watts > 0 ? farShare : nearShare);
+        rows[row + LEAST] += leastWatts(watts);
+        rows[row + MOST] += mostWatts(watts);
         rows[row + NOISE] += noise;
     }
 
