@@ -71,7 +71,10 @@ class Trial:
         (self.folder / "client-secret.txt").write_text((HERE / "client-secret.txt").read_text())
         (self.folder / "maker.yaml").write_text(
             (HERE / "maker.yaml").read_text().replace("7500", str(self.options.port)))
-        for path, table in ("pools", f"pool,sold_kw\np01,{3 * self.options.units}\n"), ("units?ignore=id", fleet):
+        self.post(f"pool,sold_kw\np01,{3 * self.options.units}\n", fleet)
+
+    def post(self, pools: str, fleet: str) -> None:
+        for path, table in ("pools", pools), ("units?ignore=id", fleet):
             give_up_s = time.monotonic() + 120
             while ask(self.http[0], "/v1/" + path, table, "text/csv") is None:
                 assert time.monotonic() < give_up_s, f"the {path} were not enrolled"
@@ -103,15 +106,20 @@ class Trial:
             with contextlib.suppress(OSError), urllib.request.urlopen(f"http://127.0.0.1:{port}/v1/verdicts") as lines:
                 for line in lines:
                     verdict: dict[str, Any] = json.loads(line[5:]) if line.startswith(b"data:") else {}
-                    if verdict.get("kind") == "met" and "seq" in verdict:
-                        self.met.add(verdict["seq"])
+                    if "seq" in verdict:
+                        self.hear(verdict["kind"], verdict["seq"])
             time.sleep(0.2)
 
-    def was_reached(self, seq: int) -> bool | None:
+    def hear(self, kind: str, seq: int) -> None:
+        if kind == "met":
+            self.met.add(seq)
+
+    def was_reached(self, seq: int, sold_kw: float = 0) -> bool | None:
         """None if the cloud was stopped. Between two looks the power passed all values between theirs."""
         due_s, kw = self.targets[seq - 1]
         seen = [each for at_s, each in self.truth if due_s <= at_s <= due_s + DEADLINE_S]
-        return min(seen) <= (1 + BAND) * kw and max(seen) >= (1 - BAND) * kw if seen else None
+        band_kw = BAND * max(abs(kw), sold_kw / 10)
+        return min(seen) <= kw + band_kw and max(seen) >= kw - band_kw if seen else None
 
     def run(self) -> bool:
         nodes = [self.start_node(node) for node in range(self.options.nodes)]
