@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Checks the five promises for one pool of agents, a quick cloud and a slow cloud, on real processes. It takes six minutes.
+"""Checks the five promises for one pool of agents, a quick cloud and a slow cloud, on real processes, in seven minutes.
 
-The target first moves, and then stands beyond what the quick units can give, so that the slow ones take a load. Under that
-load the coordinator is paused, and its successor is killed. At the end two nodes of three are killed. It exits with 1 if a
-promise is broken, a target is falsely told as met, or a unit's true energy is outside the bounds of its pay.
+The target first moves, and then stands beyond what the quick units can give, so that the slow ones take a load. Under
+that load the coordinator is paused, and its successor is killed. At the end two nodes of three are killed. It exits
+with 1 if a promise is broken, a target is falsely told as met, or a cloud's energy is outside the bounds of its pay.
 """
 from __future__ import annotations
 
@@ -248,7 +248,8 @@ class Mixed(Trial):
         return {
             f"3: {len(missed | unallocated)} targets were missed or not allocated, and {len(untold)} not told in time":
                 not untold,
-            f"{len(self.met)} targets were told as met, {len(self.met & missed)} of them falsely": not self.met & missed,
+            f"{len(self.met)} targets were told as met, {len(self.met & missed)} of them falsely":
+                not self.met & missed,
             f"with the slow units' load, {len(reached)} of {len(faulty)} targets were reached through the failovers":
                 len(reached) >= 0.8 * len(faulty),
         }

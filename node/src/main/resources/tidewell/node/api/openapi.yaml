@@ -608,7 +608,8 @@ paths:
       summary: Enrols or changes units, all or none
       description: >-
         The columns are unit, pool, maker, link, discharge_kw, charge_kw and capacity_kwh, and optionally
-        owner, standing, meter_lag_ms, meter_error_pct, command_gap_ms, revert_ms and command_delay_ms.
+        owner, standing, meter_lag_ms, meter_error_pct, command_gap_ms, revert_ms, command_delay_ms, reading_every_ms
+        and writes_per_day.
       parameters:
         - $ref: "#/components/parameters/dryRun"
         - $ref: "#/components/parameters/ticket"
@@ -1930,6 +1931,8 @@ components:
         command_gap_ms: {type: integer}
         revert_ms: {type: [integer, string], description: "The inverter's own timer, or the word never. Its agent may state a longer one."}
         command_delay_ms: {type: integer}
+        reading_every_ms: {type: integer, description: "The longest time between two fresh readings, or 0 if they are seconds apart."}
+        writes_per_day: {type: integer, description: "How often its setpoint may be written, or 0 if there is no limit."}
         meter_error_pct: {type: number, description: "The most that its meter is off, or 0 if that is not known."}
         former_owner: {type: string, description: "Who is paid until owner_from."}
         owner_from: {type: string, description: "Only while a change of owner is still to come."}

@@ -220,7 +220,7 @@ final class SlowUnit {
 
     private void read(ReportRow report, double atSeconds) {
         readWatts = report.hasDeliveredW() ? report.getDeliveredW() : Double.NaN;
-        doubtWatts = Math.min(Integer.toUnsignedLong(report.getDoubtW()), 2.0 * nameplateWatts());
+        doubtWatts = Math.min((double) Integer.toUnsignedLong(report.getDoubtW()), 2.0 * nameplateWatts());
         if (!report.hasDeliveredW()) {
             return;
         }
