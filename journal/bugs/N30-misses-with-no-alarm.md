@@ -93,4 +93,22 @@ Losses behind late counters then showed that the middle of the bounds is no read
 
 The gate's two rows also have other changes since that baseline. On sharp targets, in 540 runs of 40 to 120 units, 3 of 2,687 plain misses had only the pool's alarm. They missed by 1.5 to 1.7 bands, and no readings showed that.
 
-**Open.** With no dropouts, 2 of 128 such losses had no alarm at all, against the promise's last clause: seed 7 with three tenths, and seed 8 with a fifth on three shards. Both missed by 1.7 bands. A loss between two readings that are seconds apart may have come at any time between them. A silent unit can hide a miss likewise.
+## A reading at the due time
+
+With no dropouts, 2 of 128 such losses still had no alarm at all. The guess was that a loss between two readings cannot be dated. The proofs showed otherwise: in each case the readings were plainly off at every tick but the first.
+That tick mixes in readings from before the loss, and it alone kept the target within reach. A `met` never rests on the first half second, for the same reason.
+
+**Rule.** Readings that stay over 1.5 bands away from half a second after the due time are an alarm too.
+
+| | before | after |
+| --- | --- | --- |
+| 120 real units behind late counters, three tenths stop, seeds 1 to 24: plain misses with no alarm in time, of 88 | 2 | 0 |
+| those with no alarm of their own | 3 | 0 |
+| the same on 64 fresh seeds with a fifth or three tenths, of 172 (none lacked the pool's alarm) | 4 | 2 |
+| delivered targets that an alarm named, of 1,183 in 32 fresh runs of 20 to 120 units | 104 | 104 |
+
+An alarm for every target that is read and still over three bands from proved would have caught the same three. It was not built, since 2 of 45 unproved targets that were no plain miss were that far too.
+
+**Left.** A silent unit can still hide a miss, since no reading shows it.
+
+**Test.** `UnalarmedMissTest.soHasOneOfUnitsThatStopBehindLateCounters` now asks for the alarm of every plain miss.

@@ -93,6 +93,8 @@ The last searches of 0.8.0 mixed the node world's kinds of seeds.
 | c2675ec7, and just before it | 141 | 500 | both of [N182](N182-a-load-proved-twice.md), in the market's world |
 | 0740748d, less some commits of the same minutes | | 1,000 | market seed 8519 |
 | 84d78b74 | 643 | | two of [N179](N179-a-spent-alarm-id.md), one of [N176](N176-fresh-seeds-with-false-bounds.md), and seeds 1005070105 and 1005070194 |
+| 32abf83a | 324 | | seed 8100208, whose fall and doubt went to different accounts, as in 1005070194 |
+| fbd7440b | | 500 | none |
 
 Seed 1005070105 was [a target that was given up and forgotten](N200-a-given-up-target-forgotten.md), and 1005070194 [a doubt that went to the wrong owner](M19-reversals-with-no-ramp.md#a-modelled-fall-that-went-past-zero).
 

@@ -97,7 +97,7 @@ class UnalarmedMissTest {
                 .allMatch(miss -> miss.hasOwnAlarmWithin(1_000));
     }
 
-    /** The first readings show these long before the slowest unit is read. */
+    /** The first readings show most of these long before the slowest unit is read. The others have an alarm by then. */
     @ParameterizedTest
     @CsvSource({"0.1, 1", "0.3, 1", "0.2, 3"})
     void soHasOneOfUnitsThatStopBehindLateCounters(double share, int shards) {
@@ -110,6 +110,7 @@ class UnalarmedMissTest {
                         .parallel()
                         .boxed()
                         .flatMap(seed -> new PlainMisses(Hearing.of(keys + ", seed: " + seed), false).all().stream()))
+                .allMatch(miss -> miss.hasAlarmWithin(1_000))
                 .filteredOn(miss -> miss.shownMillis().isPresent())
                 .anyMatch(miss -> miss.shownMillis().orElseThrow() < miss.readMillis())
                 .allMatch(miss -> miss.hasOwnAlarmWithin(1_000));

@@ -223,8 +223,7 @@ public final class Verdicts {
                 return new Outlook.Shortfall(
                         size(ruledOutWatts()), supply.causeOr("the units do not get there by the deadline"));
             }
-            double readWatts =
-                    lastCall ? proof.readGapWatts(target.watts, approach.dueMillis, approach.deadlineMillis) : 0;
+            double readWatts = lastCall ? readGapWatts() : 0;
             if (Math.abs(readWatts) > target.bandWatts) {
                 return new Outlook.ReadOff(size(readWatts));
             }
@@ -244,6 +243,16 @@ public final class Verdicts {
             return lastCall
                     ? atRisk(gapWatts.getAsDouble(), approach.gapWatts(false).orElseThrow())
                     : new Outlook.Open();
+        }
+
+        /** Readings at the due time are mixed with earlier ones, so those alone do not excuse a plain miss of all the rest. */
+        private double readGapWatts() {
+            double watts = proof.readGapWatts(target.watts, approach.dueMillis, approach.deadlineMillis);
+            double laterWatts =
+                    proof.readGapWatts(target.watts, approach.dueMillis + Proof.BLUR_MILLIS, approach.deadlineMillis);
+            return Math.abs(watts) <= target.bandWatts && Math.abs(laterWatts) > PLAIN_MISS_BANDS * target.bandWatts
+                    ? laterWatts
+                    : watts;
         }
 
         /** A small pool's estimate can be sure for a moment, and be refuted by the next reports. */
