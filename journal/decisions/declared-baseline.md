@@ -46,6 +46,8 @@ Seeds 811 to 813, one pool of 5,000 units, scored on true total power. Nothing w
 No run had a false `met` or a silent miss. The last column has the corrections' own energy, also of the 95 s before the first target. The false alarms around failovers are the worst cost, and were not traced.
 The likely cause is that a new leader has not heard its slowest units for some seconds, and their baselines then count as doubt.
 
+With 500 units, `real-calm` on the same seeds delivered 92.7% in place of 100. The houses' movement grows with the root of the count, and the band with the count itself.
+
 In the simulator a unit that trips keeps its baseline. If its baseline goes too, the pool is off by that much for as long as the unit is silent, and can only say `unconfirmed`. `DeclaredBaselineTest` has that case.
 
 A statement's bounds do not allow for the houses' movement while the pool was down, since no revision says how large that was.

@@ -5,7 +5,7 @@ import tidewell.scenario.HouseDay;
 import tidewell.scenario.Seeds;
 
 /** One house's sun and evening peak. The weather goes by the date, so all houses have the same, and each has its own roof and habits. */
-final class Daylight {
+public final class Daylight {
     private static final double HALF_DAY_HOURS = 6.5;
     private static final double NOON_HOUR = 12.5;
     private static final double EVENING_HOUR = 19.5;
@@ -21,7 +21,7 @@ final class Daylight {
     private final double roofHours;
     private final double habitHours;
 
-    Daylight(HouseDay day, String unit, long startMicros) {
+    public Daylight(HouseDay day, String unit, long startMicros) {
         this.day = day;
         this.startMicros = startMicros;
 
@@ -31,7 +31,7 @@ final class Daylight {
     }
 
     /** Positive is discharge. */
-    double wattsAt(long micros) {
+    public double wattsAt(long micros) {
         double hours = day.startHour() + (double) (micros - startMicros) / Timeline.SECOND / 3_600;
         long date = (long) (hours / 24);
         double hour = hours - 24.0 * (double) date;

@@ -3,6 +3,8 @@ package tidewell.desk.fleet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.PrintWriter;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -10,6 +12,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tidewell.common.InputException;
 import tidewell.common.Subcommand;
 import tidewell.web.NodeOptions;
 import tidewell.web.Response;
@@ -17,7 +20,7 @@ import tidewell.web.Response;
 /** The trading desk's commands. */
 @Command(name = "schedule", description = "Lists, loads and proposes awards and energy trades, by quarter-hour.")
 public final class ScheduleCommand implements Subcommand {
-    private static final String ROUTE = "/v1/schedule";
+    static final String ROUTE = "/v1/schedule";
 
     @Spec
     private CommandSpec spec;
@@ -46,6 +49,16 @@ public final class ScheduleCommand implements Subcommand {
             @Option(names = "--zone", description = "For times without an offset, such as Europe/Berlin.") @Nullable
                     String zone) {
         upload.file(ROUTE, file, zone, false);
+        PrintWriter out = spec.commandLine().getOut();
+        Sheet sheet = file.sheet(zone);
+        // After the load, which must not wait for weeks of history, nor fail with it.
+        try (var client = upload.node.client().givingUpOnce()) {
+            new OfferCheck(Instant.now(), sheet.zone().orElse(ZoneOffset.UTC))
+                    .warn(ScheduleSheet.read(sheet).getEditsList(), client, line -> out.println("warning: " + line));
+        } catch (InputException problem) {
+            out.println("warning: the awards were not compared with the offers: " + problem.getMessage());
+        }
+        out.flush();
     }
 
     @Command(

@@ -137,7 +137,7 @@ final class ScheduleSheet {
         return edit;
     }
 
-    private static long quarterHour(Table row, String column, Optional<ZoneId> zone) {
+    static long quarterHour(Table row, String column, Optional<ZoneId> zone) {
         long second = Moments.read(row, column, zone).getEpochSecond();
         if (second % Award.QUARTER_SECONDS != 0) {
             throw row.error(column, "this is not on a quarter-hour. Use minute 00, 15, 30 or 45.");

@@ -1,11 +1,13 @@
 package tidewell.desk.fleet;
 
+import java.io.ByteArrayInputStream;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tidewell.common.FleetRow;
 import tidewell.common.InputException;
+import tidewell.common.Moments;
 import tidewell.common.Names;
 import tidewell.common.Numbers;
 import tidewell.common.TableWriter;
@@ -56,12 +59,30 @@ final class Upload {
                 paramLabel = "COLUMN",
                 description = "Columns that are to have no effect. Any other that is not read is refused.")
         private List<String> ignored = new ArrayList<>();
+
+        private byte @Nullable [] bytes;
+
+        /** It is read once, since it may be a pipe. */
+        private byte[] bytes() {
+            if (bytes == null) {
+                bytes = TextFiles.readAll(path, FleetRow.MAX_UPLOAD_BYTES);
+            }
+            return bytes;
+        }
+
+        Sheet sheet(@Nullable String zone) {
+            return new Sheet(
+                    path.toString(),
+                    TextFiles.utf8(new ByteArrayInputStream(bytes())),
+                    ignored,
+                    Optional.ofNullable(zone).map(Moments::zone));
+        }
     }
 
     Changes file(String route, TableFile file, @Nullable String zone, boolean move) {
         String query = (file.ignored.isEmpty() ? "" : "&ignore=" + NodeClient.encode(String.join(",", file.ignored)))
                 + (zone == null ? "" : "&zone=" + NodeClient.encode(zone));
-        return send(route, query, file.path.toString(), TextFiles.readAll(file.path, FleetRow.MAX_UPLOAD_BYTES), move);
+        return send(route, query, file.path.toString(), file.bytes(), move);
     }
 
     /**

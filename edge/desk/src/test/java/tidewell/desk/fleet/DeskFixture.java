@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -23,11 +24,16 @@ import tidewell.catalog.Cluster;
 import tidewell.catalog.wire.Founding;
 import tidewell.common.InputException;
 import tidewell.protocol.Clock;
+import tidewell.web.Access;
+import tidewell.web.Response;
 import tidewell.web.Router;
 import tidewell.web.WebServer;
 
 /** The desk's commands, over HTTP, against a node that is not in the catalog's group. It has the pools north and south. */
 abstract class DeskFixture {
+    static final String SERIES_HEADER =
+            "time,firm_up_kw,firm_down_kw,in_time_up_kw,in_time_down_kw,lasting_up_kw,lasting_down_kw\n";
+
     @TempDir
     Path root;
 
@@ -37,6 +43,7 @@ abstract class DeskFixture {
     volatile boolean stopped;
     volatile long stalledMillis;
     volatile boolean asked;
+    volatile String series = SERIES_HEADER;
     volatile Offers offers = new Offers(Map.of());
     volatile Instant now = Instant.parse("2027-01-05T09:05:00Z");
 
@@ -65,6 +72,11 @@ abstract class DeskFixture {
                 new DeskTime(clock, CompletableFuture.completedFuture(true)),
                 (_, _) -> new CatalogApi.Duties.Duty(stopped, asked),
                 () -> offers);
+        router.get(
+                "/v1/pools/{pool}/series.csv",
+                Access.READ,
+                List.of("from", "to", "step"),
+                _ -> Response.text(Response.CSV, series));
         server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
                 .serve(router);
         time = Thread.ofPlatform().start(() -> {
@@ -104,6 +116,7 @@ abstract class DeskFixture {
                 .addSubcommand(new UnitsCommand())
                 .addSubcommand(new NodesCommand())
                 .addSubcommand(new ScheduleCommand())
+                .addSubcommand(new OfferCommand())
                 .addSubcommand(new LimitsCommand());
         command.setOut(new PrintWriter(out))
                 .setErr(new PrintWriter(out))
