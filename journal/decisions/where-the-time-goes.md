@@ -142,3 +142,6 @@ So a node on a slow host sheds revisions in calm. One did so in 26 of 40 samples
 That needs nodes of 8 vCPU under the real mix of 345 logs, with cores that nothing else uses. A third of the cluster has the same load on each node: three nodes, three simulators and the operator.
 
 **The next question.** With revisions shed only at 700 ms, which misses are left? The stray power of 8.7% and a slow host in calm showed only among 1,000 pools on nine machines, so this needs the full size.
+
+**And the one after.** In that run the largest pool still missed 3 and 6 targets for a lost site, since five of its shards' replays took 4 to 5 s. Do they end in time once they no longer wait behind ticks?
+A third of the size gives no node several shards at once, and missed none there.
