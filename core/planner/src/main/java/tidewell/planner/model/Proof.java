@@ -2,7 +2,6 @@ package tidewell.planner.model;
 
 import java.nio.FloatBuffer;
 import java.util.Arrays;
-import java.util.stream.DoubleStream;
 
 /**
  * What the meters prove of some units' summed power over the last seconds: at each tick a least and a most, and the
@@ -88,9 +87,9 @@ public final class Proof {
     }
 
     private static double[] unknown(int ticks) {
-        return DoubleStream.generate(() -> Double.POSITIVE_INFINITY)
-                .limit(ticks)
-                .toArray();
+        double[] watts = new double[ticks];
+        Arrays.fill(watts, Double.POSITIVE_INFINITY);
+        return watts;
     }
 
     /** With the counted power from its first tick on, unless that has too few ticks. */
