@@ -44,4 +44,53 @@ With these options, at 8cf91dc and on 8 cores, `tidewell drill calm` delivered 1
 In each a simulator was at some moment 0.7 to 1.2 s behind. On 2 cores `tidewell demo` delivered 97.1% with its 3,000
 units, and 86.8% with 10,000.
 
+## Can the compilers be made cheaper?
+
+They take 30 to 40% of a node's first two minutes, when it has not rehearsed. In one node's log of 40,000 units, half of the optimised code after the first half minute was of methods
+that a fault had sent back. No package stands out: dispatch has 18% of that code, the estimator 16%, and the protocol's classes 10%.
+
+- **Shallow** is `FreqInlineSize=50`, `InlineSmallCode=500` and `MaxInlineLevel=5`.
+- **Early** is `Tier4InvocationThreshold=1200` and `Tier4CompileThreshold=4000`. **Late** is 40,000 and 100,000.
+
+Drills drift by a fifth, so the three nodes of one cluster each got other options. They led 35 pools each, of 15,000 real units in all, for 100 s with no rehearsal, on four busy cores at 32abf83a.
+Each row is one run, against another node of the same run.
+
+| change | compilers | the rest, in all | the rest, in the last 20 s |
+| --- | --: | --: | --: |
+| shallow, with three switches against loop optimisation | −35% | +1% | +5% |
+| those three switches alone | −4% | +4% | +5% |
+| late | −41% | +19% | +26% |
+| early, beside shallow | +13% | −6% | −5% |
+| shallow, beside early | −38% | +2% | +7% |
+| no traps, beside shallow | −2% | +3% | +8% |
+| no inlining of streams, maps and protobuf, beside early | −12% | +4% | +8% |
+
+Shallow and early together looked like a gain of a sixth, also with 48,000 units in six shards. **That was a wrong guess.** A replay of the warm planner needs 2,619 ns a report with shallow inlining, against 2,031.
+And a node that has rehearsed has little left to save. Four drills ran side by side on 8 vCPU each of a quiet AMD EPYC, three times, at 0c4c5ed3. The host withheld 380 CPU-seconds in the first round.
+
+| `./tidewell bench` | thousand units for each core | once warm |
+| --- | --- | --- |
+| **as shipped** | 27.9, 33.5, 35.5 | 30.5, 37.5, 38.1 |
+| early | 25.5, 32.6, 33.1 | 29.0, 36.8, 35.6 |
+| early, and `InlineSmallCode=500` | 26.7, 34.7, 34.2 | 29.8, 37.7, 36.2 |
+| early and shallow | 27.2, 34.2, 33.9 | 29.4, 36.6, 35.8 |
+
+So the options stay, and `jvm.options` names the shallow ones for nodes that restart often.
+
+## Which ways of warming up still gain
+
+There are three: [the rehearsal](rehearsal.md), [the cache](restarts.md), and [practising a takeover](full-size.md). On the same machine, 60,000 real units in 12 pools ran for 96 s.
+All nodes were killed at 34.3 s for 2 s, and one again at 82.3 s. Each way acts in its own part of that.
+
+| three runs each | targets missed, all in the restart | pools that delivered 9.7 s after it | 13.7 s after it | thousand units for each core | largest node, GB |
+| --- | --- | --- | --- | --- | --- |
+| **as shipped** | 78, 81, 71 | 2, 4, 4 | 9, 8, 11 | 22.2, 23.9, 23.2 | 1.02, 1.03, 1.02 |
+| none of the three | 98, 68, 71 | 0, 7, 4 | 7, 11, 11 | 20.1, 22.5, 21.6 | 0.80, 0.81, 0.79 |
+| early and shallow | 86, 63, 64 | 4, 8, 9 | 7, 11, 11 | 24.5, 25.1, 24.0 | 1.04, 1.00, 0.99 |
+| that, with method profiles in the cache | 138, 108, 134 | 0, 0, 0 | 0, 4, 1 | 22.1, 23.5, 23.4 | 1.05, 0.99, 1.03 |
+
+Method profiles again lose, by 8 to 10 s, even with compilations that cost a third less. The aim of 10 s is missed in every row.
+
+**At this size none of the three gains a target, and together they cost 0.2 GB.** A rehearsal alone peaks at 0.9 GB, before the node has a unit.
+
 The cache is a file of about 80 MB. Making it takes under a minute, and up to 1 GB of memory.

@@ -58,6 +58,10 @@ Lessons of the gain and idle units that may fall asleep had 2% of all reports ea
 | The sampled pace of reports for all pools | Not run again. [It costs delivery](report-pace.md), and real clouds report too seldom to gain much. |
 | Rarer censuses, lessons and redrawn paths | Each is 1 to 2%, and changes decisions or figures. Not built. |
 
+Reports are 41% of a warm node in the bench, of which followers have about 8. Sockets and wake-ups are 22%, and a quarter of that is commands to direct units, one write each.
+[Slowing the reports of units that stand](report-pace.md#only-units-whose-setpoint-stands) costs delivery, and [cheaper compiling](cold-start.md#can-the-compilers-be-made-cheaper) costs the warm planner.
+Streams are 9% of a small pool's cost, at over 40 places. The three largest became loops, which took 2.1% by the profile, and was not timed.
+
 Only fewer events would halve the cost. Nearly all units carry some load at all times, and each loaded unit is renewed, recorded and sealed. Putting a low target on fewer units would change wear and readiness, and was not tried.
 
 **Memory.** Up to 320 MB are live at 60,000 units. Half is bytes, which by estimate are mostly followers' recent reports and the unsealed record. The young generation has 128 MB, and 280 lie outside the heap. That makes 0.73 GB with no room for garbage.
@@ -75,4 +79,4 @@ With 60,000 real units in 12 pools, on 10 vCPU in the runs above:
 | d09c1768 | 3, 3, 0* | 7, 5, 1* | 10, 12, 4* | 12, 12, 8* |
 | 891a79b7 | 6, 0*, 4* | 11, 6*, 10* | 11, 11*, 10* | 12, 12*, 12* |
 
-The three ways of warming up were not compared again, and all stay.
+The three ways of warming up are [compared elsewhere](cold-start.md#which-ways-of-warming-up-still-gain).

@@ -14,6 +14,14 @@ The first looked nearly free. Eight more seeds of its worst families showed that
 Delivery comes first, so only idle units are slowed. The other is in 20e00865.
 A loaded unit on its own link therefore still reports twice a second.
 
+## Only units whose setpoint stands
+
+Over half of all messages only renew a setpoint. So a unit was asked for a report a second with each renewal, and for two again with each change, but for the sample of one in eight.
+By estimate that saves a tenth of a warm node in `./tidewell bench`, and little on real clouds, which report seldom anyway.
+
+It costs as much as slowing all of them. Ten families on 2,600 units, with seeds 501 to 508, delivered 95.22% against 95.39%. Seven were the same, `blinks` fell from 99.1% to 98.0%, and the two of stalls lost three targets together.
+So it was left, as [a patch](../patches/pace-of-standing-units.patch) on 0c4c5ed3.
+
 ## Huge pools take the sample after all
 
 [On full machines](three-million.md) the price of quick reports was not a point or two of one family, but a third of all targets. So from 150,000 units a pool

@@ -93,7 +93,7 @@ The plan was that a pool on course works only when a target, a reading or a time
 | Several pools in one log | 25 to 35% | It shares only the entries, summaries and ticks. It needs new formats for the catalog, the record and the fence, and pools would fail together. |
 
 So a pool's cost follows its revisions and its readings, and not its ticks. A revision every 0.6 s is what holds of 1.5 to 3.75 s need, whatever the pool's period. That is why a pool with a long period is no cheaper.
-**The next step is longer holds for pools with long deadlines:** a deadline of 300 s could bear a round every 5 s, which would take most of the first five rows with it.
+A pool with a long deadline can bear [longer ones](#long-deadlines).
 
 Tuning will not do either. Outside the planner, only three methods are above 1.5%, and they are writes to sockets and the sync.
 
@@ -106,6 +106,45 @@ Tuning will not do either. Outside the planner, only three methods are above 1.5
 
 **A small pool at work is no cheaper than it was.** The last two rows had no run of the old code beside them, and their machine was not quiet, so they cannot be compared with the 10.7 cores and 98.9% of d09c1768.
 In the first row the restart of the killed node made all pools shed revisions for 12 s, and in the second it did not. The partition cost 12% of the pools a target at its worst moment, and then 4%.
+
+## Long deadlines
+
+A pool with a deadline of a minute or more is renewed every 5.5 s, asks for reports every 2 s, and ticks once a second on a crowded node. The estimate was that this would take most of its cost. **It takes a fifth.**
+
+Any time outside the corridor loses a target, however long the deadline. So longer holds could have cost delivery, and were tried in the lab first: 20 crowded pools of about 100 real units, with a target each 70 s and a deadline of 60 s.
+The faults were a silent maker, a kill, a trip, silent units and a pause. Each column has 100 targets.
+
+| each row adds to the one above | delivered in calm, % | through faults | false alarms, % | `met`, % | unasked, % | rows a unit and second |
+| --- | --: | --: | --: | --: | --: | --: |
+| as any other pool | 94 | 91 | 10.9 | 94 | 1.4 | 0.31 |
+| renewals every 5.5 s | 95 | 91 | 13.0 | 92 | 1.7 | 0.26 |
+| reports every 2 s | 95 | 95 | 11.8 | 87 | 0.9 | 0.25 |
+| **ticks of 1 s** | 95 | 93 | 10.9 | 88 | 1.2 | 0.24 |
+
+The price is that fewer targets are proved, and that a trip is covered later. The first trial delivered 23% in every row, since the lab keeps a target for 10 s whatever the period.
+
+On three nodes, 200 such pools of 40 real units cost 3.2 ms a second each from 100 to 120 s, where they cost 4.1 at 32abf83a. That is one run each on four busy cores, without the compilers, and the three changes were not timed apart.
+A run with 400 pools showed 12%, beside a build that filled the cores. So 5,000 would need 16 cores, and not 21.
+
+Some unit is still due in nearly every tick, so the pool makes a revision a second, and those are a third of its cost. Renewing only every other tick would need a cycle of 3.6 s to stay within the longest hold, and so half as many commands again. It was not built.
+Renewing all units at once would let a silent maker's load end in one step.
+
+A node also asks after a pool that is elsewhere only in the last 4 s for which that pool is assured. It asked each replica twice a second. On three nodes nothing is elsewhere, so that gain was not measured.
+
+## What an idle pool still costs
+
+600 pools with no unit linked cost 0.86 ms a second each, at 32abf83a and at 0c4c5ed3. Keeping the log's id, which was hashed anew at each tick, was 1% of that and does not show.
+
+| share | % |
+| --- | --: |
+| ticks, summaries, and their sockets and wake-ups | 49 |
+| the status of each second | 13 |
+| the catalog's polls and its reconciler | 12 |
+| the timers, here and for pools elsewhere | 11 |
+| the ledger's tick | 5 |
+
+Each is a visit to memory that has gone cold. Teaching the last four that nothing has changed would by estimate leave 0.5 ms. The aim of 0.2 needs a pool that does not tick at all, for which its node's heartbeat vouches.
+That changes what a follower's timer and its readiness rest on. It was not built, since a real idle pool has units that report, and those cost more than all of this.
 
 ## Overload
 
