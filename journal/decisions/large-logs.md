@@ -39,7 +39,13 @@ So a process that has too little processor time for a routine job on each core g
 - That a shard filled its thread. In calm it used a sixth of a core, and at most a third.
 - That [heirs](heirs.md) should even out the survivors' loads. A node that led nothing then took all 172 logs at once.
 
-## What is left
+## A replay goes before ticks
+
+Arrears end where ticks are 150 ms late, which is just when a node takes over a site's logs. At full size five of the largest pool's ten lost shards then needed 4 to 5 s, and it missed 3 and 6 targets.
+A large log's replay now queues with the targets. In the next run eight such takeovers needed 1.5 to 2.2 s, and the pool missed nothing for the dead site.
+Two others were on a machine whose host kept back half its cores, and needed 13 s: that queue was itself over 100 ms long, so they had a twelfth of a core each. A turn now lasts as long as it has waited, up to 100 ms.
+
+## What was left before that
 
 The largest pool still missed 7 targets for a dead site, where the aim is 1. Six replays of 35,000 units took 1.3 s of CPU each, and all ran on one node.
 A node that sheds revisions also widens its fence to 3 s, which its successor must wait out.

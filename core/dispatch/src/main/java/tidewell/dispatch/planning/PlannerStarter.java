@@ -1,15 +1,11 @@
 package tidewell.dispatch.planning;
 
 import tidewell.dispatch.host.ReplicaEnvironment;
-import tidewell.dispatch.overload.TickLength;
 import tidewell.dispatch.state.PoolState;
 import tidewell.protocol.ReplicatedLog;
 
 /** Has a planner made as soon as this replica is elected, a little at a time, so that its log goes on working meanwhile. */
 public final class PlannerStarter {
-    /** Far less than the silence after which another replica would stand for election. */
-    private static final int TURN_MILLIS = 10;
-
     private final ReplicaEnvironment environment;
     private final ReplicatedLog log;
     private final PoolState state;
@@ -41,30 +37,30 @@ public final class PlannerStarter {
 
     /** Catches up with the log's view of who leads. */
     public void follow() {
+        follow(ReplayTurns.USUAL_MILLIS);
+    }
+
+    private void follow(int turnMillis) {
         if (stopped || log.leader() != environment.node()) {
             ready = false;
             planner.follow(environment.nowMillis());
         } else if (!ready && !awaitsTurn) {
-            ready = planner.lead(environment.nowMillis() + TURN_MILLIS);
+            ready = planner.lead(environment.nowMillis() + turnMillis);
             if (!ready) {
                 awaitTurn();
             }
         }
     }
 
-    /** Behind the ticks of a node that takes over a whole site's logs, a large one's many turns would outlast its units' holds. */
     private void awaitTurn() {
         awaitsTurn = true;
-        if (state.roster().size() >= TickLength.LARGE_POOL_UNITS) {
-            environment.loop().execute(this::takeTurn);
-        } else {
-            environment.loop().executeRoutine(this::takeTurn);
-        }
+        new ReplayTurns(environment.loop(), environment.clock())
+                .await(state.roster().size(), this::takeTurn);
     }
 
-    private void takeTurn() {
+    private void takeTurn(int turnMillis) {
         awaitsTurn = false;
-        follow();
+        follow(turnMillis);
         if (ready) {
             readyAtLast.run();
         }
