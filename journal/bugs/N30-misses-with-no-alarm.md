@@ -107,7 +107,7 @@ That tick mixes in readings from before the loss, and it alone kept the target w
 | the same on 64 fresh seeds with a fifth or three tenths, of 172 (none lacked the pool's alarm) | 4 | 2 |
 | delivered targets that an alarm named, of 1,183 in 32 fresh runs of 20 to 120 units | 104 | 104 |
 
-An alarm for every target that is read and still over three bands from proved would have caught the same three. It was not built, since 2 of 45 unproved targets that were no plain miss were that far too.
+An alarm for every target that is read and still over three bands from proved would have caught the same three. It was not built, since 2 of 48 unproved targets that were no plain miss were that far too.
 
 **Left.** A silent unit can still hide a miss, since no reading shows it.
 

@@ -41,7 +41,7 @@ class UnlistedRegistersTest {
                 .flatMap(run -> run.outcomes().stream())
                 .collect(groupingBy(outcome -> outcome, counting()));
         assertThat(outcomes).doesNotContainKey(Outcome.FALSE);
-        assertThat(outcomes.get(Outcome.PROVED)).isGreaterThan(outcomes.get(Outcome.OPEN) / 2);
+        assertThat(outcomes.get(Outcome.PROVED)).isGreaterThan(outcomes.getOrDefault(Outcome.OPEN, 0L) / 2);
     }
 
     /** Of one deadline's time: whether the proof has any power that was surely passed, and whether it truly was. */
