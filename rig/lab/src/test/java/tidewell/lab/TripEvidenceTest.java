@@ -18,12 +18,12 @@ class TripEvidenceTest {
 
     @Test
     void itsLoadIsGivenToOthersWithNoWaitForItsOrdersToRunDown() {
-        ManySeeds.upTo(4).allPass(seed -> {
+        ManySeeds.upTo(12).staysUnder("time outside the corridor after a reported trip, s", 1.9, 3, seed -> {
             PoolScore score = Run.of(trip(20).with("hardware", "real").with("seed", seed), Contender.TIDEWELL)
                     .score();
 
-            assertThat(score.outsideSeconds()).isLessThan(2.5);
             assertThat(score.overshoot()).isLessThan(0.03);
+            return score.outsideSeconds();
         });
     }
 

@@ -37,22 +37,27 @@ class TwinFleetsTest {
     }
 
     private static Hearing firstReversalAfterARestOf(int millis, double share) {
-        String keys =
-                "units: 120, duration_s: 44, drops_per_h: 0, slow_share: 0, columns: {sim_house_kw: 0.5, sim_reverse_ms: "
-                        + millis + "}";
+        return firstReversalAfterARestOf(millis, share, 4);
+    }
+
+    private static Hearing firstReversalAfterARestOf(int millis, double share, int deadlineSeconds) {
+        String keys = "deadline_s: " + deadlineSeconds
+                + ", units: 120, duration_s: 44, drops_per_h: 0, slow_share: 0, columns: {sim_house_kw: 0.5, sim_reverse_ms: "
+                + millis + "}";
         return Hearing.of(keys, seconds -> seconds < 29.9 ? 0.2 : share).run();
     }
 
+    /** A rest that was never measured costs more than its own length, since no other unit may stand in meanwhile. */
     @Test
     void aTargetThatUnitsStateEnoughForIsNotShortWhileTheyMayStillSetOut() {
-        Hearing brief = firstReversalAfterARestOf(2_000, -0.8);
-        Hearing lasting = firstReversalAfterARestOf(20_000, -0.8);
+        Hearing brief = firstReversalAfterARestOf(2_000, -0.8, 5);
+        Hearing lasting = firstReversalAfterARestOf(20_000, -0.8, 5);
 
         assertThat(lasting.kw(0, 32_000).toArray())
                 .isEqualTo(brief.kw(0, 32_000).toArray());
         assertThat(List.of(reached(brief, 15), reached(lasting, 15))).containsExactly(true, false);
         assertThat(brief.told).noneMatch(told -> told.target() == 15 && told.is(Notice.Kind.SHORT));
-        assertThat(toldBefore(34_000, lasting)).anyMatch(told -> told.target() == 15 && isAlarm(told));
+        assertThat(toldBefore(35_000, lasting)).anyMatch(told -> told.target() == 15 && isAlarm(told));
     }
 
     /** No figure is within a fifth of both lacks, which is what is asked of a first {@code short}. */

@@ -145,7 +145,7 @@ public final class WindDown {
     private boolean staysIfReleased(double soldWatts) {
         double[] moves = tiers.stream().mapToDouble(tier -> -tier.loadWatts()).toArray();
         // A swing that is under way goes further than the forecast shows.
-        boolean rings = tiers.stream().anyMatch(tier -> tier.overshootShare() > 0);
+        boolean rings = tiers.stream().anyMatch(tier -> tier.overshootShare() > Tier.NOISE_SHARE);
         double slackWatts = RELEASED_SHARE * soldWatts / (rings ? SteeringTuning.OVERSHOOT_MARGIN : 1)
                 - tiers.stream().mapToDouble(WindDown::swingPastWatts).sum();
         return slackWatts > 0

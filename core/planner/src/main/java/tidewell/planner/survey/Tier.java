@@ -22,7 +22,7 @@ public final class Tier {
 
     // A fit of prompt meters finds this much ringing in units that have none. In others it may find only a fifth of
     // what it finds at best, which is the last.
-    private static final double NOISE_SHARE = 0.006;
+    public static final double NOISE_SHARE = 0.006;
     private static final double UNDERRATED = 5;
     private static final double RINGING_SHARE = 0.12;
 

@@ -79,6 +79,10 @@ public final class UnreadPower {
 
     private void addSteered(int slot, Commands commands) {
         TrackedUnit unit = table.unit(slot);
+        if (unit.hasStopped()) {
+            // It says so itself, and StandingOrders allows for its return.
+            return;
+        }
         double setWatts = Math.max(0, sign * commands.wattsOr(slot, table.value(slot, UnitTable.SETPOINT_WATTS)));
         double readWatts = sign * unit.delivery.watts();
         // An earlier, higher order may still be in its dead time.
