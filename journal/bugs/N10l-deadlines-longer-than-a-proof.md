@@ -10,6 +10,6 @@ A planner also kept only 128 targets, so one with more than that within its dead
 **Fix.** Bounds rule nothing out for a span whose start they do not cover. Such a target is `unconfirmed`, sized by the forecast's closest approach, or a band.
 One beyond the units' stated limits is `short` only if this replica has bounds or a forecast for all of its time. Targets are kept until their verdict is over.
 
-**Test.** `LongDeadlineTest`.
+**Test.** `ManyOpenTargetsTest`.
 
 **Cost.** With a deadline over 15 s, a miss that only readings show is `unconfirmed` at its last call, and just as early. If it lasts, the standing target's `short` follows.

@@ -8,6 +8,6 @@ Found by: a tester of the core.
 
 **Fix.** One that is as old as `keep_target_ms` is refused, like one that is too old for its deadline.
 
-**Test.** `LongDeadlineTest.aTargetThatHasRunOutOnArrivalIsRefused`.
+**Test.** `ManyOpenTargetsTest.aTargetThatHasRunOutOnArrivalIsRefused`.
 
 **Cost.** None was seen.

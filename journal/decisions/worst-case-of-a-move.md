@@ -91,6 +91,12 @@ The lab's tests then found these. Each row is one seed, so it shows a cause and 
 | `pool-silent` 2 gave 3.7% | 70% of the pool stopped in 1.5 s, so a tenth of a second was worth 4% of the sold power. | A forecast fall may come a step late. |
 | Five shards passed zero by 0.1% of their sold power | Two were paused with load against their tails. | A small shard cancels 5% of its sold power, and not 6.2. |
 | A false `met`, 0.1% outside the band, as all meters began to read 5% high | Weak units pulled down their kind's mean share of its setpoints, so their own readings were cut too little. | Half as much again is taken off, of what that mean has beyond 1.02. |
+| A pool that was being split fell 4% behind its ramp to rest | The parent took its first share for a new target, and overdrove the fall. | It winds down at once. Over ten seeds the mean lack went from 3.0 to 1.4%. |
+| Another did so later in its ramp | Substitutes were held back for retired units, though a little too much is harmless there. | They are not, on the way down from a last target. The mean went from 3.7 to 2.9%, and the worst from 6.1 to 4.2. |
+| A shard came to rest 3 s late | A fit of 0.1% counted as ringing, so the shard kept a load against a forecast that was 0.2% off. | Ringing counts from 0.6% there too. |
+
+**One loss stays.** Units that rest for 2 s before they turn seem to stand at their first reversal, and their load may not go to others. So 120 of them reach that target in none of ten runs, where they did in nine.
+One of those ten gave 3.7% unasked. With a deadline of 6 s all reach it. Forcing no cut for such units, or counting less for prompt meters, won back three runs at most.
 
 ## What was tried and lost
 
@@ -111,6 +117,9 @@ The lab's tests then found these. Each row is one seed, so it shows a cause and 
 | Only 80% of each large silent load | It gained 0.1 points, and the worst gave 2.3%. |
 | A rise counts only as far as its ramp limit lets it swing | 0.3 ± 0.2 points at 120 units, and none at 40. |
 | Plans go 1.2% of the sold power beyond the band, and not 0.5% | 3 points at 40 units and 1 at 120. But the worst of 400 reversals of 24 units gave 2.6 to 3.0%, and not 1.4. |
+| A lean: power stands 0.3 of a band beyond any target over 15% of the sold power, and never beyond that power | `real-losses` gains 1.4 ± 0.4 points on ten seeds, but its worst unasked power goes from 1.0 to 2.8%. It takes a third of the room that this rule keeps, and delivers 0.9% too much all day. It was not tried on recorded signals. |
+| The same only for 3 s after a loss | Nothing in `real-losses`, and 0.1 s less outside the corridor after a reported trip. |
+| Trades get more room in a larger pool | `real-failovers` −0.4 ± 0.4. |
 | No bound and no margin at all, to see what they cost | With known kinds, 40 units deliver 81.4% for 75.8, and 120 deliver 90.1% for 85.2. Nine of 60 small pools then pass 2.6%. **So margins are not what keeps these pools from 90 and 96%.** They are too slow for a jump, and each late jump costs two targets. |
 
 Several of the lab's tests hold only on their own seeds. `StrayPowerTest.alsoWithNoQuickUnits` failed on 2 of the next 200 seeds without the rule.

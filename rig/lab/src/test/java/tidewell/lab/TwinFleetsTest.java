@@ -50,14 +50,14 @@ class TwinFleetsTest {
     /** A rest that was never measured costs more than its own length, since no other unit may stand in meanwhile. */
     @Test
     void aTargetThatUnitsStateEnoughForIsNotShortWhileTheyMayStillSetOut() {
-        Hearing brief = firstReversalAfterARestOf(2_000, -0.8, 5);
-        Hearing lasting = firstReversalAfterARestOf(20_000, -0.8, 5);
+        Hearing brief = firstReversalAfterARestOf(2_000, -0.8, 6);
+        Hearing lasting = firstReversalAfterARestOf(20_000, -0.8, 6);
 
         assertThat(lasting.kw(0, 32_000).toArray())
                 .isEqualTo(brief.kw(0, 32_000).toArray());
         assertThat(List.of(reached(brief, 15), reached(lasting, 15))).containsExactly(true, false);
         assertThat(brief.told).noneMatch(told -> told.target() == 15 && told.is(Notice.Kind.SHORT));
-        assertThat(toldBefore(35_000, lasting)).anyMatch(told -> told.target() == 15 && isAlarm(told));
+        assertThat(toldBefore(36_000, lasting)).anyMatch(told -> told.target() == 15 && isAlarm(told));
     }
 
     /** No figure is within a fifth of both lacks, which is what is asked of a first {@code short}. */

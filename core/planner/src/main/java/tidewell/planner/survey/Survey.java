@@ -45,6 +45,9 @@ public final class Survey {
     /** Whether the pool has other logs. */
     public boolean isSplit;
 
+    /** Whether the aim is on its way down from a last target, so that a little too much is nothing unasked. */
+    public boolean rampsDown;
+
     private final Totals totals;
     private final Forecast certain = new Forecast();
     private final Forecast doubtful = new Forecast();
@@ -164,9 +167,11 @@ public final class Survey {
             table.forEach(
                     table.among(table.with(UnitTable.STEERED), UnitTable.FELL_SHORT | UnitTable.ON_PROBATION),
                     standing::addSteered);
-            table.forEach(
-                    table.among(table.with(UnitTable.STEERED), UnitTable.SET_ASIDE),
-                    unit -> standing.addSetAside(unit, table.largeWatts()));
+            if (!rampsDown) {
+                table.forEach(
+                        table.among(table.with(UnitTable.STEERED), UnitTable.SET_ASIDE),
+                        unit -> standing.addSetAside(unit, table.largeWatts()));
+            }
             for (int i = 0; i < unreachable.astray.count(); i++) {
                 if (unreachable.isAnswering(unreachable.astray.get(i))) {
                     standing.addDeaf(table.unit(unreachable.astray.get(i)));
