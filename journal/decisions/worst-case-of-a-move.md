@@ -93,6 +93,7 @@ The lab's tests then found these. Each row is one seed, so it shows a cause and 
 | A false `met`, 0.1% outside the band, as all meters began to read 5% high | Weak units pulled down their kind's mean share of its setpoints, so their own readings were cut too little. | Half as much again is taken off, of what that mean has beyond 1.02. |
 | A pool that was being split fell 4% behind its ramp to rest | The parent took its first share for a new target, and overdrove the fall. | It winds down at once. Over ten seeds the mean lack went from 3.0 to 1.4%. |
 | Another did so later in its ramp | Substitutes were held back for retired units, though a little too much is harmless there. | They are not, on the way down from a last target. The mean went from 3.7 to 2.9%, and the worst from 6.1 to 4.2. |
+| Two of 600 reversals of 24 units gave 3.5 and 3.7% | In one, homes swung together after two moves had measured their kind, and no quick unit could take it back. In the other, a home that had fallen short went on rising for 2 s after its cut. | A small log with no quick unit keeps half the share of an unmeasured kind, which costs 0.4 points. Such a cut counts whole. The worst of 1,000 runs is then 2.2%. |
 | A shard came to rest 3 s late | A fit of 0.1% counted as ringing, so the shard kept a load against a forecast that was 0.2% off. | Ringing counts from 0.6% there too. |
 
 **One loss stays.** Units that rest for 2 s before they turn seem to stand at their first reversal, and their load may not go to others. So 120 of them reach that target in none of ten runs, where they did in nine.

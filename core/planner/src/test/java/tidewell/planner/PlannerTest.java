@@ -126,7 +126,21 @@ class PlannerTest {
     }
 
     @Test
+    void aFewUnitsThatWereNeverMeasuredAreFirstAskedForLessAndThePlanSaysSo() {
+        Plan plan = planFor(80_000);
+
+        assertThat(1.2 * (double) plan.allocatedWatts()).isBetween(75_000.0, 83_000.0);
+        assertThat(plan.shortWatts()).isEqualTo(80_000 - plan.allocatedWatts());
+    }
+
+    @Test
     void theFirstRevisionSumsToTheTargetWithinItsBand() {
+        planner.enrol(
+                Pools.defaults("p", SOLD_WATTS),
+                IntStream.range(0, 2 * UNITS).mapToObj(PlannerTest::unit).toList());
+        IntStream.range(UNITS, 2 * UNITS)
+                .forEach(slot -> planner.heard(ReportRow.of(idle(slot).build()), START_MILLIS));
+
         Plan plan = planFor(80_000);
 
         assertThat(plan.setpoints().getWattsList().stream()

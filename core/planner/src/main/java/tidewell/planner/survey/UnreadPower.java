@@ -13,6 +13,9 @@ public final class UnreadPower {
     /** In a log of more units, only those with late meters are held back so. Prompt ones learn more from a whole step. */
     private static final int FEW_UNITS = 60;
 
+    /** A log of so few with no quick unit cannot take a swing back, so it keeps this much of that share for good. */
+    private static final double UNCORRECTED_SHARE = 0.5;
+
     /** One that starts from a stall behind a late meter makes its whole step unseen. */
     private static final double STALLED_SWING_SHARE = 0.3;
 
@@ -34,6 +37,7 @@ public final class UnreadPower {
     private final UnitTable table;
     private final int sign;
     private final int stride;
+    private final double leastUnmeasuredShare;
     private double sharedWatts;
     private double squareWatts;
 
@@ -41,6 +45,7 @@ public final class UnreadPower {
     public UnreadPower(Survey survey, int sign, Commands commands) {
         table = survey.table;
         this.sign = sign;
+        leastUnmeasuredShare = table.rows() <= FEW_UNITS && survey.quickUnits() == 0 ? UNCORRECTED_SHARE : 0;
         stride = strideOf(table);
         for (int slot = 0; slot < table.rows(); slot += stride) {
             if (!table.is(slot, UnitTable.STEERED)) {
@@ -100,7 +105,7 @@ public final class UnreadPower {
         } else if (setWatts > 0) {
             sharedWatts += swingShare(unit) * Math.max(0, unit.response.gain() * setWatts - readWatts);
         }
-        if (table.is(slot, UnitTable.ON_PROBATION) || unit.link.latencySeconds() > LATE_SECONDS) {
+        if (mayOutlastACut(unit)) {
             addOutlasting(offWatts);
         } else {
             addAlone(LINGERING_SHARE * offWatts);
@@ -110,10 +115,17 @@ public final class UnreadPower {
         }
     }
 
+    /** Its link is failing, or it was too slow for its order and only a late meter can tell when it turns back. */
+    private boolean mayOutlastACut(TrackedUnit unit) {
+        return table.is(unit.slot, UnitTable.ON_PROBATION)
+                || unit.link.latencySeconds() > LATE_SECONDS
+                || (table.is(unit.slot, UnitTable.FELL_SHORT) && table.is(unit.slot, UnitTable.SELDOM_HEARD));
+    }
+
     private double swingShare(TrackedUnit unit) {
         boolean unseen = table.is(unit.slot, UnitTable.SELDOM_HEARD) || table.rows() <= FEW_UNITS;
         return Math.max(
-                unseen ? SWING_SHARE * unit.kind.unmeasuredShare() : 0,
+                unseen ? SWING_SHARE * Math.max(leastUnmeasuredShare, unit.kind.unmeasuredShare()) : 0,
                 SteeringTuning.OVERSHOOT_MARGIN * table.value(unit.slot, UnitTable.OVERSHOOT));
     }
 
