@@ -10,6 +10,8 @@ Found by: a developer who tried to break fixes that others had made.
 
 **Tried.** The kind's share only for units that have not settled lately left 3 runs in 10, each just outside the band.
 
+**Once more,** after a change of steering, a pool that stood 3.1% short was called `met`. Weak units pull their kind's mean share down, so their readings were most likely cut too little. Half as much again is now taken off, of what that mean has beyond 1.02.
+
 **Test.** `MetersBeginToReadHighTest`.
 
 **Cost.** In ten sound runs each, an ideal fleet got 217 `met` where it got 218, and a real fleet of 200 units 146 where it got 152. A sound unit counts for less while others of its kind meter high.
