@@ -33,3 +33,5 @@ The first 12 s of an overload still bring almost nothing. Since [P90](../bugs/P9
 A node used to serve its first N pools, and at least one. In `overload` that one was the largest, which another node led. So a node with 69,000 units of its own set them all aside, stood idle, took them all back and collapsed again.
 Room now counts in units, five times for a log that the node leads, and a pool that does not fit is passed over.
 The five is from the third of the full size, where a node that led a half of its logs in place of a third needed 1.3 times the processor.
+
+Taking all pools back after one round at ease, in place of two, was tried and undone. Just after a cut a round can pass with no commit, and `SharedProcessorTest` then lost every sixth target.

@@ -28,7 +28,7 @@ public final class PoolTriage {
     private static final int EXPECTED_LATE_MILLIS = 10_000;
     /** More pools are served while no target and no tick takes this long. */
     private static final int PROMPT_MILLIS = 1_400;
-    /** And all of them, if none takes this long for a whole round. */
+    /** And all of them, if none takes this long for two rounds. One round may have no commit at all. */
     private static final int AT_EASE_MILLIS = 200;
 
     /** A pool that is set aside may wait so many times as long. It must still take orders, but each further cut adds refusals. */
@@ -95,7 +95,7 @@ public final class PoolTriage {
     public synchronized void ticked(String pool, boolean isSetAside, long lateMillis, long nowMillis) {
         var _ = isSetAside ? setAside.add(pool) : setAside.remove(pool);
         took(isSetAside ? lateMillis / SET_ASIDE_PATIENCE : lateMillis, nowMillis);
-        if (!served.areAll() && nowMillis > uneasyMillis + ROUND_MILLIS + AT_EASE_MILLIS) {
+        if (!served.areAll() && nowMillis > uneasyMillis + 2L * ROUND_MILLIS) {
             serveAll(nowMillis);
         } else if (nowMillis >= roundEndsMillis) {
             endRound(nowMillis);
