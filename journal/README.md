@@ -124,6 +124,7 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [Rehearsing before a node starts](decisions/rehearsal.md)
 - [A survey that follows what changed](decisions/running-survey.md)
 - [Full size](decisions/full-size.md)
+- [A fleet of direct links](decisions/direct-links.md)
 - [Where the time goes at full size](decisions/where-the-time-goes.md)
 - [Large logs on a busy node](decisions/large-logs.md)
 - [One bucket for a small pool, and what a starved node spends](decisions/one-bucket.md)

@@ -3,3 +3,22 @@
 **The question.** When all of the brief's 60,000 units have TLS links of their own, are they back within 30 s of a dead site's return, and of a moment at which all dial again?
 They have 120,000 links. Under a limit of 20,000 open files that takes nine nodes and eight simulators, and a storm of handshakes would measure one machine's shared cores.
 The smallest cluster has 4 vCPU for each of those. The recipe is `rig/drill/recipes/direct-links.yaml`, run by [`rig/machines`](../../rig/machines/README.md).
+
+## The first run measured the simulators
+
+After 70 s only half of the links were up, while the nodes had a quarter of their cores idle. Each simulator had 15,000 of the JDK's handshakes to make, and three cores busy with them.
+Nodes give a handshake up after 10 s, and a simulator still worked through those that were given up. The run was ended. Simulated units now shake hands with BoringSSL, at about 0.4 ms each.
+
+## The second
+
+It delivered 91.9%, and all five promises held. Each node had about 13,400 links, and used 1.0 GB and 0.5 to 1.2 cores. Links were counted every 5 s.
+
+| | until a node had 99% of its links again | targets missed |
+| --- | --- | --- |
+| A site is dead for 15 s | 21 and 26 s from the restart. The third node had half after 40 s. | none |
+| All 120,000 links are cut for 3 s | 8 to 18 s on eight nodes, and 43 s on the ninth | 59, all in the 20 s after the cut |
+
+**The aim of 30 s is met on eight nodes of nine.** The ninth's host kept back 2.0 of its 4 cores. Its units had their other link meanwhile, so every pool delivered again by 17 s after the cut's end.
+A restarted node spends its first 6 to 10 s starting, and then takes about 900 links a second, with cold code and certificates that it has not seen. One simulator fell 1.7 s behind.
+
+The most that nine machines hold was not measured. Under this limit on open files it is 17,000 links for each process, and `rig/machines` runs one node on a machine.

@@ -35,3 +35,22 @@ Room now counts in units, five times for a log that the node leads, and a pool t
 The five is from the third of the full size, where a node that led a half of its logs in place of a third needed 1.3 times the processor.
 
 Taking all pools back after one round at ease, in place of two, was tried and undone. Just after a cut a round can pass with no commit, and `SharedProcessorTest` then lost every sixth target.
+
+## Half the processor is still too little
+
+Each row is one run on four cores of a busy machine, in the fault's 60 s. The nodes' rations differ from run to run, since each is half of what its node had just used.
+
+| `overload` | accepted, % | delivered, % |
+| --- | --- | --- |
+| 32abf83a | 52 | 31 |
+| Revisions shed only at 700 ms | 33 | 7 |
+| Shed at 200 ms, and no triage at all | 47 | 12 |
+| Shed once targets are late too, room by weight, and handovers | 57 | 32 |
+
+`overload-small-pools` delivered 17% with the last, but its cores were full before the fault began. The aims of 90% and 50% are missed.
+
+Triage is thus not what fails. With none, the compilers took 18 to 31% of each ration, and the node that led nothing could not even follow on its 0.18 cores.
+Once units seem silent the planner grows dearer, not cheaper: on the largest leader, verdicts, figures and first plans took 41% of the time, and reading reports 12%. A plan then takes over a second.
+The 89% of 0c297662 came from followers' planners, which were 40% of the need and cost nothing to shed. Nothing so free is left. The next step is to let verdicts and figures on a starved node use the plan's survey.
+
+Pools that were set aside are refused for about 10 s after the overload ends: 4 s at ease, 2.5 s of listening, and the wait for a target. A change of such a pool's replicas waits behind all ticks, as the audit has seen.
