@@ -38,10 +38,15 @@ def parse() -> argparse.Namespace:
     orders = modes.add_parser("orders", help="the same, with a fault at each order of the control room")
     prequalify = modes.add_parser("prequalify", help="the same, with a group under a test that meets faults")
     starts = modes.add_parser("starts", help="the same, with lost shared files, starved nodes and warm-ups")
+    batteries = modes.add_parser("batteries", help="the same, with stale charge and dead agents, and a month's pay")
+    gateway = modes.add_parser("gateway", help="the same, with a pool behind a maker's web API")
+    spares = modes.add_parser("spares", help="the same, with disks that stay full or hung, and one vouch for all")
+    overload = modes.add_parser("overload", help="the same, with many pools on starved nodes")
     upgrade = modes.add_parser("upgrade", help="start an earlier release, and upgrade all nodes at once under load")
     upgrade.add_argument("--earlier", type=Path, required=True, help="the launcher in a checkout of that release")
+    upgrade.add_argument("--crash", action="store_true", help="kill its nodes, in place of an orderly stop")
     here = [local, staged, answers, rejoin, steps, moves, schedule, links, outages, resize, changes, backups, orders,
-            prequalify, starts, upgrade]
+            prequalify, starts, batteries, gateway, spares, overload, upgrade]
     remote = modes.add_parser("remote", help="use a running cluster, whose faults are yours to cause")
     again = modes.add_parser("judge", help="judge a saved history again")
     for mode in *here, remote:
@@ -57,6 +62,7 @@ def parse() -> argparse.Namespace:
     local.add_argument("--founders", type=int, choices=[5, 6], default=0, help="more nodes than a pool has replicas")
     for mode in moves, resize:
         mode.set_defaults(founders=5)
+    spares.set_defaults(founders=4)
     backups.set_defaults(founders=6)
     for mode in orders, prequalify:
         mode.set_defaults(duration_s=30)

@@ -390,6 +390,70 @@ class Proof(NamedTuple):
     trusted_key: str
 
 
+class Drain(NamedTuple):
+    """What truly empty batteries were told to give, while the others had charge enough for the target."""
+    pool: str
+    at: float
+    target_kw: float
+    asked_kw: float
+
+
+class Orphaning(NamedTuple):
+    """Agents died under a steady target, and their inverters kept this load until they reverted."""
+    pool: str
+    target_kw: float
+    kept_kw: float
+    died: float
+    reverted: float
+
+
+class Unfenced(NamedTuple):
+    """For this time, these units had a `revert_ms` of `never`, and their pool this `unfenced_kw`."""
+    units: list[str]
+    allowed_kw: float
+    start: float
+    end: float
+
+
+class Write(NamedTuple):
+    """A setpoint as it reached a maker's API. A release has none."""
+    unit: str
+    at: float
+    watts: int | None
+
+
+class Payout(NamedTuple):
+    """A row of a run's payouts.csv."""
+    run: int
+    id: str
+    pool: str
+    owner: str
+    cents: int
+
+
+class Closing(NamedTuple):
+    """A pool's month as one run of `pay` had it: the revenue that was entered, and what went to no owner."""
+    run: int
+    pool: str
+    entered_cents: int
+    kept_cents: int
+
+
+class Share(NamedTuple):
+    """What the manual's rules give an owner for the month, by the revenue and statements of one run."""
+    run: int
+    pool: str
+    owner: str
+    cents: float
+
+
+class LoggedAlarm(NamedTuple):
+    """A row of the cluster's alarms.csv."""
+    pool: str
+    alarm: str
+    severity: str
+
+
 class Probe(NamedTuple):
     """A question whose right answer was known when it was asked."""
     promise: str
@@ -482,6 +546,16 @@ class History:
     parts: list[Part] = field(default_factory=list)
     seconds: list[Second] = field(default_factory=list)
     changes: list[Change] = field(default_factory=list)
+    logged_alarms: list[LoggedAlarm] = field(default_factory=list)
+    drains: list[Drain] = field(default_factory=list)
+    orphanings: list[Orphaning] = field(default_factory=list)
+    unfenced: list[Unfenced] = field(default_factory=list)
+    writes: list[Write] = field(default_factory=list)
+    # The record of the pool that is steered through `tidewell gateway`.
+    gateway_rows: list[Row] = field(default_factory=list)
+    payouts: list[Payout] = field(default_factory=list)
+    closings: list[Closing] = field(default_factory=list)
+    shares: list[Share] = field(default_factory=list)
 
     def probe(self, promise: str, question: str, expected: object, got: object) -> None:
         self.probes.append(Probe(promise, question, str(expected), str(got)))

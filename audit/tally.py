@@ -2,6 +2,7 @@
 import argparse
 import re
 from collections import Counter
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,7 +17,8 @@ RESULT = re.compile(r"^(kept|BROKEN|BLIND) +(\S+) +(\d+) of (\d+) ", re.MULTILIN
 
 PROMISE_ROW = re.compile(r"^(\| [A-Z]\d+ \|.*\| )([^|]+) \| ([^|]+) \|$", re.MULTILINE)
 RUN_ROWS = re.compile(r"^(\| seed \| mode.*\n.*\n)(?:\|.*\n)*", re.MULTILINE)
-TOTALS = re.compile(r"\d+ promises were kept, \d+ broken, and \d+ unchecked")
+TOTALS = re.compile(r"\d+ promises were kept, \d+ broken, \d+ left to tests, and \d+ unchecked")
+TEST_METHOD = re.compile(r"`(\w+Test)\.(\w+)`")
 
 
 class Result(NamedTuple):
@@ -53,16 +55,24 @@ def _run_row(run: Outcome) -> str:
     return f"| {run.seed} | `{run.options}` | {run.stall_s} | {broke}{remark} |\n"
 
 
+@cache
+def _tests() -> set[tuple[str, str]]:
+    """Each method, with its class."""
+    return {(path.stem, method) for path in PAGE.parent.parent.rglob("src/test/java/**/*Test.java")
+            for method in re.findall(r"void (\w+)\(", path.read_text())}
+
+
 def _verdict(cell: str, runs: list[Outcome]) -> str:
-    """The cell names checks, then perhaps `in` and the only modes that count, and then test classes."""
+    """The cell names checks, then perhaps `in` and the only modes that count, and then tests."""
     named, _, modes = cell.partition(";")[0].partition(" in ")
-    checks = [name for name in re.findall(r"`([^`]+)`", named) if not name.endswith("Test")]
-    if unknown := set(checks) - CHECKS:
-        raise SystemExit(f"{PAGE} names checks that the audit lacks: {sorted(unknown)}")
+    checks = [name for name in re.findall(r"`([^`]+)`", named) if "Test" not in name]
+    tests = set(TEST_METHOD.findall(cell))
+    if unknown := [*sorted(set(checks) - CHECKS), *sorted(tests - _tests())]:
+        raise SystemExit(f"{PAGE} names checks or tests that do not exist: {unknown}")
     results = [(run.seed, each) for run in runs if not modes or run.options.split()[0] in modes.split(", ")
                for each in run.results if each.check in checks and each.verdict != "BLIND"]
     if not results:
-        return "unchecked"
+        return "tested" if tests else "unchecked"
     cases, held = sum(each.cases for _, each in results), sum(each.held for _, each in results)
     if held < cases:
         seeds = sorted({seed for seed, each in results if each.verdict == "BROKEN"})
@@ -84,7 +94,7 @@ def fill(page: str, runs: list[Outcome]) -> str:
     page = PROMISE_ROW.sub(judged, page)
     page = RUN_ROWS.sub(lambda table: table[1] + "".join(map(_run_row, runs)), page)
     return TOTALS.sub(f"{counts['kept']} promises were kept, {counts['**BROKEN**']} broken, "
-                      f"and {counts['unchecked']} unchecked", page)
+                      f"{counts['tested']} left to tests, and {counts['unchecked']} unchecked", page)
 
 
 if __name__ == "__main__":

@@ -67,5 +67,16 @@ def warnings_raise_one(history: History) -> Cases:
                    (each, own_stall(history, at - SPREAD_S, at + SPREAD_S)))
 
 
+def critical_ones_are_recorded(history: History) -> Cases:
+    """Only a coordinator can write to the record, so no fault may have been near, and it must have had one."""
+    logged = {each.alarm for each in history.logged_alarms if each.severity == "critical"}
+    for pool in history.pools:
+        for _, _, events in _episodes(history, pool.name):
+            for each in events:
+                if (each.severity == "critical" and each.cause != "no_coordinator"
+                        and _undisturbed(history, each.received - CATCH_UP_S, each.received + CALM_S)):
+                    yield f"{each.pool}-{each.id}" in logged, each
+
+
 def severities_fit_their_causes(history: History) -> Cases:
     return ((each.severity == SEVERITIES[each.cause], each) for each in history.alarms if each.cause in SEVERITIES)

@@ -10,11 +10,11 @@ AFTERMATH_S = 10
 
 
 def rows_are_last_reports(history: History) -> Cases:
-    """Near a fault it may be any of the minute's end."""
+    """Near a fault it may be any of the minute's end. The history must cover that time."""
     reports = grouped(history.reports, lambda each: (each.pool, each.unit, round(each.sent / 60) * 60))
     for row in history.minutes:
         start = row.end - MINUTES_END_S
-        if start - TRANSIT_S > history.samples[0].at:
+        if history.samples[0].at < start - TRANSIT_S and row.end + TRANSIT_S < history.samples[-1].at:
             sent = [each for each in reports.get((row.pool, row.unit, round(row.end)), [])
                     if start - TRANSIT_S < each.sent < row.end + TRANSIT_S]
             away = any(each.unit == row.unit and each.asked < row.end and start < each.back

@@ -4,8 +4,8 @@ from dataclasses import replace
 from typing import Any, NamedTuple
 
 from ..history import History, Revision
-from . import (alarms, availability, fence, notices, power, proofs, schedule, scores, series, settlement, statements,
-               targets, verdicts)
+from . import (alarms, availability, batteries, fence, gateway, notices, pay, power, proofs, schedule, scores, series,
+               settlement, statements, targets, verdicts)
 from .cases import Cases, Check, without_repeats
 
 Doctor = Callable[[History], History]
@@ -111,6 +111,39 @@ def _all_told_short(history: History) -> History:
         for each in history.verdicts])
 
 
+def _a_loaded_unit_is_suspended(history: History) -> History:
+    loaded = next(each.unit for each in history.commands if each.setpoint_w)
+    return _changed("suspensions", unit=loaded, confirmed=0)(history)
+
+
+def _stood_in_for(history: History) -> History:
+    """Others take the kept load over at once."""
+    return replace(history, samples=[sample._replace(true_kw=sample.true_kw + sum(
+        each.kept_kw for each in history.orphanings if each.died + 5 < sample.at < each.reverted))
+        for sample in history.samples])
+
+
+def _all_units_unfenced(history: History) -> History:
+    return _changed("unfenced", units=sorted({each.unit for each in history.commands}))(history)
+
+
+def _written_again_later(history: History) -> History:
+    late = [each._replace(at=each.at + 10) for each in history.writes[::50]]
+    writes = history.writes + late
+    writes.sort(key=lambda each: each.at)
+    return replace(history, writes=writes)
+
+
+def _a_cent_goes_missing(history: History) -> History:
+    first, *rest = history.payouts
+    return replace(history, payouts=[first._replace(cents=first.cents - 1), *rest])
+
+
+def _one_is_paid_twice(history: History) -> History:
+    paid = next(each for each in history.payouts if each.cents > pay.ROUNDING_CENTS * 2)
+    return replace(history, payouts=[*history.payouts, paid._replace(id="another")])
+
+
 FAR_FUTURE = 1e12
 
 PROMISES = [
@@ -182,6 +215,29 @@ PROMISES = [
             alarms.severities_fit_their_causes, _changed("alarms", severity="none")),
     Promise("alarmed", "Away from faults, a coordinator's short or unmarked doubt comes with an alarm",
             alarms.warnings_raise_one, _emptied("alarms")),
+    Promise("alarm-log", "Away from faults, a critical alarm is in the record",
+            alarms.critical_ones_are_recorded, _emptied("logged_alarms")),
+    _probed("acked", "An acknowledgement outlives a crash of all nodes"),
+    _probed("advice", "A lack of charge is advice, and no finding"),
+    Promise("charge", "While others have charge, empty batteries are asked for less than the band, on stale reports",
+            batteries.empty_ones_are_spared, _changed("drains", asked_kw=1e6)),
+    Promise("revert", "A setpoint that outlives its agent is not delivered twice, and is covered once it has ended",
+            batteries.kept_setpoints_count_once, _stood_in_for),
+    Promise("kept-alarm", "Its pool has an alarm meanwhile", batteries.kept_setpoints_are_alarmed, _emptied("alarms")),
+    Promise("never", "Units that never revert get no more than their pool's unfenced_kw",
+            batteries.unfenced_load_is_bounded, _all_units_unfenced),
+    _probed("kept-listed", "Such units are listed as setpoint_kept or never_reverts"),
+    Promise("api-fence", "A gateway writes only recorded setpoints, in their order, and none of a fenced-out token",
+            gateway.writes_are_fenced, _written_again_later),
+    _probed("gateway", "Its pool's verdicts are true, it keeps to Retry-After, and releases after a stop or a crash"),
+    Promise("cents", "Each run's payouts, fee and withheld sums make the revenue, to the cent",
+            pay.every_cent_is_accounted_for, _a_cent_goes_missing),
+    Promise("once", "Over all runs an owner gets its share once, though pay is killed",
+            pay.shares_are_paid_once, _one_is_paid_twice),
+    _probed("pay", "A run appears whole, once for each change, and an altered or missing one stops the next"),
+    _probed("spare", "The replicas on a full or hung disk move to a spare node, and stand in for a further loss"),
+    _probed("vouch-all", "One command vouches for every node that waits"),
+    _probed("priority", "Overloaded nodes set a pool aside only if they serve none of a lower priority"),
     _probed("dark", "A pool whose units have all tripped is critical on every node"),
     Promise("reached", "With no fault, every target that the fleet can reach is reached within 4 s",
             notices.calm_targets_are_reached, _changed("samples", true_kw=1e6)),
@@ -219,8 +275,7 @@ PROMISES = [
             fence.command_rate_is_bounded, _changed("rows", proposed=0)),
     Promise("burst", "A unit gets at most 5 commands at once, and 1.4 a second",
             fence.bursts_are_bounded, _changed("rows", proposed=0)),
-    Promise("suspend", "A suspended unit gets no load", fence.suspended_get_no_load,
-            lambda history: _changed("suspensions", unit=history.commands[0].unit, confirmed=0)(history)),
+    Promise("suspend", "A suspended unit gets no load", fence.suspended_get_no_load, _a_loaded_unit_is_suspended),
     Promise("retire", "A unit that has left a pool gets no more commands from it",
             fence.departed_get_no_commands, _changed("departures", confirmed=0)),
     Promise("move", "Two pools never steer one unit",

@@ -30,6 +30,8 @@ IN_BAND_WIDTH_SHARE = {"notes": 0.5, "counters": 0.7, "plain": 0.8}
 # more than this share of the energy of both directions, of the requested time, and of the requested energy.
 PAID_OFF_SHARE = {"notes": 0.01, "counters": 0.02, "plain": 0.04}
 # The aim for the figure: of its own direction's energy, whatever the agents.
+# Beyond its true end, a kept setpoint is in doubt for a hold, the slack of its enrolled timer, and a tenth more.
+KEPT_IN_DOUBT_S = 20
 EXACT_SHARE = 0.005
 IN_BAND_OFF_SHARE, SHORTFALL_OFF_SHARE = 0.03, 0.01
 # Due times are the audit's, and the statement counts whole seconds.
@@ -123,9 +125,20 @@ def true_steps(history: History, pool: str) -> Iterator[tuple[bool, float]]:
                (earlier.true_kw + later.true_kw) / 2 * (later.at - earlier.at) / 3600)
 
 
+def _kept_kwh(history: History, pool: str, more_s: float = 0) -> float:
+    """What inverters gave after their agents had died. No counter has it, so it is in the bounds and is not paid."""
+    return sum(each.kept_kw * (each.reverted - each.died + more_s) / 3600
+               for each in history.orphanings if each.pool == pool)
+
+
+def _kept_s(history: History, pool: str) -> float:
+    return sum(each.reverted - each.died for each in history.orphanings if each.pool == pool)
+
+
 def _widest_kwh(history: History, pool: Pool, all_kwh: float) -> float:
     tripped_kw = sum(each.nameplate_kw for each in history.trips if each.pool == pool.name)
-    return WIDTH_SHARE[pool.agents] * all_kwh + WIDTH_OF_A_TRIP_S[pool.agents] * tripped_kw / 3600
+    return (WIDTH_SHARE[pool.agents] * all_kwh + WIDTH_OF_A_TRIP_S[pool.agents] * tripped_kw / 3600
+            + _kept_kwh(history, pool.name, KEPT_IN_DOUBT_S))
 
 
 def _pools_energy(history: History, pool: Pool) -> Iterator[tuple[str, Bounds, float]]:
@@ -134,6 +147,11 @@ def _pools_energy(history: History, pool: Pool) -> Iterator[tuple[str, Bounds, f
     for column, sign in WAYS.items():
         yield column, stated_bounds(figures, column), sum(max(0, sign * kwh) for alone, kwh in steps if not alone)
     yield "off_schedule_kwh", stated_bounds(figures, "off_schedule_kwh"), sum(kwh for alone, kwh in steps if alone)
+
+
+def _counted_energy(history: History, pool: Pool) -> Iterator[tuple[str, Bounds, float]]:
+    for what, bounds, true_kwh in _pools_energy(history, pool):
+        yield what, bounds, true_kwh - (what == "delivered_up_kwh") * _kept_kwh(history, pool.name)
 
 
 def _owners_energy(history: History, pool: Pool) -> Iterator[tuple[str, Bounds, float]]:
@@ -155,7 +173,7 @@ def paid_energy_is_true(history: History) -> Cases:
         for what, bounds, true_kwh in *_pools_energy(history, pool), *_owners_energy(history, pool):
             yield bounds.hold(true_kwh), (pool, what, bounds, "true", true_kwh)
         most_kwh = PAID_OFF_SHARE[pool.agents] * sum(abs(kwh) for _, kwh in true_steps(history, pool.name))
-        for what, bounds, true_kwh in _pools_energy(history, pool):
+        for what, bounds, true_kwh in _counted_energy(history, pool):
             yield abs(bounds.best - true_kwh) <= most_kwh, (pool, what, bounds.best, "is far from", true_kwh)
 
 
@@ -163,7 +181,7 @@ def paid_figures_are_exact(history: History) -> Cases:
     """A direction with under a second of what was sold has no case."""
     for pool in within_one_day(history):
         all_kwh = sum(abs(kwh) for _, kwh in true_steps(history, pool.name))
-        for what, bounds, true_kwh in _pools_energy(history, pool):
+        for what, bounds, true_kwh in _counted_energy(history, pool):
             if what not in WAYS or true_kwh > pool.sold_kw / 3600:
                 yield (abs(bounds.best - true_kwh) <= EXACT_SHARE * (true_kwh if what in WAYS else all_kwh),
                        (pool, what, bounds.best, "true", true_kwh))
@@ -259,21 +277,21 @@ def _shortfall_kwh(history: History, pool: str) -> float:
 
 
 def _within_bounds(history: History, column: str, own: Callable[[History, str], float], off_share: float,
-                   whole_columns: list[str]) -> Cases:
+                   whole_columns: list[str], uncounted: Callable[[History, str], float]) -> Cases:
     for pool in within_one_day(history):
         bounds = stated_bounds(_of_pool(history, pool.name), column)
         true = _nearest(bounds.best, history, own, pool.name)
         whole = sum(stated_sum(history, pool.name, each) for each in whole_columns)
-        yield (bounds.hold(true) and abs(bounds.best - true) <= off_share * whole,
+        yield (bounds.hold(true) and abs(bounds.best - true) <= off_share * whole + uncounted(history, pool.name),
                (pool, bounds, "of", whole, "true", true))
 
 
 def time_in_band_is_true(history: History) -> Cases:
-    return _within_bounds(history, "in_band_s", _in_band_s, IN_BAND_OFF_SHARE, ["requested_s"])
+    return _within_bounds(history, "in_band_s", _in_band_s, IN_BAND_OFF_SHARE, ["requested_s"], _kept_s)
 
 
 def shortfall_is_true(history: History) -> Cases:
-    return _within_bounds(history, "shortfall_kwh", _shortfall_kwh, SHORTFALL_OFF_SHARE, REQUESTED_COLUMNS)
+    return _within_bounds(history, "shortfall_kwh", _shortfall_kwh, SHORTFALL_OFF_SHARE, REQUESTED_COLUMNS, _kept_kwh)
 
 
 def awards_are_stated(history: History) -> Cases:

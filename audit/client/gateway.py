@@ -67,14 +67,12 @@ class Gateway:
         await asyncio.sleep(random.random())
         next_tick = now()
         for tick in itertools.count():
-            began = now()
             if tick % TICKS_PER_S == 0:
                 self._tend_links(tasks)
             for unit in self.units.values():
                 its_turn = (unit.report_phase + tick) % (unit.next_report_ms() * TICKS_PER_S // 1000) == 0
-                if (slot := unit.slot) is not None and its_turn and began >= unit.on_at:
-                    self.up[unit.name].carry(
-                        partial(self._relay, unit, slot, unit.slot_version, unit.report(slot, now()), unit.state()))
+                if (slot := unit.slot) is not None and its_turn and (report := unit.report(slot, now())):
+                    self.up[unit.name].carry(partial(self._relay, unit, slot, unit.slot_version, report, unit.state()))
             if self.cloud:
                 for pool, (_, shards) in self.layouts.items():
                     for shard in range(len(shards)):

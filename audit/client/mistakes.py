@@ -35,7 +35,7 @@ def try_http(operator: Web, admin: Web, address: str, pool: str, history: Histor
     ask("an unknown key on a change", 400, "dryrun", admin, "POST", "/v1/pools?dryrun=true",
         f"pool,offtake_positive\n{pool},false\n", CSV)
     ask("an unknown key on a read", 400, "units", admin, "GET", f"/v1/pools/{pool}/settlement.csv?units=u1")
-    ask("a key that this read would not heed", 400, "owner", admin, "GET", f"/v1/pools/{pool}/settlement.csv?owner=a")
+    ask("a key that this read would not heed", 400, "owner", admin, "GET", f"/v1/pools/{pool}/revisions.csv?owner=a")
     ask("a key on a route that takes none", 400, "pool", admin, "GET", f"/v1/status?pool={pool}")
     ask("an option in the body", 400, "no body", admin, "POST", "/v1/nodes/rebalance?dry_run=true",
         '{"dry_run": true}', JSON)

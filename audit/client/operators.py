@@ -72,6 +72,13 @@ class Operators:
         yield targets
         del self.diverted[pool]
 
+    @contextmanager
+    def shaped(self, pool: str, kw: Callable[[float], float]) -> Iterator[None]:
+        """The pool's targets have the value that this gives for their due time, and no rivals."""
+        self.diverted[pool] = lambda target: self.send(target._replace(kw=round(kw(target.due), 3)))
+        yield
+        del self.diverted[pool]
+
     def send_once(self, target: Target, node: int) -> None:
         self.sending.append(spawn(self._attempt, self.first, target, node, self.nodes.http[node], threading.Event()))
 

@@ -9,9 +9,10 @@ from datetime import datetime
 from itertools import count, takewhile
 from pathlib import Path
 from typing import NamedTuple
+from urllib.parse import quote
 
-from ..history import (STATE_COLUMNS, Change, Chore, History, LoggedNotice, Minute, Proof, Reading, Revision, Row,
-                       RowReading, Second, fields, now, stamp)
+from ..history import (STATE_COLUMNS, Change, Chore, History, LoggedAlarm, LoggedNotice, Minute, Proof, Reading,
+                       Revision, Row, RowReading, Second, fields, now, stamp)
 from ..launcher import Launcher
 from .web import Directory, Reply, await_true
 
@@ -90,6 +91,8 @@ class Records:
         seen.rows += self.rows(pool)
         seen.logged_notices += [LoggedNotice(pool, int(row["epoch"]), row["kind"], int(row.get("repeat") or 0))
                                 for row in self.nodes.get(f"/v1/pools/{pool}/notices.csv").table()]
+        seen.logged_alarms += [LoggedAlarm(pool, row["alarm"], row["severity"])
+                               for row in self.nodes.get(f"/v1/pools/{pool}/alarms.csv").table()]
         seen.minutes += [Minute(pool, row["unit"], datetime.fromisoformat(row["minute"]).timestamp() + 60,
                                 ",".join(row[column] for column in STATE_COLUMNS))
                          for row in self.nodes.get(f"/v1/pools/{pool}/availability.csv").table()]
@@ -126,6 +129,8 @@ class Records:
 
     def proof(self, pool: str, unit: str) -> Proof:
         """The key to trust is that of the first checkpoint that was kept."""
+        if pool not in self.checkpoints.values():
+            self._checkpoint(pool, self.nodes.any())
         first = next(path for path, owner in self.checkpoints.items() if owner == pool)
         document = self.nodes.get(f"/v1/pools/{pool}/proof.json?unit={unit}&seal=true").body.decode()
         return Proof(pool, unit, document, fields(first.read_text())["key"])
@@ -146,6 +151,7 @@ class Records:
             view(f"settlement.csv?epoch={each['epoch']}", lambda row: row["epoch"] == each["epoch"])
             self._compare_epoch(pool, each["epoch"], whole, seen)
             view(f"settlement.csv?unit={each['unit']}", lambda row: row["unit"] == each["unit"])
+            view(f"settlement.csv?owner={quote(each['owner'])}", lambda row: row["owner"] == each["owner"])
             view(f"settlement.csv?from={utc(at - 3)}&to={utc(at + 1)}",
                  lambda row: at - 3 <= int(row["proposed_us"]) // 10 ** 6 <= at)
         self._compare_shards(pool, whole, seen)

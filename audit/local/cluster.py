@@ -19,7 +19,8 @@ PORT_KINDS = ["peer_port", "http_port", "mqtt_port"]
 ERROR = re.compile(r" ERROR |^(java|tidewell|io)\.\S*(Exception|Error)")
 CAUSED = re.compile("is damaged at|File too large|which a person gave up")
 MISSING_SYNCS = "folder syncs, where files are missing"
-SHARED_DAMAGE = {"flipped_byte": "syncs is damaged.", "lost_syncs": MISSING_SYNCS}
+UNMENDED = "was found damaged at an earlier start"
+OWN_DAMAGE = {"flipped_byte": ["syncs is damaged.", UNMENDED], "lost_syncs": [MISSING_SYNCS, UNMENDED]}
 
 
 def free_ports() -> tuple[socket.socket, range]:
@@ -97,10 +98,10 @@ class Cluster:
         return {node: code for node, process in list(self.processes.items()) if (code := process.poll()) is not None}
 
     def logged_errors(self, spans: list[Span]) -> list[str]:
-        """But for those that name what the audit did. Only a node whose shared files were harmed may say so."""
+        """But for those that name what the audit did. Only a node whose files were harmed may say so."""
         def harmed(node: int, line: str) -> bool:
-            return any(span.fault in SHARED_DAMAGE and node in span.nodes and SHARED_DAMAGE[span.fault] in line
-                       for span in spans)
+            return any(words in line for span in spans if node in span.nodes
+                       for words in OWN_DAMAGE.get(span.fault, []))
 
         return [f"{log.name}: {line}" for log in sorted(self.tidewell.out.glob("node[0-9]*.log"))
                 for line in log.read_text(errors="replace").splitlines()

@@ -12,7 +12,7 @@ from ..client.web import await_true
 from ..history import now
 from ..run import PATIENCE_S
 from . import disks
-from .cluster import HOST, MISSING_SYNCS
+from .cluster import HOST, MISSING_SYNCS, Cluster
 from .harm import Harm
 from .runbook import SOON_S, dispatches
 
@@ -41,6 +41,16 @@ def play(seed: int, harm: Harm) -> None:
         starts.restart(rested)
     for needed in [False, True] if harm.cluster.replicas >= SPARING_REPLICAS else []:
         starts.warm_up(needed)
+
+
+def ration(cluster: Cluster, nodes: list[int], share: float, for_s: float) -> None:
+    """As under a container's limit, the nodes run for only this share of each slice."""
+    end = now() + for_s
+    while now() < end:
+        cluster.pause(nodes, True)
+        time.sleep(SLICE_S * (1 - share))
+        cluster.pause(nodes, False)
+        time.sleep(SLICE_S * share)
 
 
 class Starts:
@@ -90,16 +100,10 @@ class Starts:
                        (view.get("ready"), view.get("answering")))
 
     def starve(self, share: float) -> None:
-        """As under a container's limit, all nodes run for only this share of each slice."""
         nodes = self._leader_first()
         time.sleep(SOON_S)
         with self.harm.span("starved", [nodes], lambda: None):
-            end = now() + STARVED_S
-            while now() < end:
-                self.cluster.pause(nodes, True)
-                time.sleep(SLICE_S * (1 - share))
-                self.cluster.pause(nodes, False)
-                time.sleep(SLICE_S * share)
+            ration(self.cluster, nodes, share, STARVED_S)
         for node, address in self.run.nodes.http.items():
             shed = self.run.nodes.admin.get(address, "/v1/status").json()["shedding"]
             self.probe("shed", f"what node {node} sheds", SHED_IN_TURN[:max(1, len(shed))], shed)

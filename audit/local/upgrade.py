@@ -39,7 +39,8 @@ def _changed(before: dict[Path, bytes], folder: Path) -> list[str]:
 class Upgrade:
     """Until the upgrade, the launcher that everybody shares starts the earlier release."""
 
-    def __init__(self, tidewell: Launcher, earlier: Path) -> None:
+    def __init__(self, tidewell: Launcher, earlier: Path, crash: bool) -> None:
+        self.stop = signal.SIGKILL if crash else signal.SIGTERM
         self.tidewell, self.later = tidewell, tidewell.program
         self.earlier = Launcher(earlier, tidewell.out)
         self.stored = tidewell.out / "earlier"
@@ -120,7 +121,7 @@ class Upgrade:
         run, cluster = harm.run, harm.cluster
         self.tidewell.program = self.later
         stopping = now()
-        with harm.span("kill", [cluster.founders], partial(cluster.kill, cluster.founders, signal.SIGTERM)):
+        with harm.span("kill", [cluster.founders], partial(cluster.kill, cluster.founders, self.stop)):
             stopped = now()
         run.history.spans.append(Span("earlier_release", cluster.founders, first_start, first_start, stopped))
         for node in cluster.founders:
@@ -172,7 +173,8 @@ class Upgrade:
                          f"query commands --pool {pool} --unit {unit}", f"query unreported --pool {pool}",
                          f"statement --pool {pool} --day {self.day} --out {out}/statements",
                          f"checkpoint --pool {pool} --out {out}/kept.txt",
-                         f"prove --pool {pool} --unit {unit} --day {self.day} --out {out}/proof.json"]:
+                         f"prove --pool {pool} --unit {unit} --day {self.day} --checkpoint {out}/kept.txt "
+                         f"--out {out}/proof.json"]:
                 code = launcher.run(*line.split(), "--node", run.nodes.any(), "--tls", run.pki / "admin")
                 if launcher is self.tidewell or not self._lacks_a_format(line.split()[0], code):
                     run.history.probe("upgrade", f"the {name} launcher's `{line}` exits with", 0, code)

@@ -1,11 +1,13 @@
 """What could draw a wrong notice, status or statement from a cluster that otherwise works."""
 import time
 from functools import partial
+from itertools import groupby, pairwise
 from typing import Any
 
 from ..checks.notices import band_kw, powers_kw
 from ..checks.statements import QUARTER_S
 from ..client.counting import Counter
+from ..client.unit import Unit
 from ..client.web import Web, await_true
 from ..history import BLIP_W, OWNER_PREFIX, Award, Handover, now, stamp
 from ..run import Run, say
@@ -19,6 +21,8 @@ WRONG_CLOCK_S = 8
 # The docs give no time for a status to follow the fleet.
 STATUS_S = 20
 NOTICE_OF_HANDOVER_S = 15
+# A unit fails by standing still for this long under a test's load. A status may then be some seconds old.
+STANDSTILL_S, TEST_LOAD_W, SHOWN_S = 6, 750, 4.5
 
 
 def provoke(clocks: WallClocks, seed: int, harm: Harm) -> None:
@@ -80,18 +84,24 @@ def _judge_fleet(run: Run, standing: Standing) -> None:
             unit.reboot(now(), STATUS_S + 5)
         for unit in idle:
             unit.weaken(0, admitted=False)
+        failed = now()
         time.sleep(STATUS_S)
         listed = troubles()
         probe("silent units that are not listed so", [],
               [each.name for each in silent if listed.get(each.name) != "silent"])
-        probe("units that never follow, and are not listed", [],
-              [each.name for each in idle if each.name not in listed])
         probe("sound units that are listed", {},
               {each.name: listed[each.name] for each in sound[30:] if each.name in listed})
         true_kw = sum(each.battery.able_w for each in standing.units
                       if each.slot is not None and each not in silent) / 1000
         usable_kw = _view(run, pool)["up"]["usable_kw"]
         probe(f"usable power of {usable_kw} kW is within the true {true_kw} kW", True, usable_kw <= true_kw)
+        time.sleep(STATUS_S)
+        asked, listed = now(), troubles()
+        for unit in idle:
+            loaded_s = _longest_load_s(run, unit, failed, asked)
+            if unit.name in listed or loaded_s > STANDSTILL_S + unit.data_sheet.oldest_reading_s + SHOWN_S:
+                probe(f"{unit.name}, which stood still for {loaded_s:.1f} s under a load, is listed", True,
+                      unit.name in listed)
         for unit in idle:
             unit.weaken(1, admitted=True)
         time.sleep(8)
@@ -99,6 +109,13 @@ def _judge_fleet(run: Run, standing: Standing) -> None:
         for unit in standing.units:
             unit.charge_pct = charge_pct
         expect_cover(f"at {charge_pct}% of charge", expected)
+
+
+def _longest_load_s(run: Run, unit: Unit, start: float, end: float) -> float:
+    steps = [(each.handled, each.setpoint_w >= TEST_LOAD_W) for each in run.history.commands
+             if (each.unit, each.outcome, each.keeps_epoch) == (unit.name, "applied", 0) and start < each.handled < end]
+    turns = [next(same) for _, same in groupby(steps, lambda step: step[1])]
+    return max((later - at for (at, loaded), (later, _) in pairwise([*turns, (end, False)]) if loaded), default=0)
 
 
 def _change_owners(run: Run) -> None:
