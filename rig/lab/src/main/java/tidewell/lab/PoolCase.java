@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import tidewell.checker.PoolScore;
 import tidewell.common.PoolRow;
+import tidewell.common.SlowLimits;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
@@ -95,6 +96,10 @@ record PoolCase(
 
     List<Unit> roster() {
         return Fleet.roster(units);
+    }
+
+    boolean hasSlowUnits() {
+        return units.stream().anyMatch(unit -> !unit.nameplate().slow().equals(SlowLimits.NONE));
     }
 
     long longestReportMillis() {

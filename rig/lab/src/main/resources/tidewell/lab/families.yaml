@@ -424,3 +424,33 @@ real-everyday:
     - {at_s: 105.5, do: withdraw, units: {share: 0.02, draw: 4}, for_s: 40}
     - {at_s: 125.2, do: delay, units: {maker: m3}, delay_s: 0.8, for_s: 15}
     - {at_s: 150.9, do: kill, node: 0, for_s: 10}
+
+# Units that are read a minute or more apart, take up to a minute to follow, and allow few writes.
+slow-units-alone:
+  units: 200
+  pools: 1
+  period_s: 4
+  deadline_s: 300
+  duration_s: 1200
+  columns: {reading_every_ms: 60000, writes_per_day: 288, command_delay_ms: 60000, sim_command_delay_ms: 60000, sim_revert_ms: 900000, sim_report_ms: 2000}
+  maker_columns: {m2: {reading_every_ms: 300000}, m3: {reading_every_ms: 900000}}
+  # A pool rests before its first target and winds down 10 s after its last, whatever its deadline.
+  activations: [{from_s: 0, to_s: 0, level: 0}, {from_s: 1080, to_s: 1200, level: 0}]
+  events: [{at_s: 500, do: kill, node: 0, for_s: 10}]
+slow-units-beside-quick:
+  units: 400
+  pools: 1
+  maker_shares: [50, 14, 13, 12, 11]
+  maker_columns:
+    m1: {reading_every_ms: 300000, writes_per_day: 288, command_delay_ms: 60000, sim_command_delay_ms: 60000, sim_revert_ms: 900000, sim_report_ms: 2000}
+  events: [{at_s: 50, do: kill, node: 0, for_s: 10}]
+slow-units-long-activation:
+  units: 200
+  pools: 1
+  duration_s: 900
+  charge_pct: 25
+  maker_shares: [50, 14, 13, 12, 11]
+  maker_columns:
+    m1: {reading_every_ms: 60000, writes_per_day: 288, command_delay_ms: 60000, sim_command_delay_ms: 60000, sim_revert_ms: 900000, sim_report_ms: 2000, sim_soc_pct: 70}
+  activations: [{from_s: 0, to_s: 780, level: 0.6}]
+  events: [{at_s: 500, do: kill, node: 0, for_s: 10}]

@@ -28,7 +28,7 @@ final class SlowCourse {
     private static final double STEPS = 3;
 
     /** Quick units cancel load beyond the target while it comes off at that pace, but for no longer than this. */
-    private static final double CANCELLED_SECONDS = 900;
+    private static final double CANCELLED_SECONDS = 1_800;
 
     /** Power that has come this near has reached a target. A move of under the next is not worth a write. */
     private static final double REACHED_BANDS = 0.55;
@@ -44,7 +44,7 @@ final class SlowCourse {
     /** A smaller load may be under an inverter's minimum, and shows little in a reading. */
     private static final double LEAST_LOAD_WATTS = 1_500;
 
-    private record Asked(double atSeconds, double watts) {}
+    private record Asked(double atSeconds, double watts, double bandWatts) {}
 
     private final RecentTargets targets = new RecentTargets();
 
@@ -143,17 +143,23 @@ final class SlowCourse {
                 ? 0
                 : Math.min(
                         QUICK_SHARE * against.usableWatts(),
-                        PACE_BANDS * bandWatts() * CANCELLED_SECONDS / landingSeconds);
-        watts = watts > wholeWatts + cancelledWatts ? wholeWatts : watts < -cancelledWatts ? 0 : watts;
+                        PACE_BANDS * widestBandWatts() * CANCELLED_SECONDS / landingSeconds);
+        double opposedWatts = Math.clamp((double) with.usableWatts() - wholeWatts, 0, cancelledWatts);
+        watts = watts > wholeWatts + cancelledWatts ? wholeWatts : watts < -opposedWatts ? 0 : watts;
         double neededWatts = alone
                 ? wholeWatts
                 : inTime ? wholeWatts - QUICK_SHARE * with.usableWatts() : lastedWatts - with.usableWatts();
         return sign * (neededWatts > 0 ? Math.max(watts, neededWatts) : watts);
     }
 
+    /** A signal that only passes through zero will soon allow a quick pace again. */
+    private double widestBandWatts() {
+        return asked.stream().mapToDouble(Asked::bandWatts).max().orElse(bandWatts());
+    }
+
     /** The part of the newest aim that has been asked without a break. */
     private double lastingWatts(double newestWatts, double nowSeconds) {
-        asked.add(new Asked(nowSeconds, newestWatts));
+        asked.add(new Asked(nowSeconds, newestWatts, bandWatts()));
         boolean lasted = false;
         while (asked.getFirst().atSeconds <= nowSeconds - LASTING_SECONDS) {
             lasted = asked.removeFirst().atSeconds > nowSeconds - 2 * LASTING_SECONDS;
