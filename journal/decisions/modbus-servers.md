@@ -26,6 +26,9 @@ Before the fix, `--only meter,meter-age` was run 16 times for FoxESS and 8 times
 ## What a pass does not show
 
 - Victron's probe printed 309 W at the AC terminals, where the server gave 300 W there and 309 W at the battery. So the profile takes a DC power for the AC one. The servers' loss of 3% did not break a rule.
+  No answer is wrong for it: the profile has `battery_w`, so the agent claims the DC power less 2%, and states the rest of up to 9% as doubt. `LossesTest` holds that.
 - The sources do not say what restarts SolarEdge's timer, or whether its end restores the two power limits. If it does not, a dead agent leaves the battery capped at its last setpoint. No rule looks at that.
+  So the profile now has no `timer_s`, and its units state `never`. It still writes the timer of 12 s. It has no `steered_if` either, since an agent that started after that timer had found nothing to release, and left the limits in place.
 - That SMA's window lapses after 60 s is a reading of one user's report, in evcc's issue 15881. Optic00/ha-opti-akkusteuerung calls a timer on that window an assumption, and found the general timeout at 600 s.
+  The unit states what its probe measured, so that was never believed. The profile now says 600 s, with which the probe waits long enough to find either.
 - The servers have no sun and no lag, and their house is steady.
