@@ -96,6 +96,17 @@ The lab's tests then found these. Each row is one seed, so it shows a cause and 
 | Two of 600 reversals of 24 units gave 3.5 and 3.7% | In one, homes swung together after two moves had measured their kind, and no quick unit could take it back. In the other, a home that had fallen short went on rising for 2 s after its cut. | A small log with no quick unit keeps half the share of an unmeasured kind, which costs 0.4 points. Such a cut counts whole. The worst of 1,000 runs is then 2.2%. |
 | A shard came to rest 3 s late | A fit of 0.1% counted as ringing, so the shard kept a load against a forecast that was 0.2% off. | Ringing counts from 0.6% there too. |
 
+**At full size** the rule took the worst unasked power from 22 to 0.8%, but a maker's outage cost 1,290 targets where it had cost 510. Substitutes left only once a silent load had surely ended, and then needed their own time.
+They now leave 1.2 s sooner. That was measured in the lab alone, with ticks of 400 ms:
+
+| substitutes leave sooner by | 60 to 260 units, known kinds: delivered, % | 30 to 110 units, cold: delivered, % | their worst unasked power, % |
+| --- | --- | --- | --- |
+| 0.6 s | +1.8 ± 0.7 | +1.3 ± 0.3 | 2.0 in 140 runs |
+| **1.2 s** | +3.5 ± 0.9 | +2.9 ± 0.4 | 2.8 in 200 |
+| 1.7 s | 1.3 more | 1.6 more | 3.4 |
+| 2.3 s | 1.3 more | 2.2 more | 5.6 |
+| Nothing unread counts at all, also at the first target | 5.4 more | 12.7 more | 4.0 |
+
 **One loss stays.** Units that rest for 2 s before they turn seem to stand at their first reversal, and their load may not go to others. So 120 of them reach that target in none of ten runs, where they did in nine.
 One of those ten gave 3.7% unasked. With a deadline of 6 s all reach it. Forcing no cut for such units, or counting less for prompt meters, won back three runs at most.
 

@@ -25,6 +25,9 @@ public final class UnreadPower {
     /** An order may show this much later than its unit's dead time says, and a fence window later still if its link has failed. */
     private static final double LATE_SECONDS = 0.5;
 
+    /** A substitute needs this long to deliver, so it may set out that much before a silent unit's latest possible end. */
+    private static final double SUBSTITUTE_SECONDS = 1.2;
+
     /** A unit whose reading is within this share of nameplate of its goal has nothing unread. */
     private static final double READ_SHARE = 0.02;
 
@@ -139,7 +142,8 @@ public final class UnreadPower {
     private void addAbsent(int slot, double nowSeconds) {
         if (!table.is(slot, UnitTable.SPENT)) {
             TrackedUnit unit = table.unit(slot);
-            addOutlasting(unit.commands.furthestWatts(sign, nowSeconds - lateSeconds(unit)));
+            double aheadSeconds = table.is(slot, UnitTable.DEAF | UnitTable.ON_PROBATION) ? 0 : SUBSTITUTE_SECONDS;
+            addOutlasting(unit.commands.furthestWatts(sign, nowSeconds + aheadSeconds - lateSeconds(unit)));
         }
     }
 
