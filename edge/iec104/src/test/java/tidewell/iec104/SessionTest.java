@@ -149,8 +149,8 @@ class SessionTest {
         bench.frames.clear();
         plant.pools = List.of(new Plant.Pool(2, FakePlant.NORTH.settings()), FakePlant.SOUTH);
         bench.run(300);
-        assertThat(qualities(1)).hasSize(15).containsOnly(0x80);
-        assertThat(qualities(2)).hasSize(15).contains(0);
+        assertThat(qualities(1)).hasSize(16).containsOnly(0x80);
+        assertThat(qualities(2)).hasSize(16).contains(0);
     }
 
     @Test
@@ -187,7 +187,7 @@ class SessionTest {
         assertThat(qualities(1))
                 .containsOnly(0x40, 0x80)
                 .filteredOn(quality -> quality == 0x40)
-                .hasSize(14);
+                .hasSize(15);
     }
 
     /** The first three measurements are delivery, power and baseline. */
