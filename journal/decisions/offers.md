@@ -34,6 +34,8 @@ Treating weekends apart gained nothing here (99.1, 76.3 without). It stays, sinc
 The lab takes 20 to 30 s for an hour of even 60 units, so four weeks would take it about five hours for each seed. `WeeksOfCharge` is a model of charge alone instead: 300 units with the simulator's sun and evening peak, the German day of signal from a random start, the product's proposals,
 1% of units silent and a maker's outage about once a week. No planner steers in it, so speed never binds, and its firm power is only the sum less the largest maker.
 
+One day of the lab itself, with the fleet and the weather of seed 1, covered from 15% less to 7% more than the model in eleven of its twelve blocks and directions. The twelfth was 60% lower, and bound by speed as the pool began.
+
 Seeds 4 to 8, on which nothing was tuned. The first nine days have no offer at 99.
 
 | confidence, block | held, % | of hindsight, % (aim: 80) |
