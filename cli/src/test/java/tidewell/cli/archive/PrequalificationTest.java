@@ -67,9 +67,13 @@ class PrequalificationTest {
 
     @Test
     void aDipOf15PercentFailsPjmsTestToo() throws IOException {
-        // The limit that takes off 15% depends on how the planner has spread the load, so a first run finds it.
+        // The limit that takes off 15% depends on how the planner has spread the load, so two runs find it.
         Run first = pjmWithLimitsCutTo(27);
-        Run run = pjmWithLimitsCutTo(27 * 0.85 * first.kw / kwInTheDip(first));
+        double wantedKw = 0.85 * first.kw;
+        double secondPct = 27 * wantedKw / kwInTheDip(first);
+        double secondKw = kwInTheDip(pjmWithLimitsCutTo(secondPct));
+        double kwPerPct = (secondKw - kwInTheDip(first)) / (secondPct - 27);
+        Run run = pjmWithLimitsCutTo(secondPct + (wantedKw - secondKw) / kwPerPct);
 
         assertThat(kwInTheDip(run)).isCloseTo(0.85 * run.kw, withinPercentage(1));
         assertThat(run.verdict.faults()).singleElement().asString().startsWith("phase 'full power': 4");
