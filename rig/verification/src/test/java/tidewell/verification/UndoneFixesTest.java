@@ -94,7 +94,7 @@ class UndoneFixesTest {
                         "var settings = saved.getSettings().toBuilder()",
                         "var settings = saved.getSettings().toBuilder().clearSchedule()"),
                 undo("R6-lost-pool", Check.RECORDED, "catalog.placement.LogMarks", "report.getEpoch() > 0", "false")
-                        .and("settlement.ledger.LostRecord", "stored != idOf(book)", "false"),
+                        .and("settlement.ledger.LostRecord", "stored != book.logId()", "false"),
                 undo(
                                 "R16-refused-after-a-restore",
                                 Check.RECORDED,
