@@ -417,14 +417,34 @@ final class FleetDesk {
         return change(person, "changes of settings", pool, "pools set " + pool + " " + values, values);
     }
 
+    /** Awards are compared after they are stored. If the node that a warning names was lost meanwhile, that warning is true. */
+    private String withoutLostComparison(String text, long askedMicros) {
+        for (int node : town.nodes.ids()) {
+            if (town.nodes
+                    .find(node)
+                    .filter(it -> it.program().ranSince(askedMicros))
+                    .isEmpty()) {
+                text = text.replaceAll(
+                        "warning: the awards were not compared with the offers: (talking to|no node answers at) "
+                                + Pattern.quote(Nodes.address(node, "").toString()),
+                        "");
+            }
+        }
+        return text;
+    }
+
     /** A refusal changes nothing. But after an attempt that may have taken effect unseen, it leaves these values unknown. */
     private boolean change(Person person, String kind, String subject, String command, String values) {
         touchedMicros.put(subject, Books.NEVER);
+        long askedMicros = timeline.nowMicros();
         Person.Result first = person.ask(command);
         Person.Result last = person.insistAfter(first, command);
         boolean done = last.done();
         timeline.require(
-                !done || !UNEXPECTED_WARNING.matcher(last.text()).find(),
+                !done
+                        || !UNEXPECTED_WARNING
+                                .matcher(withoutLostComparison(last.text(), askedMicros))
+                                .find(),
                 Check.FLEET,
                 "`%s` was done only with a warning: %s",
                 command,
