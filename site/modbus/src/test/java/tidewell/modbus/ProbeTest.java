@@ -88,7 +88,7 @@ class ProbeTest {
         assertThat(row.toString().lines())
                 .containsExactly(
                         String.join(",", FleetRow.ALL_COLUMNS),
-                        "garage,north,acme,direct,5,5,,1000,0,," + found.revertMillis() + ",0");
+                        "garage,north,acme,direct,5,5,,1000,0,," + found.revertMillis() + ",0,0,0");
     }
 
     @Test
