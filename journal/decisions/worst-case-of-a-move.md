@@ -94,6 +94,7 @@ The lab's tests then found these. Each row is one seed, so it shows a cause and 
 | A pool that was being split fell 4% behind its ramp to rest | The parent took its first share for a new target, and overdrove the fall. | It winds down at once. Over ten seeds the mean lack went from 3.0 to 1.4%. |
 | Another did so later in its ramp | Substitutes were held back for retired units, though a little too much is harmless there. | They are not, on the way down from a last target. The mean went from 3.7 to 2.9%, and the worst from 6.1 to 4.2. |
 | Two of 600 reversals of 24 units gave 3.5 and 3.7% | In one, homes swung together after two moves had measured their kind, and no quick unit could take it back. In the other, a home that had fallen short went on rising for 2 s after its cut. | A small log with no quick unit keeps half the share of an unmeasured kind, which costs 0.4 points. Such a cut counts whole. The worst of 1,000 runs is then 2.2%. |
+| Two shards of 250 stood 1.4% of their sold power high after a deep fall | Their estimate was 2.2% off, and the rule had cut the margin for that to 55% of the target, for the sake of small shards. | A shard of over 150 units keeps 90%. The mean of 12 runs went from 2.4 to 0.9% of overshoot. |
 | A shard came to rest 3 s late | A fit of 0.1% counted as ringing, so the shard kept a load against a forecast that was 0.2% off. | Ringing counts from 0.6% there too. |
 
 **At full size** the rule took the worst unasked power from 22 to 0.8%, but a maker's outage cost 1,290 targets where it had cost 510. Substitutes left only once a silent load had surely ended, and then needed their own time.
@@ -136,6 +137,10 @@ One of those ten gave 3.7% unasked. With a deadline of 6 s all reach it. Forcing
 
 Several of the lab's tests hold only on their own seeds. `StrayPowerTest.alsoWithNoQuickUnits` failed on 2 of the next 200 seeds without the rule.
 In `MarkedNoticeTest`, seed 41 has a sound meter whose noise repeats a value three times at 76 s, and the test fails whenever that unit has a load. Each change of steering draws such luck anew.
+
+**Also paid.** When every link of 120 real units flaps, the energy error is 45% on six seeds, and 28% with nothing unread counted. Four of those six then give 4.1 to 5.6% unasked. Softer terms for units on probation won 5 to 7 points, and one run reached 3.0%.
+
+**Seen once, and not traced.** Seed 5 of `StrayPowerTest.alsoWhenItIsLostEarlyInTheFall` strayed by 5.2%, since slow units were still coming down when the majority was lost. The next change of steering gave that seed 1.0%, which is luck and no fix.
 
 | wrong guess | what showed |
 | --- | --- |

@@ -21,6 +21,11 @@ final class SettlingMargin {
     /** Power is kept below the target by up to this share of it, so that an error the other way does not pass zero. */
     private static final double MOST_FALLEN_SHARE = 0.55;
 
+    /** A shard of over so many units keeps the second share instead. A smaller one may be left with load against its tail. */
+    private static final int LARGE_SHARD_UNITS = 150;
+
+    private static final double LARGE_SHARDS_FALLEN_SHARE = 0.9;
+
     /** By this much less while the fall is still unread: homes first swing too far, and their tails come later. */
     private static final double SWINGING_SHARE = 0.5;
 
@@ -55,7 +60,9 @@ final class SettlingMargin {
         double fallingWatts =
                 Math.max(0, -sign * Tier.sum(survey.usedTiers(), tier -> isQuick(tier) ? 0 : tier.unreadWatts()));
         fallenWatts = Math.max(fallingWatts, kept * fallenWatts);
-        double mostShare = MOST_FALLEN_SHARE - SWINGING_SHARE * fallingWatts / Math.max(1, fallenWatts);
+        boolean largeShard = survey.isSplit && survey.table.rows() > LARGE_SHARD_UNITS;
+        double mostShare = (largeShard ? LARGE_SHARDS_FALLEN_SHARE : MOST_FALLEN_SHARE)
+                - SWINGING_SHARE * fallingWatts / Math.max(1, fallenWatts);
         double errorWatts = FALLEN_SHARE * fallenWatts * Math.min(1, Math.pow(FEW_UNITS / survey.table.rows(), 2));
         double fallWatts = Math.clamp(errorWatts - target.bandWatts, 0, mostShare * Math.abs(target.watts));
         if (!mayBeLast) {
