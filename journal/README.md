@@ -48,6 +48,7 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [Makers' registers are data, and a probe stands between them and a battery](decisions/modbus-profiles.md)
 - [Testing the profiles against servers that were written without them](decisions/modbus-servers.md)
 - [One process for a maker's cloud](decisions/gateway.md)
+- [Slow units have a planner of their own](decisions/slow-units.md)
 
 ## Verdicts and notices
 
@@ -155,6 +156,8 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [Energy that no counter dates widens every period that it may touch](decisions/uncounted-energy.md)
 - [A day is read once, on the caller's cores](decisions/one-reading-of-a-day.md)
 - [Pay is divided by quarter-hour, and rounded by month](decisions/paying-owners.md)
+- [A baseline that is declared ahead](decisions/declared-baseline.md)
+- [What is safe to bid](decisions/offers.md)
 
 ## Operating
 
