@@ -5,7 +5,8 @@ from statistics import correlation, fmean, median, pstdev
 from ..history import History, Pool
 from .cases import Cases
 from .notices import powers_kw, samples_of
-from .statements import QUARTER_S, even_steps, requests, stated_bounds, stated_sum, true_steps, within_one_day
+from .statements import (QUARTER_S, even_steps, kept_kwh, requests, stated_bounds, stated_sum, true_steps,
+                         within_one_day)
 
 ACCEPTED_SHARE = 0.02
 # How far a score itself may be off. In a small pool its bounds can span all from 0 to 1.
@@ -29,7 +30,7 @@ def accepted_energy_is_bounded(history: History) -> Cases:
                   if (powers := powers_kw(history, pool.name, start, end))]
         for way, sign in ("up", 1), ("down", -1):
             least_kwh = sum(hours * fmean(max(0, min(sign * kw, sign * each)) for each in powers)
-                            for kw, hours, powers in spells)
+                            for kw, hours, powers in spells) - (sign > 0) * kept_kwh(history, pool.name)
             most_kwh = min(sum(max(0, sign * kw) * hours for kw, hours, _ in spells),
                            sum(max(0, sign * kwh) for _, kwh in true_steps(history, pool.name)))
             stated_kwh = stated_sum(history, pool.name, f"de_accepted_{way}_kwh")

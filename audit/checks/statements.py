@@ -125,7 +125,7 @@ def true_steps(history: History, pool: str) -> Iterator[tuple[bool, float]]:
                (earlier.true_kw + later.true_kw) / 2 * (later.at - earlier.at) / 3600)
 
 
-def _kept_kwh(history: History, pool: str, more_s: float = 0) -> float:
+def kept_kwh(history: History, pool: str, more_s: float = 0) -> float:
     """What inverters gave after their agents had died. No counter has it, so it is in the bounds and is not paid."""
     return sum(each.kept_kw * (each.reverted - each.died + more_s) / 3600
                for each in history.orphanings if each.pool == pool)
@@ -138,7 +138,7 @@ def _kept_s(history: History, pool: str) -> float:
 def _widest_kwh(history: History, pool: Pool, all_kwh: float) -> float:
     tripped_kw = sum(each.nameplate_kw for each in history.trips if each.pool == pool.name)
     return (WIDTH_SHARE[pool.agents] * all_kwh + WIDTH_OF_A_TRIP_S[pool.agents] * tripped_kw / 3600
-            + _kept_kwh(history, pool.name, KEPT_IN_DOUBT_S))
+            + kept_kwh(history, pool.name, KEPT_IN_DOUBT_S))
 
 
 def _pools_energy(history: History, pool: Pool) -> Iterator[tuple[str, Bounds, float]]:
@@ -151,7 +151,7 @@ def _pools_energy(history: History, pool: Pool) -> Iterator[tuple[str, Bounds, f
 
 def _counted_energy(history: History, pool: Pool) -> Iterator[tuple[str, Bounds, float]]:
     for what, bounds, true_kwh in _pools_energy(history, pool):
-        yield what, bounds, true_kwh - (what == "delivered_up_kwh") * _kept_kwh(history, pool.name)
+        yield what, bounds, true_kwh - (what == "delivered_up_kwh") * kept_kwh(history, pool.name)
 
 
 def _owners_energy(history: History, pool: Pool) -> Iterator[tuple[str, Bounds, float]]:
@@ -291,7 +291,7 @@ def time_in_band_is_true(history: History) -> Cases:
 
 
 def shortfall_is_true(history: History) -> Cases:
-    return _within_bounds(history, "shortfall_kwh", _shortfall_kwh, SHORTFALL_OFF_SHARE, REQUESTED_COLUMNS, _kept_kwh)
+    return _within_bounds(history, "shortfall_kwh", _shortfall_kwh, SHORTFALL_OFF_SHARE, REQUESTED_COLUMNS, kept_kwh)
 
 
 def awards_are_stated(history: History) -> Cases:
