@@ -93,4 +93,8 @@ Method profiles again lose, by 8 to 10 s, even with compilations that cost a thi
 
 **At this size none of the three gains a target, and together they cost 0.2 GB.** A rehearsal alone peaks at 0.9 GB, before the node has a unit.
 
+**Many small pools do need them.** 300 pools of 200 real units ran on 8 vCPU at 6df65011, three times with all three ways and three times with none, side by side.
+They delivered 98.8, 99.0 and 98.8%, against 81.0, 93.4 and 83.4%. From 10 to 30 s they missed 81 to 102 targets, against 823 to 2,034. There the peaks of memory were the same, at 1.2 GB.
+So all three stay. That run does not tell them apart. The practice has gained only in [its own benchmark](full-size.md), and the cache only [a second until the port opens](restarts.md).
+
 The cache is a file of about 80 MB. Making it takes under a minute, and up to 1 GB of memory.

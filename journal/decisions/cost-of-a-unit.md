@@ -14,6 +14,15 @@ The two builds took turns on 32 vCPU of an AMD EPYC. The bench had 14 of them, a
 
 Like against like, that is about 30% more units. It includes others' changes between those commits.
 
+Nothing has been gained since. In turn on 8 vCPU of a quiet machine, three times each:
+
+| thousand units for each warm core | 32abf83a | 6df65011 |
+| --- | --- | --- |
+| `./tidewell bench` | 35.6, 38.3, 37.4 | 36.8, 37.7, 36.1 |
+| 300 pools of 200 real units, through a kill | 17.8, 19.2, 18.9 | 18.0, 19.5, 17.8 |
+
+Those small pools delivered 98.9, 99.2 and 99.2% before, and 98.8, 99.0 and 98.8% after. From 10 to 30 s they missed 112, 58 and 52 targets, and then 102, 81 and 99.
+
 ## What each change gained
 
 | change | by itself |
