@@ -16,7 +16,7 @@ It delivered 91.9%, and all five promises held. Each node had about 13,400 links
 | | until a node had 99% of its links again | targets missed |
 | --- | --- | --- |
 | A site is dead for 15 s | 21 and 26 s from the restart. The third node had half after 40 s. | none |
-| All 120,000 links are cut for 3 s | 8 to 18 s on eight nodes, and 43 s on the ninth | 59, all in the 20 s after the cut |
+| All 120,000 links are cut for 3 s | 8 to 18 s on eight nodes, and 43 s on the ninth | 64, all in the 20 s after the cut |
 
 **The aim of 30 s is met on eight nodes of nine.** The ninth's host kept back 2.0 of its 4 cores. Its units had their other link meanwhile, so every pool delivered again by 17 s after the cut's end.
 A restarted node spends its first 6 to 10 s starting, and then takes about 900 links a second, with cold code and certificates that it has not seen. One simulator fell 1.7 s behind.

@@ -54,3 +54,7 @@ Once units seem silent the planner grows dearer, not cheaper: on the largest lea
 The 89% of 0c297662 came from followers' planners, which were 40% of the need and cost nothing to shed. Nothing so free is left. The next step is to let verdicts and figures on a starved node use the plan's survey.
 
 Pools that were set aside are refused for about 10 s after the overload ends: 4 s at ease, 2.5 s of listening, and the wait for a target. A change of such a pool's replicas waits behind all ticks, as the audit has seen.
+
+Two more faults that the audit found are open. Sound units can be [recorded as silent](../bugs/M201-silent-in-a-pool-that-was-set-aside.md) while their pool is set aside.
+[A patch](../patches/no-roll-call-while-set-aside.patch) gives that minute no row, as after a change of leader. Its test and the linter pass, but the node world has not run with it.
+And `priority` orders the pools of one node only, so one node can refuse a pool of high priority while another serves one of none.

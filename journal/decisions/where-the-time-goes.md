@@ -123,7 +123,7 @@ The last two rows are worse, and were not traced. Overshoot is a share of a tent
 
 Disks were busy for 10 to 22% of the time on the median node, and it sent 210 to 350 Mbit/s.
 
-## What stands in the way
+## What stood in the way then
 
 Of the third run's 3,240 misses:
 
@@ -134,14 +134,67 @@ Of the third run's 3,240 misses:
 | 560 | 10 to 22 s, the start | Cold code, and kinds of hardware that no pool had measured yet. |
 
 A node's work is still ten times the limit, and its profile is flat: see [a unit's cost](cost-of-a-unit.md) and [a pool's](when-a-replica-works.md).
-So a node on a slow host sheds revisions in calm. One did so in 26 of 40 samples, and such a node's successors wait 3 s for its fence. Nothing yet moves leaders off it.
+So a node on a slow host sheds revisions in calm. One did so in 26 of 40 samples, and such a node's successors wait 3 s for its fence.
 
 ## The waking of a site
 
 **The question.** Why do nodes that carried a paused site's logs without a miss shed revisions once it wakes, and where do the stray power and the overshoot come from?
 That needs nodes of 8 vCPU under the real mix of 345 logs, with cores that nothing else uses. A third of the cluster has the same load on each node: three nodes, three simulators and the operator.
 
+It delivered 97.0%, and 68% in the 10 s after the waking. The cause was [the last stage of shedding](shedding.md#the-last-stage-cost-more-than-the-lateness-that-it-cured), which also gave its overshoot of 40%.
+The stray power did not show, there or in 600 lab runs that entered that stage up to 12 s before their last target.
+
 **The next question.** With revisions shed only at 700 ms, which misses are left? The stray power of 8.7% and a slow host in calm showed only among 1,000 pools on nine machines, so this needs the full size.
 
 **And the one after.** In that run the largest pool still missed 3 and 6 targets for a lost site, since five of its shards' replays took 4 to 5 s. Do they end in time once they no longer wait behind ticks?
 A third of the size gives no node several shards at once, and missed none there.
+
+**The last.** What does the round's final code deliver at full size, with substitutes that leave sooner and replays that make up for their waits?
+
+## Three more runs at full size
+
+All five promises held in each. **Only the first meets the aim of 98.5%, and the final code does not.** The last run is in doubt: one simulator's host kept back 3.3 of its cores, and it fell 3.6 s behind.
+
+| | 32abf83a with later shedding | d19b6500 | f243f7a7 | the same, without 186 pools of two late simulators | limit or aim |
+| --- | --- | --- | --- | --- | --- |
+| Delivered, % | 98.5 | 96.4 | 94.7 | 96.9 | 98.5 |
+| The largest pool's misses for the pause and the kill | 3, 6 | 5, 0 | 0, 0 | 0, 0 | 1 |
+| Dispatch: the median, and p99 away from faults, ms | 119, 310 | 108, 420 | 138, 1,948 | 136, 578 | 57; 150 |
+| Takeovers: half of the logs, and the last, s | 1.3, 4.9 | 1.3, 13.6 | 1.3, 3.1 | | 0.6 |
+| Misses from 10 to 30 s, at the start | 480 | 950 | 1,290 | 530 | |
+| Misses from 60 to 72 s, in the maker's outage | 530 | 1,290 | 1,370 | 1,310 | |
+| Delivered in the 10 s after the waking, % | 99.8 | 96.5 | 99.9 | | |
+| Unasked power, worst pool, % | 22 | 0.8 | 7.2 | 3.2 | 3 |
+| Stray power, worst pool, % | 3.0 | 2.8 | 17 | 3.2 | 3 |
+| Overshoot, worst pool, % | 25 | 57 | 41 | | |
+| Units for a busy core | 49,000 | 55,000 | 53,000 | | 580,000 |
+| The most that a host kept back from a node in the first minute, cores | 2.0 | 4.1 | 2.0 | | |
+
+The last run's phases, in ms from the due time, and what its median node did:
+
+| period | delivered, % | proposed: half, 90%, 99% | answered | last command at its unit | computing, tunnel and kernel, kept back, idle, cores | threads that wait |
+| --- | --- | --- | --- | --- | --- | --- |
+| calm, 10 to 60 s | 93.4 | 52, 81, 145 | 122, 182, 407 | 152, 335, 1,692 | 3.0, 1.0, 0.8, 3.2 | 1.6 |
+| a maker is silent | 87.1 | 51, 68, 87 | 115, 142, 166 | 119, 152, 454 | 2.9, 0.9, 0.2, 3.9 | 0.8 |
+| a site is paused | 99.5 | 59, 100, 354 | 132, 271, 1,160 | 146, 253, 518 | 3.8, 0.8, 0.4, 2.6 | 2.5 |
+| 10 s after that | 99.9 | 67, 105, 157 | 141, 192, 259 | 152, 206, 378 | 3.5, 1.1, 0.4, 3.1 | 2.3 |
+| calm, 122 to 160 s | 97.2 | 55, 86, 134 | 116, 158, 196 | 127, 194, 3,391 | 2.9, 0.9, 0.7, 3.4 | 1.1 |
+| a site is dead | 85.5 | 69, 141, 516 | 146, 269, 807 | 143, 568, 2,541 | 3.1, 1.0, 0.4, 3.8 | 0.9 |
+
+Its disk was busy for 6 to 10% of the time, and it sent 210 to 370 Mbit/s. In calm all nodes used 22 cores, which is 8.5 times the limit, and the median dispatch is 2.4 times its limit.
+Nodes mostly had room. The long tail from "answered" to "at its unit" is the late simulator's.
+
+**Why the last ones were last, and what stands in the way:**
+
+| misses in the last run | why |
+| --- | --- |
+| 2,570, in one simulator's 182 pools | A slow machine. Its batteries handled commands and sent reports seconds late. Those pools also have all the unasked and stray power over 3.2%. |
+| 1,310 of the others, in the outage | The [bound on a move's worst case](worst-case-of-a-move.md) holds substitutes back in pools of 60 to 400 units. It took unasked power from 22% to about 3%, and costs 0.8 points. Sending substitutes 1.2 s sooner won nothing back here. |
+| 530 of the others, at the start | Cold code, and kinds that no pool has measured. |
+| Most of the rest | Small pools on steep ramps, or near full. In the first run's, revisions asked 6 to 9% more than the target, each new target's first revision took that back, and power dipped by 4%. |
+
+In the second run one node had half its cores. It gave up leads in calm, as it should, and for that reason was [heir](heirs.md) to 109 logs of 174 when its neighbour paused. That cost about 500 targets. Heirs should know which node is slow, which needs a mark in the catalog.
+
+A restarted node's ticks are still over 700 ms late for 12 to 20 s. It leads nothing then, and the pools deliver 98 to 99% meanwhile. Its profile is flat: compilers 21%, applying entries 19%, collecting 10% and handshakes 9%.
+
+The p99 of 150 ms is not near. In the first run the slowest 1% of a calm round took 140 to 370 ms. A node stands still for 30 to 70 ms every 1.7 s to collect, which alone is over 1% of the time.
