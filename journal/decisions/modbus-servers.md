@@ -31,4 +31,5 @@ Before the fix, `--only meter,meter-age` was run 16 times for FoxESS and 8 times
   So the profile now has no `timer_s`, and its units state `never`. It still writes the timer of 12 s. It has no `steered_if` either, since an agent that started after that timer had found nothing to release, and left the limits in place.
 - That SMA's window lapses after 60 s is a reading of one user's report, in evcc's issue 15881. Optic00/ha-opti-akkusteuerung calls a timer on that window an assumption, and found the general timeout at 600 s.
   The unit states what its probe measured, so that was never believed. The profile now says 600 s, with which the probe waits long enough to find either.
+- After those two changes, SolarEdge and SMA were each run once more, on 08e24e13. Both kept 23 rules. SolarEdge's `revert` is now skipped.
 - The servers have no sun and no lag, and their house is steady.

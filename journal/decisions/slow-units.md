@@ -27,7 +27,7 @@ The [figures](../../docs/figures.md#slow-units) are in the manual.
 
 ## The drill
 
-`examples/gateway/mixed.py` kept the five promises with 30 agents, 30 quick and 30 slow batteries, through a pause and a kill of the coordinator. All 30 targets of that time were reached. The slow batteries got 54 writes in all.
+`examples/gateway/mixed.py` kept the five promises with 30 agents, 30 quick and 30 slow batteries, through a pause and a kill of the coordinator. All 30 targets of that time were reached. The slow batteries got 54 writes in all. A second run, on 9c391514, gave the same with 66 writes.
 They gave 1.213 kWh and were paid 1.260, between bounds of 0.164 and 2.582. Five targets were missed after the fall to zero, and were told. The script's first run read the simulator's files under a wrong name, and judged nothing.
 
 ## What is left
