@@ -89,12 +89,12 @@ The lab's tests then found these. Each row is one seed, so it shows a cause and 
 | 500 units passed their award by 1.2% | The forecast of a reversal was 1.5% off, and the rule had replaced all margins for that. | A tenth of what late meters have on its way is kept again. |
 | 120 units were 10% of their sold power late in a fall to almost nothing | The bound kept back the load that cancels a tail, though the tail hides any swing of it. | At small targets the tail is set off against what is unread. It was then 6.7% late. |
 | `pool-silent` 2 gave 3.7% | 70% of the pool stopped in 1.5 s, so a tenth of a second was worth 4% of the sold power. | A forecast fall may come a step late. |
-| Five shards passed zero by 0.1% of their sold power | Two were paused with load against their tails. | A small shard cancels 5% of its sold power, and not 6.2. |
+| Five shards passed zero by 0.1% of their sold power | Two were paused with load against their tails. | Cancelling 5% of the sold power, and not 6.2, mended it, but left other paused shards 0.5% late. So it is 6.2 again, and that seed now passes by luck. |
 | A false `met`, 0.1% outside the band, as all meters began to read 5% high | Weak units pulled down their kind's mean share of its setpoints, so their own readings were cut too little. | Half as much again is taken off, of what that mean has beyond 1.02. |
 | A pool that was being split fell 4% behind its ramp to rest | The parent took its first share for a new target, and overdrove the fall. | It winds down at once. Over ten seeds the mean lack went from 3.0 to 1.4%. |
 | Another did so later in its ramp | Substitutes were held back for retired units, though a little too much is harmless there. | They are not, on the way down from a last target. The mean went from 3.7 to 2.9%, and the worst from 6.1 to 4.2. |
 | Two of 600 reversals of 24 units gave 3.5 and 3.7% | In one, homes swung together after two moves had measured their kind, and no quick unit could take it back. In the other, a home that had fallen short went on rising for 2 s after its cut. | A small log with no quick unit keeps half the share of an unmeasured kind, which costs 0.4 points. Such a cut counts whole. The worst of 1,000 runs is then 2.2%. |
-| Two shards of 250 stood 1.4% of their sold power high after a deep fall | Their estimate was 2.2% off, and the rule had cut the margin for that to 55% of the target, for the sake of small shards. | A shard of over 150 units keeps 90%. The mean of 12 runs went from 2.4 to 0.9% of overshoot. |
+| Two shards of 250 stood 1.4% of their sold power high after a deep fall | Their estimate was 2.2% off, and the rule had cut the margin for that to 55% of the target, for the sake of small shards. | A shard of over 150 units keeps 90%. The mean of 12 runs went from 2.4 to 0.9% of overshoot. At a small target it fades in 10 s and not 6, since homes swung back 7 s after another fall. |
 | A shard came to rest 3 s late | A fit of 0.1% counted as ringing, so the shard kept a load against a forecast that was 0.2% off. | Ringing counts from 0.6% there too. |
 
 **At full size** the rule took the worst unasked power from 22 to 0.8%, but a maker's outage cost 1,290 targets where it had cost 510. Substitutes left only once a silent load had surely ended, and then needed their own time.

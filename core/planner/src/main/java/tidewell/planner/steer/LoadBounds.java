@@ -30,7 +30,7 @@ public final class LoadBounds {
     /** So much more may cancel the power of units that have been told to stop, and are slow to. */
     private static final double TAIL_SHARE = 0.035;
     /** A small shard keeps no load standing, so its tails are long. The errors of a larger pool's shards partly cancel. */
-    private static final double SMALL_SHARDS_TAIL_SHARE = 0.05;
+    private static final double SMALL_SHARDS_TAIL_SHARE = 0.062;
 
     /** And as much of it as prompt meters show will outlast a hold, which is this long on average. */
     private static final double HOLD_SECONDS = 2.6;

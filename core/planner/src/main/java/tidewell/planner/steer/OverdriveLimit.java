@@ -29,7 +29,7 @@ public final class OverdriveLimit {
     private static final double KNOWN_FACTOR = 2;
 
     /** For a target of up to this share of the sold power either direction will do, since it has little overdrive. */
-    private static final double SMALL_SHARE = 0.05;
+    static final double SMALL_SHARE = 0.05;
 
     /** What meters show takes about this long to be learned. */
     private static final double LEARNING_SECONDS = 6;

@@ -26,6 +26,9 @@ final class SettlingMargin {
 
     private static final double LARGE_SHARDS_FALLEN_SHARE = 0.9;
 
+    /** Its homes swing back about 7 s after a fall, so at a small target it keeps that for longer. */
+    private static final double LARGE_SHARDS_MEMORY_SECONDS = 10;
+
     /** By this much less while the fall is still unread: homes first swing too far, and their tails come later. */
     private static final double SWINGING_SHARE = 0.5;
 
@@ -54,13 +57,14 @@ final class SettlingMargin {
      */
     double watts(Survey survey, RecentTargets.Target target, double seconds, boolean mayBeLast) {
         double sign = Math.signum(target.watts);
-        double kept = Math.exp(-seconds / MEMORY_SECONDS);
+        boolean largeShard = survey.isSplit && survey.table.rows() > LARGE_SHARD_UNITS;
+        boolean lasts = largeShard && Math.abs(target.watts) < OverdriveLimit.SMALL_SHARE * survey.soldWatts;
+        double kept = Math.exp(-seconds / (lasts ? LARGE_SHARDS_MEMORY_SECONDS : MEMORY_SECONDS));
         double risingWatts = sign * Tier.sum(survey.usedTiers(), tier -> tier.levelWatts - tier.meteredWatts);
         risenWatts = Math.max(risingWatts, kept * risenWatts);
         double fallingWatts =
                 Math.max(0, -sign * Tier.sum(survey.usedTiers(), tier -> isQuick(tier) ? 0 : tier.unreadWatts()));
         fallenWatts = Math.max(fallingWatts, kept * fallenWatts);
-        boolean largeShard = survey.isSplit && survey.table.rows() > LARGE_SHARD_UNITS;
         double mostShare = (largeShard ? LARGE_SHARDS_FALLEN_SHARE : MOST_FALLEN_SHARE)
                 - SWINGING_SHARE * fallingWatts / Math.max(1, fallenWatts);
         double errorWatts = FALLEN_SHARE * fallenWatts * Math.min(1, Math.pow(FEW_UNITS / survey.table.rows(), 2));
