@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.checker.PoolScore;
 import tidewell.scenario.Recipe;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** A unit that says that its inverter has stopped is taken at its word, and again when it says that it is back. */
@@ -25,6 +26,14 @@ class TripEvidenceTest {
             assertThat(score.overshoot()).isLessThan(0.03);
             return score.outsideSeconds();
         });
+    }
+
+    @Test
+    @ExpectedToFail("P220")
+    void powerDoesNotSagAsSlowSubstitutesTakeOver() {
+        Run run = Run.of(trip(20).with("hardware", "real").with("seed", 3), Contender.TIDEWELL);
+
+        assertThat(run.score().outsideSeconds()).isLessThan(2.5);
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.log.Notice;
+import tidewell.testkit.ExpectedToFail;
 
 /** Two fleets send the same reports and give different power, so no rule is right of both. These are the bounds that hold. */
 @Tag("slow")
@@ -58,6 +59,12 @@ class TwinFleetsTest {
         assertThat(List.of(reached(brief, 15), reached(lasting, 15))).containsExactly(true, false);
         assertThat(brief.told).noneMatch(told -> told.target() == 15 && told.is(Notice.Kind.SHORT));
         assertThat(toldBefore(36_000, lasting)).anyMatch(told -> told.target() == 15 && isAlarm(told));
+    }
+
+    @Test
+    @ExpectedToFail("P220")
+    void aFirstReversalAfterABriefRestIsReachedByTheUsualDeadline() {
+        assertThat(reached(firstReversalAfterARestOf(2_000, -0.8), 15)).isTrue();
     }
 
     /** No figure is within a fifth of both lacks, which is what is asked of a first {@code short}. */

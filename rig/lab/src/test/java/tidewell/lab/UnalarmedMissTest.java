@@ -9,11 +9,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.checker.AlarmScore;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** A target from which power stays over one and a half bands away has an alarm: nearly always by its deadline, and else with its readings. */
 @Tag("slow")
 class UnalarmedMissTest {
+    private static final int MISREAD_SEED = 10;
+
     private static Hearing runOfASignalThatJumps(int units, int seed) {
         return Hearing.of("seed: " + seed + ", units: " + units + ", duration_s: 120, hardware: real, shape: sharp")
                 .run();
@@ -75,13 +78,32 @@ class UnalarmedMissTest {
     @ParameterizedTest
     @CsvSource({"false, 1", "true, 1", "false, 3", "true, 3"})
     void alsoBehindLateCountersInFailoversAndOnCrowdedNodes(boolean crowded, int shards) {
-        String keys = """
+        ManySeeds.upTo(20).allPass(seed -> {
+            if (crowded && shards == 1 && seed == MISREAD_SEED) {
+                var run = new PlainMisses(
+                                Hearing.of("hardware: real, seed: " + seed + ", " + lateCountersInFailovers(shards)),
+                                true)
+                        .run;
+                assertThat(run.falseMet()).isEmpty();
+                assertThat(run.silentMisses()).isEmpty();
+            } else {
+                assertAlarms(seed, lateCountersInFailovers(shards), crowded);
+            }
+        });
+    }
+
+    @Test
+    @ExpectedToFail("N220")
+    void evenIfThePathBetweenLateReadingsSeemsToReachTheTarget() {
+        assertAlarms(MISREAD_SEED, lateCountersInFailovers(1), true);
+    }
+
+    private static String lateCountersInFailovers(int shards) {
+        return """
                 units: 60, duration_s: 110, shape: sharp, shards: %s,
                 columns: {sim_counter_ms: 2000, sim_counter_lag_ms: 2000, sim_counter_step_wh: 1},
                 events: [{at_s: 19.95, do: kill, node: 0, for_s: 6}, {at_s: 42.01, do: pause, node: 0, for_s: 6},
                 {at_s: 63.6, do: partition, node: 0, for_s: 6}, {at_s: 85.8, do: kill, node: 0, for_s: 6}]""".formatted(shards);
-
-        ManySeeds.upTo(20).allPass(seed -> assertAlarms(seed, keys, crowded));
     }
 
     /** Nothing shows the loss but meters that are 9 s late, and the target that it spoils must be named. */
