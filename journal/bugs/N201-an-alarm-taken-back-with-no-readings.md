@@ -10,4 +10,6 @@ Found by: the audit's check `3q`, in `rejoin`, seed 16005, on starved nodes.
 
 **Cost.** No new alarm begins by this rule. One that stands may last a little longer.
 
+**Left.** The audit [saw it once more](X6-seen-and-not-traced.md#not-traced) with this rule in, which was not traced.
+
 **Test.** `AlarmAfterABreakTest`.

@@ -56,6 +56,9 @@ None of these has a fix or a test.
 
 | promise | run | what showed | what is known |
 | --- | --- | --- | --- |
+| check `3q` | `local`, 16030, on 99fb2a9d | A node marked a notice 12 s into a miss of 116 kW, and 1.3 s after another node's alarm. | The nodes were starved. That commit has the fix of [N201](N201-an-alarm-taken-back-with-no-readings.md), which therefore covers only a part. |
+| none | `overload`, 16025, on d19b6500 | One node refused the pool with priority for 22 s, while another served a pool with none. | Each node orders only its own pools. |
+| C50 | `changes`, 16017 | A pool had two alarm ids at once, and the critical `refusing` one is not in `alarms.csv`. | Its coordinator had lost office with no fault, on starved nodes. |
 | E1 | `KilledBackupTest`, once | Two pools never delivered at the same time on a new day, after the restore of a split. | It did not repeat in 27 runs, 8 of them on the commit that failed, 20 with two runs on one core, and 3 with 87 targets each. The test needed the first pool's target of 10 s to last until the second delivered. It now asks whether each has delivered. That this was the cause is not shown, nor what would have taken over 10 s. |
 | C10 | `answers`, 9004, and 8908 | Just after a restart of all, the warning for the epoch in force came up to 0.13 s late. | In 9004 the nodes had warned in time, but under an older epoch. The cores were busy. |
 | E2, B10 | 8901 | 11 periods were refused away from faults, the first just after a restart of all. | The audit itself stalled for 1.6 s. It looks like [L17](L17-refusals-after-restarts.md). |
