@@ -98,7 +98,7 @@ The lab's tests then found these. Each row is one seed, so it shows a cause and 
 | A shard came to rest 3 s late | A fit of 0.1% counted as ringing, so the shard kept a load against a forecast that was 0.2% off. | Ringing counts from 0.6% there too. |
 
 **At full size** the rule took the worst unasked power from 22 to 0.8%, but a maker's outage cost 1,290 targets where it had cost 510. Substitutes left only once a silent load had surely ended, and then needed their own time.
-They now leave 1.2 s sooner. That was measured in the lab alone, with ticks of 400 ms:
+They now leave 1.2 s sooner. **At full size that won nothing that one run can show** (1,310 targets), and why was not traced. In the lab, with ticks of 400 ms, it gains this:
 
 | substitutes leave sooner by | 60 to 260 units, known kinds: delivered, % | 30 to 110 units, cold: delivered, % | their worst unasked power, % |
 | --- | --- | --- | --- |
