@@ -123,3 +123,22 @@ The baseline allows three more falls:
 - `polled-cloud` delivers 0.7 points less, and `each-setpoint-step` and `each-reversal-20s` 0.5. That is under half of the gate's limit, and was not traced.
 
 At 6d4226f0, with `real-sharp` and `real-tiny-pools` starting cold, no family delivers 0.5 points less than this baseline, has 3 points less `met`, or has 2 points more false alarms.
+
+## The baseline with the bound on unread orders
+
+c99df1d2 passed the baseline before it, on 1,310 runs, with no silent miss and no false `met`. `real-shards` was stored one change later. The mean of the families went from 95.85 to 95.91% delivered.
+Eight runs had over 3% of unasked power, and none has. The worst are `each-setpoint-step` 15 (2.96%) and `pool-silent` 2 (2.8%).
+That leaves out `slow-units-alone`, which has about 100% in both baselines. The measure excuses lateness for 12 s, and those targets have far longer deadlines.
+
+These families moved by over half a point. The causes are likely ones: only that of `all-slow-sharp`, and that of `real-tiny-pools`, were shown by taking the rule out.
+
+| family | delivered, before and now, % | cause |
+| --- | --- | --- |
+| `all-slow-sharp` | 80.2, 84.7 | The margin after a rise waits until the next target is overdue. |
+| `each-setpoint-step` | 92.7, 93.5 | Not traced |
+| `large-one-way-in-steps`, `long-stall`, `loss-in-a-tight-fleet` | 0.6 more each | Not traced |
+| `each-gap-10s` | 99.7, 99.1 | A load against the target that cannot be changed now counts as [unread](worst-case-of-a-move.md). |
+| `real-tiny-pools` | 97.0, 95.9 | That bound costs 1.2 ± 0.5 points on eight fresh seeds, and takes their worst unasked power from 2.6 to 0.9%. |
+| `each-reversal-20s` | 93.8, 92.5 | The load of units that seem to stand may not go to others ([P220](../bugs/P220-late-within-the-bound.md)). |
+
+On fresh seeds from 7001, with known kinds and a sharp signal, 40 real units deliver 73.0% in 60 runs, and 120 deliver 88.8% in 30. One of the 60 gave 3.0% unasked, which is just at the limit, and was not traced.
