@@ -1,5 +1,6 @@
 package tidewell.desk.fleet;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import tidewell.catalog.wire.ScheduleEdit;
+import tidewell.common.InputException;
 import tidewell.common.Numbers;
 import tidewell.common.Words;
 import tidewell.desk.offer.Block;
@@ -31,6 +33,9 @@ final class OfferCheck {
     /** Each pool's history takes a moment to read, and a table may have a thousand pools. */
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
+    private static final int ATTEMPTS = 3;
+    private static final Duration RETRY_GAP = Duration.ofSeconds(1);
+
     private record Excess(Block quarter, double soldKw, Power offer) {}
 
     private final Instant now;
@@ -41,7 +46,32 @@ final class OfferCheck {
         this.zone = zone;
     }
 
-    void warn(List<ScheduleEdit> table, NodeClient client, Consumer<String> out) {
+    /** A node breaks off an answer when it finds a segment damaged, and then fetches that from a peer. So it is asked again. */
+    List<String> compared(List<ScheduleEdit> table, NodeClient client) {
+        for (int attempt = 1; ; attempt++) {
+            var lines = new ArrayList<String>();
+            try {
+                warn(table, client, lines::add);
+                return lines;
+            } catch (InputException problem) {
+                if (attempt == ATTEMPTS || !(problem.getCause() instanceof IOException)) {
+                    throw problem;
+                }
+                pause();
+            }
+        }
+    }
+
+    private static void pause() {
+        try {
+            Thread.sleep(RETRY_GAP);
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            throw new InputException("interrupted while comparing awards with offers", interrupted);
+        }
+    }
+
+    private void warn(List<ScheduleEdit> table, NodeClient client, Consumer<String> out) {
         Map<String, List<ScheduleEdit>> byPool = table.stream()
                 .filter(edit -> (edit.getUpW() > 0 || edit.getDownW() > 0) && edit.getUntilS() > now.getEpochSecond())
                 .collect(Collectors.groupingBy(ScheduleEdit::getPool, TreeMap::new, Collectors.toList()));

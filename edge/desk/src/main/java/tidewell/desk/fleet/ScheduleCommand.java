@@ -53,8 +53,9 @@ public final class ScheduleCommand implements Subcommand {
         Sheet sheet = file.sheet(zone);
         // After the load, which must not wait for weeks of history, nor fail with it.
         try (var client = upload.node.client().givingUpOnce()) {
-            new OfferCheck(Instant.now(), sheet.zone().orElse(ZoneOffset.UTC))
-                    .warn(ScheduleSheet.read(sheet).getEditsList(), client, line -> out.println("warning: " + line));
+            var check = new OfferCheck(Instant.now(), sheet.zone().orElse(ZoneOffset.UTC));
+            check.compared(ScheduleSheet.read(sheet).getEditsList(), client)
+                    .forEach(line -> out.println("warning: " + line));
         } catch (InputException problem) {
             out.println("warning: the awards were not compared with the offers: " + problem.getMessage());
         }
