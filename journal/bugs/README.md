@@ -744,3 +744,4 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N220: A plain miss had no alarm of its own (open)](N220-a-path-that-seemed-to-reach.md)
 - [P220: Two cases are later than their tests allow (open)](P220-late-within-the-bound.md)
 - [P210: A successor gave out load that was still in force](P210-unseen-load.md)
+- [M210: An owner's true energy lay outside its bounds, behind a late meter](M210-two-gaps-in-an-owners-bounds.md)

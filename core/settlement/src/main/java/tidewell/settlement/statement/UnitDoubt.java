@@ -18,7 +18,10 @@ final class UnitDoubt {
     private static final int UNNOTED_MILLIS = 750;
 
     /** A modelled fall is in doubt as a whole, and by this long of the power that it began with at least. */
-    private static final int LEAST_FALL_MILLIS = 300;
+    static final int LEAST_FALL_MILLIS = 300;
+
+    /** The usual time for which a meter's register keeps a sample. */
+    private static final int REFRESH_MILLIS = 1_000;
 
     /** Less is the usual jitter of commits and links. */
     private static final int LEAST_LATE_MILLIS = 300;
@@ -60,6 +63,8 @@ final class UnitDoubt {
     private int lastSetpointWatts;
     private int lastUnaskedWatts;
     private long lastEndMillis;
+    private long lastPulseWattMillis;
+    private long lastAskedWattMillis;
 
     UnitDoubt(UnitPower.Sink sink, LaterDoubts later) {
         this.later = later;
@@ -72,6 +77,7 @@ final class UnitDoubt {
      * @param paidInFull false if the record is paid less than it says, or by a mean that its counters deny
      */
     void recorded(Command command, long fromMillis, long startMillis, long endMillis, boolean paidInFull) {
+        long pulseWattMillis = sampledPulseWattMillis(command, startMillis);
         unaskedAround(command, startMillis);
         lastSetpointWatts = command.setpointWatts();
         lastEndMillis = endMillis;
@@ -88,7 +94,7 @@ final class UnitDoubt {
         readLateMillis = counted.lateMillis();
         trippedWithNotes = counted.isCutShort() && !counted.isAsLastHeard();
         Energy shown = command.shown();
-        long wattMillis = ownDoubtWattMillis(command, paidInFull);
+        long wattMillis = ownDoubtWattMillis(command, paidInFull) + pulseWattMillis;
         long moreWattMillis = wattMillis + later.takeMore(command);
         if (moreWattMillis > 0) {
             eitherWay(moreWattMillis, fromMillis, endMillis);
@@ -102,6 +108,20 @@ final class UnitDoubt {
                 towardsZero(sign * Math.ceilDiv(doubtedLater * 1_000, endMillis - fromMillis), fromMillis, endMillis);
             }
         }
+    }
+
+    /** A meter that samples a brief load shows it until its next refresh, and so in the record of the zero that ends it. */
+    private long sampledPulseWattMillis(Command command, long startMillis) {
+        boolean byReadings = command.counted().lateMillis() > 0 || command.doubtOfRecordsWattMillis() > 0;
+        long wattMillis = byReadings && command.setpointWatts() == 0 ? lastPulseWattMillis : 0;
+        // What the load can really have given is in no doubt.
+        wattMillis = Math.clamp(command.shown().grossWattMillis() - lastAskedWattMillis, 0, wattMillis);
+        lastAskedWattMillis = Math.abs((long) command.setpointWatts()) * command.inForceMillis();
+        boolean fromRest = lastSetpointWatts == 0 || startMillis - lastEndMillis > FALL_MILLIS;
+        lastPulseWattMillis = fromRest
+                ? Math.abs((long) command.setpointWatts()) * Math.max(0, REFRESH_MILLIS - command.inForceMillis())
+                : 0;
+        return wattMillis;
     }
 
     private static long ownDoubtWattMillis(Command command, boolean paidInFull) {
