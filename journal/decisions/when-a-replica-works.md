@@ -109,7 +109,7 @@ In the first row the restart of the killed node made all pools shed revisions fo
 
 ## Long deadlines
 
-A pool with a deadline of a minute or more is renewed every 5.5 s, asks for reports every 2 s, and ticks once a second on a crowded node. The estimate was that this would take most of its cost. **It takes a fifth.**
+A pool with a deadline of a minute or more is renewed every 5.5 s, asks for reports every 2 s, and ticks once a second on a crowded node. The estimate was that this would take most of its cost. **It takes a tenth to a fifth.**
 
 Any time outside the corridor loses a target, however long the deadline. So longer holds could have cost delivery, and were tried in the lab first: 20 crowded pools of about 100 real units, with a target each 70 s and a deadline of 60 s.
 The faults were a silent maker, a kill, a trip, silent units and a pause. Each column has 100 targets.
@@ -125,6 +125,21 @@ The price is that fewer targets are proved, and that a trip is covered later. Th
 
 On three nodes, 200 such pools of 40 real units cost 3.2 ms a second each from 100 to 120 s, where they cost 4.1 at 32abf83a. That is one run each on four busy cores, without the compilers, and the three changes were not timed apart.
 A run with 400 pools showed 12%, beside a build that filled the cores. So 5,000 would need 16 cores, and not 21.
+
+On a quiet machine the gain is less, with a target each 10 s. 200 pools of 120 real units ran for 50 s through a kill and a silent maker, with no rehearsal, at 598cfd67. The kinds ran side by side on 8 vCPU each, in six rounds.
+
+| | units for a core, against the same round's | delivered, % | worst overshoot, % | runs that broke promise 3 |
+| --- | --: | --: | --: | --: |
+| as any other pool | | 65.4 | 8 | 6 of 12 |
+| rare renewals and reports | +5 to +23% | 69.1 | 30 | 3 of 6 |
+| **and ticks of 1 s** | +3 to +19% | 65.5 | 5.5 | 3 of 6 |
+
+So at that period the long ticks show no gain, and give back the delivery that the rest won.
+
+**The broken promise is probably the drill's.** It was first seen in 300 such pools, in all three runs at 6df65011 and in none at 32abf83a. Those delivered 86.6% against 88.2%, with 4% of unasked power against 30%.
+Every example in the table's runs was a silent miss, or an allocation without its notice, of the one target that fell into the outage. That target's deadline was 50 s after the last target.
+But a drill ends once its pools are at rest, which in a calm run was 41 s after the last target: `Timetable` allows 4 s for any deadline. So nobody listened when the notice was due.
+No drill that waits has shown that the notice does come, and why the older commit passed was not traced.
 
 Some unit is still due in nearly every tick, so the pool makes a revision a second, and those are a third of its cost. Renewing only every other tick would need a cycle of 3.6 s to stay within the longest hold, and so half as many commands again. It was not built.
 Renewing all units at once would let a silent maker's load end in one step.
