@@ -198,3 +198,7 @@ In the second run one node had half its cores. It gave up leads in calm, as it s
 A restarted node's ticks are still over 700 ms late for 12 to 20 s. It leads nothing then, and the pools deliver 98 to 99% meanwhile. Its profile is flat: compilers 21%, applying entries 19%, collecting 10% and handshakes 9%.
 
 The p99 of 150 ms is not near. In the first run the slowest 1% of a calm round took 140 to 370 ms. A node stands still for 30 to 70 ms every 1.7 s to collect, which alone is over 1% of the time.
+
+## A run with twelve simulators
+
+**The question.** What does that code deliver when no simulator falls behind? The nodes and the scenario are the same, and each simulator has two thirds of the units. One run is made, and it is reported whatever it gives.
