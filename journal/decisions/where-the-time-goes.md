@@ -202,3 +202,20 @@ The p99 of 150 ms is not near. In the first run the slowest 1% of a calm round t
 ## A run with twelve simulators
 
 **The question.** What does that code deliver when no simulator falls behind? The nodes and the scenario are the same, and each simulator has two thirds of the units. One run is made, and it is reported whatever it gives.
+
+It delivered **97.2%** at ed576825, which steers as f243f7a7 does. All five promises held, and the worst simulator fell 0.5 s behind. Stray power was 2.2%, so the 17% above was the late simulator's.
+One pool gave 5.1% unasked. The simulators' power files were not fetched, so that was not traced.
+
+| period | delivered, % | proposed: half, 90%, 99% | answered | last command at its unit | computing, tunnel and kernel, kept back, idle, cores | threads that wait |
+| --- | --- | --- | --- | --- | --- | --- |
+| calm, 10 to 60 s | 96.2 | 63, 128, 290 | 138, 238, 702 | 142, 255, 708 | 3.4, 1.2, 1.0, 2.0 | 4.0 |
+| a maker is silent | 88.6 | 52, 80, 171 | 119, 171, 319 | 117, 174, 501 | 3.4, 1.0, 0.5, 2.4 | 2.7 |
+| a site is paused | 99.3 | 57, 182, 793 | 159, 497, 952 | 182, 411, 961 | 4.3, 1.0, 0.3, 2.0 | 3.9 |
+| 10 s after that | 99.5 | 55, 103, 220 | 127, 245, 391 | 152, 265, 456 | 4.0, 1.3, 0.4, 2.2 | 4.4 |
+| calm, 122 to 160 s | 99.5 | 42, 63, 112 | 92, 119, 175 | 108, 147, 200 | 2.9, 1.1, 0.5, 3.4 | 1.2 |
+| a site is dead | 97.2 | 53, 163, 697 | 121, 379, 1,039 | 158, 398, 1,059 | 3.9, 1.1, 0.2, 2.9 | 1.9 |
+
+Of its 2,617 misses, 1,117 came in the first 12 s of the maker's outage, 671 before 30 s, 267 around the kill and 70 around the pause. Without the first two, it would have delivered 99.1%.
+Half of each node's takeovers were done after 1.3 to 1.6 s, and the last after 4.7 s, both times on node 0.
+
+**The large pools were the last ones.** The largest missed 3 targets for the pause and 7 for the kill, after missing none in the run before. The second largest missed 16 targets in the first 44 s, and 10 around the kill. Why was not traced.
