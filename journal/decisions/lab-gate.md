@@ -142,3 +142,13 @@ These families moved by over half a point. The causes are likely ones: only that
 | `each-reversal-20s` | 93.8, 92.5 | The load of units that seem to stand may not go to others ([P220](../bugs/P220-late-within-the-bound.md)). |
 
 On fresh seeds from 7001, with known kinds and a sharp signal, 40 real units deliver 73.0% in 60 runs, and 120 deliver 88.8% in 30. One of the 60 gave 3.0% unasked, which is just at the limit, and was not traced.
+
+This baseline also allows these falls, against the one before it:
+
+| what | before, now | cause |
+| --- | --- | --- |
+| `met` in `each-meter-1s` and `each-meter-2s`, % | 100, 94 | Four points are [N184](../bugs/N184-a-lag-shown-by-the-reading-itself.md): a register with no enrolled lag proves nothing beside a surprising reading. The rest is not traced. |
+| `met` in `real-three-failures`, % | 71.8, 68.0 | Not traced |
+| Unalarmed misses in all runs | 13, 18 | Not traced |
+
+`met` in `real-sharp` is 73.5%, where 0.7.0 had 78.0. That is not traced either.
