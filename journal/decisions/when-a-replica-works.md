@@ -136,10 +136,14 @@ On a quiet machine the gain is less, with a target each 10 s. 200 pools of 120 r
 
 So at that period the long ticks show no gain, and give back the delivery that the rest won.
 
-**The broken promise is probably the drill's.** It was first seen in 300 such pools, in all three runs at 6df65011 and in none at 32abf83a. Those delivered 86.6% against 88.2%, with 4% of unasked power against 30%.
+**The broken promise was the drill's.** It was first seen in 300 such pools, in all three runs at 6df65011 and in none at 32abf83a. Those delivered 86.6% against 88.2%, with 4% of unasked power against 30%.
 Every example in the table's runs was a silent miss, or an allocation without its notice, of the one target that fell into the outage. That target's deadline was 50 s after the last target.
-But a drill ends once its pools are at rest, which in a calm run was 41 s after the last target: `Timetable` allows 4 s for any deadline. So nobody listened when the notice was due.
-No drill that waits has shown that the notice does come, and why the older commit passed was not traced.
+But a drill allowed 4 s for any deadline, and then ended once its pools were at rest. So nobody listened when the notice was due. It now runs until the scenario's last deadline.
+
+That was tried with 12 pools of 1,200 real units in all, and a target each 10 s up to 40 s. A node was killed during a full activation, and a maker fell silent or half of the units tripped.
+The old drill heard its last notice at 60 s, and called a target of 30 s a silent miss. With the same seed, the new one heard that target's notice at 89.7 s, which is 0.3 s before its deadline.
+In three seeds, six targets were never reached. Each had its notice in time, three of them only at that last call, and all five promises were kept.
+The larger runs were not repeated, and why the older commit passed was not traced.
 
 Some unit is still due in nearly every tick, so the pool makes a revision a second, and those are a third of its cost. Renewing only every other tick would need a cycle of 3.6 s to stay within the longest hold, and so half as many commands again. It was not built.
 Renewing all units at once would let a silent maker's load end in one step.

@@ -30,6 +30,7 @@ final class Drill {
     final SortedMap<String, List<Target>> targetsByPool;
 
     final Clocks clocks;
+    final double lastDeadlineSeconds;
 
     private final int[] simulators;
     private final Map<String, Double> soldKw;
@@ -39,6 +40,7 @@ final class Drill {
         this.clocks = clocks;
         this.scenario = scenario;
         this.zeroMicros = zeroMicros;
+        lastDeadlineSeconds = scenario.lastDeadlineSeconds();
         units = scenario.fleet().stream()
                 .sorted(Comparator.comparing((SimUnit unit) -> unit.nameplate().pool())
                         .thenComparing(unit -> unit.nameplate().unit()))
@@ -74,9 +76,9 @@ final class Drill {
         return (wallMicros - (double) zeroMicros) / Rules.SECOND_MICROS;
     }
 
-    /** The drill ends every event at the last target's deadline. */
+    /** The drill ends every event at the last deadline. */
     double endSeconds(Event event) {
-        return Math.min(event.endSeconds(), scenario.lastTargetSeconds() + Rules.DEADLINE_SECONDS);
+        return Math.min(event.endSeconds(), lastDeadlineSeconds);
     }
 
     double targetsSeconds() {

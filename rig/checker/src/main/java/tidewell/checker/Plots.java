@@ -18,8 +18,7 @@ final class Plots {
 
     Plots(Drill drill) {
         this.drill = drill;
-        time = new Axis(
-                drill.scenario.firstTargetSeconds(), drill.scenario.lastTargetSeconds() + Rules.DEADLINE_SECONDS);
+        time = new Axis(drill.scenario.firstTargetSeconds(), drill.lastDeadlineSeconds);
     }
 
     String power(Judged pool) {

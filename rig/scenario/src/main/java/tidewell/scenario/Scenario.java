@@ -99,6 +99,15 @@ public record Scenario(
         return targets.getLast().atSeconds();
     }
 
+    /** When the last notice is due, and a run may end. A deadline counts as at least the usual one. */
+    public double lastDeadlineSeconds() {
+        return targets.stream()
+                .mapToDouble(target ->
+                        target.atSeconds() + Math.max(deadlineMillis(target.pool()), USUAL_DEADLINE_MILLIS) / 1e3)
+                .max()
+                .orElseThrow();
+    }
+
     public List<Event.OnUnits> unitEvents() {
         return eventsOf(Event.OnUnits.class);
     }

@@ -14,11 +14,11 @@ public record Timetable(Scenario scenario, long zeroMicros) {
         return (double) (WallClock.nowMicros() - zeroMicros) / Rules.SECOND_MICROS;
     }
 
-    /** When all events end: at the last target's deadline, unless an event is still to start. */
+    /** When all events end: at the last deadline, unless an event is still to start. */
     public double endSeconds() {
         return scenario.events().stream()
                 .mapToDouble(Event::atSeconds)
-                .reduce(scenario.lastTargetSeconds() + Rules.DEADLINE_SECONDS, Math::max);
+                .reduce(scenario.lastDeadlineSeconds(), Math::max);
     }
 
     public long startMicros(Event event) {

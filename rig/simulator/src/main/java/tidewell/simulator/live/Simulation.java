@@ -24,7 +24,6 @@ final class Simulation {
 
     private static final long CHECK_MICROS = 100_000;
     private static final long WARN_EVERY_MICROS = 10 * SECOND_MICROS;
-    private static final long FINISH_AFTER_LAST_TARGET_MICROS = 4 * SECOND_MICROS;
     /** A minute for the pools to come to rest, and one for the last receipts. */
     private static final long MAX_DRAIN_MICROS = 120 * SECOND_MICROS;
 
@@ -66,8 +65,7 @@ final class Simulation {
     void runAlone(long zeroMicros) {
         start(zeroMicros);
         alone = true;
-        finishAtMicros =
-                zeroMicros + Math.round(scenario.lastTargetSeconds() * SECOND_MICROS) + FINISH_AFTER_LAST_TARGET_MICROS;
+        finishAtMicros = zeroMicros + Math.round(scenario.lastDeadlineSeconds() * SECOND_MICROS);
         stopByMicros = finishAtMicros + MAX_DRAIN_MICROS;
     }
 
