@@ -31,6 +31,19 @@ class LongDeadlineTest {
         return run;
     }
 
+    /**
+     * The first target has no earlier one to widen its corridor, so a pool at rest begins outside it. That lapse must end
+     * by the deadline, and be the only one.
+     */
+    private static void expectEveryTargetKept(Hearing run) {
+        assertThat(run.score().verdicts()).hasSize(4).allMatch(PoolScore.Verdict::reached);
+        assertThat(run.score().verdicts().subList(1, 4)).allMatch(verdict -> verdict.delivered(true));
+        assertThat(run.score().lapses()).singleElement().satisfies(lapse -> {
+            assertThat(lapse.startMicros()).isZero();
+            assertThat(lapse.endMicros()).isLessThan(run.settings.getDeadlineMs() * 1_000L);
+        });
+    }
+
     @Test
     void itDeliversWithFewReportsAndRevisions() {
         ManySeeds.upTo(3).allPass(seed -> {
@@ -44,10 +57,7 @@ class LongDeadlineTest {
 
             run.runWithNoUnaskedPower();
 
-            assertThat(run.score().verdicts())
-                    .filteredOn(PoolScore.Verdict::scored)
-                    .hasSize(3)
-                    .allMatch(verdict -> verdict.delivered(true));
+            expectEveryTargetKept(run);
             assertThat(reports.get() / 100.0 / UNITS)
                     .as("reports a unit and second")
                     .isBetween(0.4, 0.8);
@@ -65,10 +75,7 @@ class LongDeadlineTest {
 
             run.runWithNoUnaskedPower();
 
-            assertThat(run.score().verdicts())
-                    .filteredOn(PoolScore.Verdict::scored)
-                    .hasSize(3)
-                    .allMatch(verdict -> verdict.delivered(true));
+            expectEveryTargetKept(run);
             assertThat(run.falseMet()).isEmpty();
         });
     }
