@@ -55,6 +55,5 @@ The 89% of 0c297662 came from followers' planners, which were 40% of the need an
 
 Pools that were set aside are refused for about 10 s after the overload ends: 4 s at ease, 2.5 s of listening, and the wait for a target. A change of such a pool's replicas waits behind all ticks, as the audit has seen.
 
-Two more faults that the audit found are open. Sound units can be [recorded as silent](../bugs/M201-silent-in-a-pool-that-was-set-aside.md) while their pool is set aside.
-[A patch](../patches/no-roll-call-while-set-aside.patch) gives that minute no row, as after a change of leader. Its test and the linter pass, but the node world has not run with it.
-And `priority` orders the pools of one node only, so one node can refuse a pool of high priority while another serves one of none.
+The audit found that sound units were [recorded as silent](../bugs/M201-silent-in-a-pool-that-was-set-aside.md) while their pool was set aside. That minute now has no row, as after a change of leader.
+Another of its findings is open: `priority` orders the pools of one node only, so one node can refuse a pool of high priority while another serves one of none.

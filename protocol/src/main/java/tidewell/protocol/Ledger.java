@@ -18,6 +18,9 @@ public interface Ledger {
     /** Takes each fresh report of one of this log's units. The row is good only during this call. */
     default void heard(ReportRow report) {}
 
+    /** While they are left unread, a unit's silence says nothing of the unit. */
+    default void leavesReportsUnread(boolean unread) {}
+
     /** The unit in this slot offers a record that is not taken, since the log sent it no such command or not so many. */
     default void refusedRecord(int slot) {}
 

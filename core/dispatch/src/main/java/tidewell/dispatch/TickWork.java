@@ -214,6 +214,7 @@ final class TickWork {
                         plannedMillis,
                         environment.nowMillis());
         figures.setAside(shedder.turn().isSetAside());
+        feed.setAside(shedder.turn().isSetAside());
         ticks.setAside(shedder.turn().isSetAside());
         if (shedder.turn().isSetAside()) {
             breaks.missed(environment.nowMillis());

@@ -84,6 +84,11 @@ public final class ReportFeed {
         leading = leads;
     }
 
+    /** None reaches it while its pool is set aside. */
+    public void setAside(boolean isSetAside) {
+        ledger.leavesReportsUnread(isSetAside);
+    }
+
     /** See {@link ReportThinning}. With 0 the planner hears every report. */
     public void thin(int gapMillis) {
         reportGapMillis = gapMillis;

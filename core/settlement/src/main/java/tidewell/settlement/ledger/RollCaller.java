@@ -58,6 +58,14 @@ final class RollCaller {
     private long handedMinute = Long.MIN_VALUE;
 
     private long lastMicros;
+    private boolean deaf;
+
+    void deafen(boolean isDeaf) {
+        deaf = isDeaf;
+        if (deaf) {
+            heard = new int[0];
+        }
+    }
 
     void heard(ReportRow report) {
         int at = report.getSlot() * COLUMNS;
@@ -77,7 +85,7 @@ final class RollCaller {
     /** A replica that did not listen throughout would call units silent that were not. */
     void tick(Clock clock, boolean leads, LedgerRoster roster) {
         long nowMicros = clock.wallMicros();
-        boolean steady = leads && Math.abs(nowMicros - lastMicros) < Revisions.CLOCK_STEP_MICROS;
+        boolean steady = leads && !deaf && Math.abs(nowMicros - lastMicros) < Revisions.CLOCK_STEP_MICROS;
         long listenMicros = nowMicros - nowMicros % MINUTE_MICROS + MINUTE_MICROS - LISTEN_MICROS;
         if (!steady) {
             heard = new int[0];
