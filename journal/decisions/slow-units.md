@@ -24,6 +24,7 @@ The [figures](../../docs/figures.md#slow-units) are in the manual.
 - **A new shard knew only the enrolled timer** of a dead agent, and told a false `met`. The stated times now come with the lessons.
 - **Cancelling a silent unit's load** with quick units. It now counts toward the target and no further, as for [kept setpoints](kept-setpoints.md).
 - **The lab ended a trial 56 s after its last target**, before the last deadlines of 300 s. One seed so had eight silent misses that were none. A trial with slow units now runs to its last deadline.
+- **Excusing each record that had all of its load in doubt** paid dead units, since the reading that ends the doubt also ends the load. With such records they lost 0 to 19% of their capacity share, and quick ones 71%. Sound ones behind late counters lost 14 and 59%. A segment now says how long each slow unit's load must stand to be read, and such a load counts as a whole. Dead ones lose over 99%, or 85% at readings 300 s apart, where two of twelve got no such load in time. Sound ones lose nothing. Judging single records still let half of the dead ones pass, on minutes of a counter's noise, so the records are summed.
 
 ## The drill
 
@@ -34,6 +35,6 @@ They gave 1.213 kWh and were paid 1.260, between bounds of 0.164 and 2.582. Five
 
 - When a write lands is not learned, although staggered readings show it. The estimate is wider than the truth, which gives 7.5% of a slow pool's sound targets an alarm.
 - A slow pool runs one to two minutes behind. It is scored as delivering, and a market that scores each second would say otherwise.
-- Slow units get no test loads. One that is dead and never needed keeps its capacity share.
+- Slow units get no test loads. One that is dead and never needed, or only for short loads or under 600 W, keeps its capacity share.
 - A schedule is known ahead, but the planner sees only its present value, so slow units begin it late.
 - The node world and the audit have no slow units.

@@ -1,6 +1,7 @@
 package tidewell.planner.slow;
 
 import static tidewell.planner.slow.PossibleLoad.FENCE_SECONDS;
+import static tidewell.protocol.Slowness.QUICK_MILLIS;
 
 import org.jspecify.annotations.Nullable;
 import tidewell.planner.estimate.Lesson;
@@ -14,9 +15,6 @@ import tidewell.protocol.log.Unit;
 
 /** All that is known of one slow unit. Its agent answers within seconds, and only its battery is slow. */
 final class SlowUnit {
-    /** A unit is slow if its readings or commands take longer than this. */
-    private static final int QUICK_MILLIS = 10_000;
-
     /** An inverter has followed a setpoint so long after it has it. */
     private static final double RESPONSE_SECONDS = 5;
 
@@ -100,11 +98,6 @@ final class SlowUnit {
         writes = new WriteBudget(unit.getWritesPerDay());
         state(unit.getRevertMs(), unit.getCommandDelayMs());
         state(unit.getStated().getRevertMs(), unit.getStated().getCommandDelayMs());
-    }
-
-    static boolean isSlow(Unit unit) {
-        return unit.getWritesPerDay() > 0
-                || Math.max(unit.getReadingEveryMs(), unit.getCommandDelayMs()) > QUICK_MILLIS;
     }
 
     void amend(Unit unit) {

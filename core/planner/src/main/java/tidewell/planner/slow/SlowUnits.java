@@ -14,6 +14,7 @@ import tidewell.planner.model.Figures;
 import tidewell.planner.model.Troubles;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Shards;
+import tidewell.protocol.Slowness;
 import tidewell.protocol.log.KeptSetpoint;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
@@ -65,7 +66,7 @@ public final class SlowUnits {
         List<Unit> forTheQuick = new ArrayList<>(changed.size());
         for (Unit unit : changed) {
             int slot = unit.getSlot();
-            boolean slow = SlowUnit.isSlow(unit);
+            boolean slow = Slowness.isSlow(unit);
             if (slow) {
                 SlowUnit its = bySlot.computeIfAbsent(slot, _ -> new SlowUnit(unit));
                 its.amend(unit);

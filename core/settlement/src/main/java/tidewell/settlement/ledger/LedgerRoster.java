@@ -5,9 +5,11 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Owners;
 import tidewell.protocol.Reverts;
+import tidewell.protocol.Slowness;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.FormerOwner;
 import tidewell.protocol.log.KeptSetpoint;
@@ -116,12 +118,20 @@ final class LedgerRoster {
         return new LedgerRoster(settings, next);
     }
 
-    /** By slot, as a segment has them. */
     List<Integer> outlastMillis() {
+        return bySlot(unit -> OpenLoads.stored(
+                Reverts.outlastMillis(unit.hasStated() ? Reverts.withStated(unit, unit.getStated()) : unit)));
+    }
+
+    List<Integer> readWithinMillis() {
+        return bySlot(Slowness::readWithinMillis);
+    }
+
+    /** As a segment has them: empty if all are zero. */
+    private List<Integer> bySlot(Function<Unit, Integer> millisOf) {
         List<Integer> all = pages.stream()
                 .flatMap(page -> page.units.stream())
-                .map(unit -> unit.hasStated() ? Reverts.withStated(unit, unit.getStated()) : unit)
-                .map(unit -> OpenLoads.stored(Reverts.outlastMillis(unit)))
+                .map(millisOf)
                 .toList();
         return all.stream().allMatch(millis -> millis == 0) ? List.of() : all;
     }

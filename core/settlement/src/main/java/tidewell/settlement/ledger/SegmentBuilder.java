@@ -114,8 +114,12 @@ final class SegmentBuilder {
                 .anyMatch(revision -> revision.getAllocation().getSecondsCount() > 0);
         boolean scheduled = format == Segment.FORMAT && EnergySchedule.exists(tail.settings());
         List<Integer> outlastMillis = tail.roster.outlastMillis();
+        List<Integer> readWithinMillis = tail.roster.readWithinMillis();
         int least = newest ? Segment.COUNTED_FORMAT : scheduled ? Segment.SCHEDULED_FORMAT : format;
-        if (hasFlags || !outlastMillis.isEmpty() || tail.headSeal.getOpenLoadsCount() > 0) {
+        if (hasFlags
+                || !outlastMillis.isEmpty()
+                || !readWithinMillis.isEmpty()
+                || tail.headSeal.getOpenLoadsCount() > 0) {
             least = Segment.NEWEST_FORMAT;
         } else if (hasLaterMarks || hasSeconds) {
             least = hasDoubtAlone ? Segment.DOUBT_ALONE_FORMAT : Segment.SERIES_FORMAT;
@@ -124,6 +128,7 @@ final class SegmentBuilder {
                 .setSalt(salt)
                 .setFormat(least)
                 .addAllOutlastMs(outlastMillis)
+                .addAllReadWithinMs(readWithinMillis)
                 .addAllOpenLoads(tail.headSeal.getOpenLoadsList())
                 .addAllSpanW(
                         format == 0

@@ -90,7 +90,7 @@ final class OwnersReading {
                 var payee = new OwnerAccount.Payee(account, scheduledShares[revision], pool.payee(revision));
                 Command command = Command.of(slice, unit, row, outcome, delays[revision], payee);
                 account.count(command, slice.impossible(row).isPresent());
-                following.add(command);
+                following.add(command, slice.readWithinMillis(unit));
                 add(account, command, pool.add(slice, unit, row, outcome, command), revision);
             };
         }
