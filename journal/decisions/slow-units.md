@@ -25,6 +25,7 @@ The [figures](../../docs/figures.md#slow-units) are in the manual.
 - **Cancelling a silent unit's load** with quick units. It now counts toward the target and no further, as for [kept setpoints](kept-setpoints.md).
 - **The lab ended a trial 56 s after its last target**, before the last deadlines of 300 s. One seed so had eight silent misses that were none. A trial with slow units now runs to its last deadline.
 - **Excusing each record that had all of its load in doubt** paid dead units, since the reading that ends the doubt also ends the load. With such records they lost 0 to 19% of their capacity share, and quick ones 71%. Sound ones behind late counters lost 14 and 59%. A segment now says how long each slow unit's load must stand to be read, and such a load counts as a whole. Dead ones lose over 99%, or 85% at readings 300 s apart, where two of twelve got no such load in time. Sound ones lose nothing. Judging single records still let half of the dead ones pass, on minutes of a counter's noise, so the records are summed.
+- **Bounding a delayed unit by its listed setpoints alone** could leave out a zero that was missed, taken for lost, or left by a lost renewal. No run showed a false `met`. The bound now includes zero for as long as the list may be incomplete.
 
 ## The drill
 

@@ -69,6 +69,9 @@ public final class SentCommands {
     /** Commands up to this one may follow one that is not in the list. What looks like a change may be its renewal. */
     private long unsureStamp = Stamp.NONE;
 
+    /** Up to this time the agent may have had a setpoint that the list does not show. */
+    private double unlistedUntilSeconds = Double.NEGATIVE_INFINITY;
+
     /** The end of the gap, if one of those was a change. No other is made before, but none is thought to be refused. */
     private double gapMayEndSeconds = Double.NEGATIVE_INFINITY;
 
@@ -239,10 +242,15 @@ public final class SentCommands {
     private void confirm(long stamp, ReportRow report, LinkEstimate link) {
         double startSeconds = link.appliedSeconds(report);
         int first = confirmed;
+        boolean unlisted = confirmedStamp < unsureStamp;
         while (confirmed < count && stamp(confirmed) < stamp) {
             if (!isExpected(confirmed)) {
+                // It may have been applied after all, between two reports.
+                unlisted = true;
                 remove(confirmed);
             } else {
+                // If it was lost, the last hold that a report named has run out.
+                unlisted |= endSeconds(first - 1) < startSeconds;
                 set(confirmed, START, Math.min(get(confirmed, START), startSeconds));
                 confirmed++;
             }
@@ -258,6 +266,7 @@ public final class SentCommands {
             put(confirmed, stamp, get(confirmed, SENT), startSeconds, endSeconds, get(confirmed, WATTS));
         } else {
             link.unknownCommandApplied();
+            unlisted = true;
             // This is the only setpoint that rests on the unit's word, and it may be sent back to it.
             double baselineWatts = Math.clamp((double) report.getBaselineW(), -chargeWatts, dischargeWatts);
             double watts = Math.clamp(
@@ -266,6 +275,9 @@ public final class SentCommands {
         }
         if (gapSeconds > 0 && isChange(get(confirmed, WATTS), confirmed - 1, startSeconds)) {
             beginGap(confirmed);
+        }
+        if (unlisted) {
+            unlistedUntilSeconds = Math.max(unlistedUntilSeconds, startSeconds);
         }
         confirmed++;
         confirmedStamp = stamp;
@@ -450,7 +462,10 @@ public final class SentCommands {
         while (first >= 0 && get(first, START) + delaySeconds > sinceSeconds) {
             first--;
         }
-        if (first < 0 || mayLackLateOrders()) {
+        boolean mayBeIncomplete = mayLackLateOrders()
+                || confirmedStamp < unsureStamp
+                || unlistedUntilSeconds + delaySeconds > sinceSeconds;
+        if (first < 0 || mayBeIncomplete) {
             return furthestWatts(sign, sinceSeconds);
         }
         double furthest = Double.NEGATIVE_INFINITY;

@@ -59,6 +59,91 @@ class SentCommandsTest {
     }
 
     @Test
+    void aDelayedUnitIsBetweenItsSetpointsIfAllOfThemAreListed() {
+        var unit = new DelayedUnit();
+        unit.commands.sent(Stamp.of(1, 2), 2_000, 7, 3, 0.1);
+        unit.reports(2, 2_000, 3.1, 3.5);
+
+        assertThat(unit.leastWatts(2, 4)).isEqualTo(1_000);
+    }
+
+    @Test
+    void aCommandThatWasMissedMayHaveBeenZero() {
+        var unit = new DelayedUnit();
+        unit.commands.missed();
+        assertThat(unit.leastWatts(2, 3)).isZero();
+
+        unit.commands.sent(Stamp.of(1, 2), 2_000, 7, 3, 0.1);
+        assertThat(unit.leastWatts(2, 3)).isZero();
+
+        unit.reports(2, 2_000, 3.1, 3.5);
+        assertThat(unit.leastWatts(3.5, 4)).isZero();
+        assertThat(unit.leastWatts(4, 5)).isEqualTo(2_000);
+    }
+
+    @Test
+    void aZeroThatWasTakenForLostMayHaveBeenApplied() {
+        var unit = new DelayedUnit();
+        unit.commands.sent(Stamp.of(1, 1), 0, 7, 1, 0.1);
+        unit.reports(0, 1_000, 0.1, 2.4);
+        assertThat(unit.commands.expectedWatts(2.5)).isEqualTo(1_000);
+        unit.commands.sent(Stamp.of(1, 2), 2_000, 7, 3, 0.1);
+        unit.reports(2, 2_000, 3.1, 3.5);
+
+        assertThat(unit.leastWatts(2, 4)).isZero();
+        assertThat(unit.leastWatts(4, 5)).isEqualTo(2_000);
+    }
+
+    @Test
+    void aCommandThatOnlyAReportNamesMayHaveFollowedAZero() {
+        var unit = new DelayedUnit();
+        unit.reports(2, 2_000, 3.1, 3.5);
+
+        assertThat(unit.leastWatts(2, 4)).isZero();
+    }
+
+    @Test
+    void aRenewalThatNoReportNamedMayHaveBeenLost() {
+        var unit = new DelayedUnit();
+        unit.commands.sent(Stamp.of(1, 1), 1_000, 7, 6, 0.1);
+        unit.commands.sent(Stamp.of(1, 2), 2_000, 7, 8, 0.1);
+        unit.reports(2, 2_000, 8.1, 8.5);
+
+        assertThat(unit.leastWatts(6, 9)).isZero();
+    }
+
+    /** Its writes take 0.7 s, and it has confirmed 1,000 W from 0.1 s on. Each hold is 7 s. */
+    private static final class DelayedUnit {
+        final SentCommands commands = new SentCommands(5_000, 5_000, 0);
+        private final LinkEstimate link = new LinkEstimate(new CommandDelays());
+
+        DelayedUnit() {
+            commands.delay(0.7);
+            commands.sent(Stamp.of(1, 0), 1_000, 7, 0, 0.1);
+            reports(0, 1_000, 0.1, 0.5);
+        }
+
+        void reports(int revision, int watts, double appliedSeconds, double atSeconds) {
+            int ageMillis = (int) Math.round((atSeconds - appliedSeconds) * 1_000);
+            ReportRow report = ReportRow.of(Report.newBuilder()
+                    .setBootId(7)
+                    .setClockMs(Math.round(atSeconds * 1_000))
+                    .setEpoch(1)
+                    .setRevision(revision)
+                    .setSetpointW(watts)
+                    .setAppliedAgeMs(ageMillis)
+                    .setHoldLeftMs(7_000 - ageMillis)
+                    .build());
+            link.heard(report, atSeconds);
+            commands.reported(report, link);
+        }
+
+        double leastWatts(double sinceSeconds, double untilSeconds) {
+            return 0 - commands.furthestInForceWatts(-1, sinceSeconds, untilSeconds);
+        }
+    }
+
+    @Test
     void aSetpointIsSteadyOnlyWhereItsScheduleHasNoStep() {
         var random = new Random(1);
         var schedule = new Schedule();
