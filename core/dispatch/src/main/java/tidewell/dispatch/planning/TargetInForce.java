@@ -112,7 +112,7 @@ public final class TargetInForce {
     }
 
     private void follow(DueTime since) {
-        if (since.isDated() && !(state() instanceof TargetState.Overtaken)) {
+        if (since.isDated() && !isOvertaken()) {
             aim(
                     newest.getEpoch(),
                     Timeline.aim(state.last()),
@@ -134,6 +134,15 @@ public final class TargetInForce {
     /** By the log. Only a coordinator that can commit moves it on. */
     public TargetState state() {
         return TargetState.of(state.last());
+    }
+
+    public boolean isOvertaken() {
+        return state() instanceof TargetState.Overtaken;
+    }
+
+    /** Its age is known, and no newer one has overtaken it. */
+    public boolean mayFollow() {
+        return dueMillis().isPresent() && !isOvertaken();
     }
 
     /** The earliest that the newest epoch can have been due. Empty for one that may be days old, which is not followed. */
