@@ -199,6 +199,7 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [Simulating the real code, and proving that the checks can fail](decisions/verification.md)
 - [Checking the promises from outside](decisions/audit.md)
 - [The lab as a gate](decisions/lab-gate.md)
+- [What each steering rule is worth](decisions/steering-rules.md)
 - [A cheaper simulator](decisions/simulator-cost.md)
 - [One seeded world runs the whole node](decisions/node-world.md)
 - [The quality of control is a figure with a ceiling](decisions/ceilings.md)

@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -32,6 +33,9 @@ import org.junit.jupiter.api.Test;
 import tidewell.node.runtime.ProcessClock;
 import tidewell.node.runtime.RealMachine;
 import tidewell.node.runtime.SerialLoop;
+import tidewell.planner.KindExchange;
+import tidewell.planner.Planner;
+import tidewell.planner.tuning.SteeringRule;
 import tidewell.replication.storage.FileDisk;
 import tidewell.web.Request;
 import tidewell.web.Router;
@@ -93,7 +97,7 @@ class ArchitectureTest {
             entry("gateway", "journal api"),
             entry("modbus", "driver sunspec profile probe"),
             entry("replication", "model storage liveness raft"),
-            entry("planner", "estimate model survey proof steer split control verdict figures slow"),
+            entry("planner", "tuning estimate model survey proof steer split control verdict figures slow"),
             entry("settlement", "segment ledger query proof statement series export prequalify"));
 
     /** Maven would let a module reach whatever its dependencies depend on. */
@@ -171,6 +175,18 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(packages("scenario", "simulator", "checker", "drill", "lab"))
+                .check(PRODUCT);
+    }
+
+    @Test
+    void onlyTheLabLeavesOutASteeringRule() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("tidewell.planner..", "tidewell.lab")
+                .should()
+                .dependOnClassesThat(belongToAnyOf(SteeringRule.class))
+                .orShould()
+                .callMethod(Planner.class, "createWithout", Set.class, KindExchange.class)
                 .check(PRODUCT);
     }
 

@@ -15,7 +15,7 @@ import tidewell.planner.model.Proof;
 import tidewell.planner.model.Troubles;
 import tidewell.planner.slow.SlowSteering;
 import tidewell.planner.slow.SlowUnits;
-import tidewell.planner.survey.SteeringTuning;
+import tidewell.planner.tuning.SteeringTuning;
 import tidewell.planner.verdict.Verdicts;
 import tidewell.protocol.Aim;
 import tidewell.protocol.ReportRow;

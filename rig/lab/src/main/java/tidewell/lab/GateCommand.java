@@ -6,17 +6,20 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tidewell.common.InputException;
 import tidewell.common.Subcommand;
+import tidewell.planner.tuning.SteeringRule;
 import tidewell.simulator.AgentLog;
 
 @Command(name = "gate", description = "Run the lab's families on many seeds, and fail if any is worse than a baseline.")
@@ -53,6 +56,9 @@ public final class GateCommand implements Subcommand, Callable<Integer> {
     @Option(names = "--out", paramLabel = "FILE", description = "Write these runs here, to serve as a baseline.")
     @Nullable
     Path out;
+
+    @Mixin
+    RulesOption rules = new RulesOption();
 
     @Option(names = "--seed", paramLabel = "N", description = "The first seed. Default: ${DEFAULT-VALUE}.")
     int firstSeed = 1;
@@ -97,8 +103,12 @@ public final class GateCommand implements Subcommand, Callable<Integer> {
     }
 
     private List<GateRun> run(List<Case> cases) {
+        Set<SteeringRule> leftOut = rules.leftOut();
         try (var workers = new ForkJoinPool(threads)) {
-            return cases.stream().map(one -> workers.submit(() -> GateRun.of(one.family, one.seed))).toList().stream()
+            return cases.stream()
+                    .map(one -> workers.submit(() -> GateRun.of(one.family, one.seed, leftOut)))
+                    .toList()
+                    .stream()
                     .map(task -> task.join())
                     .toList();
         }

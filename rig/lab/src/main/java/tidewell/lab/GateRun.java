@@ -5,11 +5,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import tidewell.common.Table;
 import tidewell.common.TableWriter;
 import tidewell.common.Words;
 import tidewell.planner.Planner;
+import tidewell.planner.tuning.SteeringRule;
 import tidewell.protocol.Findings;
 
 /**
@@ -30,15 +32,19 @@ record GateRun(String family, long seed, List<Double> values, int breaches) {
                     Arrays.stream(Measure.values()).map(Words::of))
             .toList();
 
-    /** The real fleet starts from what the catalog of a running cluster has. The others stand for hardware that is new to it. */
     static GateRun of(String family, long seed) {
+        return of(family, seed, Set.of());
+    }
+
+    /** The real fleet starts from what the catalog of a running cluster has. The others stand for hardware that is new to it. */
+    static GateRun of(String family, long seed, Set<SteeringRule> leftOut) {
         Findings known = Families.hasRealHardware(family) && !COLD.contains(family)
                 ? EarlierPools.ofTheRealFleet()
                 : Findings.NONE;
         var tally = new ScoreTally();
         for (PoolCase pool : FLEETS.cases(family, seed)) {
-            Recording recording =
-                    Trial.run(pool, () -> Planner.create(EarlierPools.exchangeWith(known)), Optional.empty());
+            Recording recording = Trial.run(
+                    pool, () -> Planner.createWithout(leftOut, EarlierPools.exchangeWith(known)), Optional.empty());
             tally.add(pool, recording, pool.judge(recording));
         }
         return new GateRun(

@@ -9,12 +9,14 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -25,6 +27,7 @@ import tidewell.common.Subcommand;
 import tidewell.common.Words;
 import tidewell.planner.Planner;
 import tidewell.planner.figures.Proposal;
+import tidewell.planner.tuning.SteeringRule;
 import tidewell.protocol.Baselines;
 import tidewell.protocol.Findings;
 import tidewell.protocol.Shards;
@@ -52,6 +55,9 @@ public final class LabCommand implements Subcommand, Runnable {
             paramLabel = "NAME",
             description = "Any of first, proportional, at_once, no_reserve and tidewell (the default).")
     List<String> plannerNames = List.of("tidewell");
+
+    @Mixin
+    RulesOption rules = new RulesOption();
 
     @Option(names = "--seed", paramLabel = "N", description = "The first seed. Default: ${DEFAULT-VALUE}.")
     long firstSeed = 1;
@@ -149,6 +155,7 @@ public final class LabCommand implements Subcommand, Runnable {
         }
         List<Contender> contenders =
                 plannerNames.stream().map(LabCommand::contender).toList();
+        Set<SteeringRule> leftOut = rules.leftOut();
         List<String> chosen = Families.chosen(names);
         var families = new Families(units, pools, signal);
         chosen.forEach(name -> families.cases(name, firstSeed));
@@ -161,7 +168,8 @@ public final class LabCommand implements Subcommand, Runnable {
             for (String name : chosen) {
                 for (Contender contender : contenders) {
                     ScoreTally total = totals.computeIfAbsent(contender, _ -> new ScoreTally());
-                    rows.add(workers.submit(() -> row(name, contender, tally(families, name, contender, total))));
+                    rows.add(workers.submit(
+                            () -> row(name, contender, tally(families, name, contender, leftOut, total))));
                 }
             }
             for (ForkJoinTask<String> row : rows) {
@@ -172,10 +180,11 @@ public final class LabCommand implements Subcommand, Runnable {
         totals.forEach((contender, total) -> out.println(row("all", contender, total)));
     }
 
-    private ScoreTally tally(Families families, String name, Contender contender, ScoreTally total) {
+    private ScoreTally tally(
+            Families families, String name, Contender contender, Set<SteeringRule> leftOut, ScoreTally total) {
         var tally = new ScoreTally();
-        Supplier<Planner> planners =
-                knownKinds && contender == Contender.TIDEWELL ? informedPlanners(families, name) : contender::create;
+        Findings known = knownKinds && contender == Contender.TIDEWELL ? measured(families, name) : Findings.NONE;
+        Supplier<Planner> planners = () -> contender.create(leftOut, EarlierPools.exchangeWith(known));
         LongStream.range(0, seeds)
                 .map(run -> firstSeed + run)
                 .parallel()
@@ -211,12 +220,11 @@ public final class LabCommand implements Subcommand, Runnable {
         return tally;
     }
 
-    private Supplier<Planner> informedPlanners(Families families, String name) {
-        Findings findings = EarlierPools.measure(LongStream.range(0, EARLIER_SEEDS)
+    private Findings measured(Families families, String name) {
+        return EarlierPools.measure(LongStream.range(0, EARLIER_SEEDS)
                 .mapToObj(run -> families.cases(name, firstSeed + seeds + run))
                 .flatMap(List::stream)
                 .toList());
-        return () -> Planner.create(EarlierPools.exchangeWith(findings));
     }
 
     private PoolCase sharded(PoolCase pool) {

@@ -50,5 +50,18 @@ class LabCommandTest {
         assertThatThrownBy(() -> lab("--planners=best"))
                 .isInstanceOf(InputException.class)
                 .hasMessageContaining("tidewell");
+        assertThatThrownBy(() -> lab("--without=luck"))
+                .isInstanceOf(InputException.class)
+                .hasMessageContaining("ringing");
+    }
+
+    @Test
+    void leavingARuleOutChangesOnlyRunsInWhichItActs() {
+        String whole = lab("calm", "--units=100", "--pools=1");
+
+        assertThat(lab("calm", "--units=100", "--pools=1", "--without=target_lead"))
+                .isNotEqualTo(whole);
+        assertThat(lab("calm", "--units=100", "--pools=1", "--without=award_clearance,short_holds"))
+                .isEqualTo(whole);
     }
 }

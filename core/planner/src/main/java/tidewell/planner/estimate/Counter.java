@@ -1,5 +1,6 @@
 package tidewell.planner.estimate;
 
+import tidewell.planner.tuning.EstimateTuning;
 import tidewell.protocol.RecordRow;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Stamp;

@@ -1,19 +1,13 @@
 package tidewell.planner.estimate;
 
 import java.util.List;
+import tidewell.planner.tuning.PoolSizes;
 
 /**
  * How far the estimate of a pool's power may be off. Each unit has errors of its own, and each maker some that its units
  * share. All add as squares. See journal/decisions/on-track.md.
  */
 public final class EstimateDoubt {
-    /** Among so many they cancel, and what is left fits into the band. */
-    private static final int AMPLE_UNITS = 1_000;
-    /** Among so many, what their counters dispute beyond its noise is seldom a band. */
-    private static final int UNDISPUTED_UNITS = 400;
-
-    /** Fewer are never learned well, and err together. So the doubt grows as their number falls, up to twice. */
-    private static final double FEW_UNITS = 30;
 
     /** Of the move that a unit is believed to have made since its newest reading. */
     private static final double UNREAD_SHARE = 1.0 / 3;
@@ -45,8 +39,8 @@ public final class EstimateDoubt {
      * @param blind the silent units are steered as if they heard, which is right for all of them or for none
      */
     public void take(double atSeconds, double listenedSeconds, boolean blind) {
-        double ownWatts = units.size() < AMPLE_UNITS
-                ? Math.max(1, FEW_UNITS / Math.max(FEW_UNITS / 2, units.size()))
+        double ownWatts = units.size() < PoolSizes.ERRORS_FIT_THE_BAND
+                ? Math.max(1, PoolSizes.ERR_TOGETHER / Math.max(PoolSizes.ERR_TOGETHER / 2.0, units.size()))
                         * Math.sqrt(squares(atSeconds, listenedSeconds))
                 : 0;
         watts = Math.round((atSeconds < LEARNING_SECONDS ? LEARNING_TIMES : 1) * ownWatts
@@ -60,7 +54,7 @@ public final class EstimateDoubt {
 
     /** How much more than is believed the counters showed in all, when the doubt was last taken. */
     public long disputedWatts() {
-        return units.size() < UNDISPUTED_UNITS ? Math.round(countedOffWatts) : 0;
+        return units.size() < PoolSizes.COUNTERS_AGREE ? Math.round(countedOffWatts) : 0;
     }
 
     private double squares(double atSeconds, double listenedSeconds) {

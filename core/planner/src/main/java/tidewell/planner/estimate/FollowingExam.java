@@ -1,6 +1,6 @@
 package tidewell.planner.estimate;
 
-import static tidewell.planner.estimate.EstimateTuning.NOISE_DEVIATIONS;
+import static tidewell.planner.tuning.EstimateTuning.NOISE_DEVIATIONS;
 
 import tidewell.protocol.ReportRow;
 

@@ -1,13 +1,13 @@
 package tidewell.planner.estimate;
 
-import static tidewell.planner.estimate.EstimateTuning.BREAKTHROUGH_SHARE;
-import static tidewell.planner.estimate.EstimateTuning.FIRST_RETEST_SECONDS;
-import static tidewell.planner.estimate.EstimateTuning.LONGEST_RETEST_SECONDS;
-import static tidewell.planner.estimate.EstimateTuning.MOST_BREAKTHROUGH_FACTOR;
-import static tidewell.planner.estimate.EstimateTuning.MOST_RETEST_SHARE;
-import static tidewell.planner.estimate.EstimateTuning.RETEST_SHARE_PER_SECOND;
-import static tidewell.planner.estimate.EstimateTuning.RETEST_SPREAD;
-import static tidewell.planner.estimate.EstimateTuning.WILD_SHARE;
+import static tidewell.planner.tuning.EstimateTuning.BREAKTHROUGH_SHARE;
+import static tidewell.planner.tuning.EstimateTuning.FIRST_RETEST_SECONDS;
+import static tidewell.planner.tuning.EstimateTuning.LONGEST_RETEST_SECONDS;
+import static tidewell.planner.tuning.EstimateTuning.MOST_BREAKTHROUGH_FACTOR;
+import static tidewell.planner.tuning.EstimateTuning.MOST_RETEST_SHARE;
+import static tidewell.planner.tuning.EstimateTuning.RETEST_SHARE_PER_SECOND;
+import static tidewell.planner.tuning.EstimateTuning.RETEST_SPREAD;
+import static tidewell.planner.tuning.EstimateTuning.WILD_SHARE;
 
 /**
  * Judges one unit's meter readings against what its commands should have produced. A plausible reading is believed over

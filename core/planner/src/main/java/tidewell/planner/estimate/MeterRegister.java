@@ -1,6 +1,6 @@
 package tidewell.planner.estimate;
 
-import static tidewell.planner.estimate.EstimateTuning.FROZEN_BEATS;
+import static tidewell.planner.tuning.EstimateTuning.FROZEN_BEATS;
 
 import tidewell.protocol.RecordRow;
 import tidewell.protocol.ReportRow;

@@ -1,10 +1,10 @@
 package tidewell.planner.estimate;
 
-import static tidewell.planner.estimate.EstimateTuning.JITTER_LEARNING;
-import static tidewell.planner.estimate.EstimateTuning.MISFIT_PER_JITTER_SECOND;
-import static tidewell.planner.estimate.EstimateTuning.NEWS_DEVIATIONS;
-import static tidewell.planner.estimate.EstimateTuning.VOIDING_DEVIATIONS;
 import static tidewell.planner.estimate.UnitResponse.TERMS;
+import static tidewell.planner.tuning.EstimateTuning.JITTER_LEARNING;
+import static tidewell.planner.tuning.EstimateTuning.MISFIT_PER_JITTER_SECOND;
+import static tidewell.planner.tuning.EstimateTuning.NEWS_DEVIATIONS;
+import static tidewell.planner.tuning.EstimateTuning.VOIDING_DEVIATIONS;
 
 /**
  * The mean response of a kind, from which each unit's own filter starts. A unit follows a new mean as far as its own readings

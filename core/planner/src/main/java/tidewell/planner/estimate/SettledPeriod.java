@@ -1,6 +1,6 @@
 package tidewell.planner.estimate;
 
-import static tidewell.planner.estimate.EstimateTuning.LONGEST_STEADY_RUN_SECONDS;
+import static tidewell.planner.tuning.EstimateTuning.LONGEST_STEADY_RUN_SECONDS;
 
 import tidewell.protocol.ReportRow;
 

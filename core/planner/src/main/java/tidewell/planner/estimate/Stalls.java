@@ -1,10 +1,10 @@
 package tidewell.planner.estimate;
 
-import static tidewell.planner.estimate.EstimateTuning.LATEST_START_SECONDS;
-import static tidewell.planner.estimate.EstimateTuning.LIKELY_MIN_WATTS;
-import static tidewell.planner.estimate.EstimateTuning.SHORTEST_REST_SECONDS;
-import static tidewell.planner.estimate.EstimateTuning.UNANSWERED_SECONDS;
-import static tidewell.planner.estimate.EstimateTuning.UNSEEN_REST_SECONDS;
+import static tidewell.planner.tuning.EstimateTuning.LATEST_START_SECONDS;
+import static tidewell.planner.tuning.EstimateTuning.LIKELY_MIN_WATTS;
+import static tidewell.planner.tuning.EstimateTuning.SHORTEST_REST_SECONDS;
+import static tidewell.planner.tuning.EstimateTuning.UNANSWERED_SECONDS;
+import static tidewell.planner.tuning.EstimateTuning.UNSEEN_REST_SECONDS;
 
 /**
  * When one inverter's total power stays at zero although more is asked: while it wakes, while it rests before a change

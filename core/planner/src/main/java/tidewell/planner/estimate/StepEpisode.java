@@ -1,9 +1,9 @@
 package tidewell.planner.estimate;
 
-import static tidewell.planner.estimate.EstimateTuning.EPISODE_MISFIT_SHARE;
-import static tidewell.planner.estimate.EstimateTuning.EPISODE_SECONDS;
-import static tidewell.planner.estimate.EstimateTuning.NOISE_DEVIATIONS;
-import static tidewell.planner.estimate.EstimateTuning.OUTLYING_MISFIT;
+import static tidewell.planner.tuning.EstimateTuning.EPISODE_MISFIT_SHARE;
+import static tidewell.planner.tuning.EstimateTuning.EPISODE_SECONDS;
+import static tidewell.planner.tuning.EstimateTuning.NOISE_DEVIATIONS;
+import static tidewell.planner.tuning.EstimateTuning.OUTLYING_MISFIT;
 
 import org.jspecify.annotations.Nullable;
 

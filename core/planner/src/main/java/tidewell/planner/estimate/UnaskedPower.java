@@ -1,8 +1,8 @@
 package tidewell.planner.estimate;
 
-import static tidewell.planner.estimate.EstimateTuning.LONGEST_STILL_SECONDS;
-import static tidewell.planner.estimate.EstimateTuning.NOISE_DEVIATIONS;
-import static tidewell.planner.estimate.EstimateTuning.WILD_SHARE;
+import static tidewell.planner.tuning.EstimateTuning.LONGEST_STILL_SECONDS;
+import static tidewell.planner.tuning.EstimateTuning.NOISE_DEVIATIONS;
+import static tidewell.planner.tuning.EstimateTuning.WILD_SHARE;
 
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.ReportRow;

@@ -1,13 +1,13 @@
 package tidewell.planner.estimate;
 
-import static tidewell.planner.estimate.EstimateTuning.NOISE_DEVIATIONS;
-import static tidewell.planner.estimate.EstimateTuning.RAMPING_MOVE;
-import static tidewell.planner.estimate.EstimateTuning.RAMP_TIMING_SECONDS;
-import static tidewell.planner.estimate.EstimateTuning.READINGS_PER_LESSON;
-import static tidewell.planner.estimate.EstimateTuning.SLOW_DEVIATIONS;
-import static tidewell.planner.estimate.EstimateTuning.SURPRISE;
-import static tidewell.planner.estimate.EstimateTuning.TELLING_MOVE;
-import static tidewell.planner.estimate.EstimateTuning.WELL_TIMED_SECONDS;
+import static tidewell.planner.tuning.EstimateTuning.NOISE_DEVIATIONS;
+import static tidewell.planner.tuning.EstimateTuning.RAMPING_MOVE;
+import static tidewell.planner.tuning.EstimateTuning.RAMP_TIMING_SECONDS;
+import static tidewell.planner.tuning.EstimateTuning.READINGS_PER_LESSON;
+import static tidewell.planner.tuning.EstimateTuning.SLOW_DEVIATIONS;
+import static tidewell.planner.tuning.EstimateTuning.SURPRISE;
+import static tidewell.planner.tuning.EstimateTuning.TELLING_MOVE;
+import static tidewell.planner.tuning.EstimateTuning.WELL_TIMED_SECONDS;
 
 import java.nio.FloatBuffer;
 

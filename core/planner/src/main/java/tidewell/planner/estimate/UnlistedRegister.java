@@ -1,6 +1,6 @@
 package tidewell.planner.estimate;
 
-import static tidewell.planner.estimate.EstimateTuning.NOISE_DEVIATIONS;
+import static tidewell.planner.tuning.EstimateTuning.NOISE_DEVIATIONS;
 
 /**
  * What a proof allows for a register with no enrolled lag. Only its readings say how late it is, and whether it shows means or

@@ -1,6 +1,8 @@
 package tidewell.planner.split;
 
-import static tidewell.planner.survey.SteeringTuning.STEERED_BAND_SHARE;
+import static tidewell.planner.tuning.BoundTuning.QUICKEST_SECONDS;
+import static tidewell.planner.tuning.BoundTuning.REPEAT_SECONDS;
+import static tidewell.planner.tuning.SteeringTuning.STEERED_BAND_SHARE;
 
 import java.util.BitSet;
 import tidewell.planner.estimate.TrackedUnit;
@@ -19,10 +21,6 @@ import tidewell.planner.survey.UnitTable;
  * must sum to between zero and the target, whichever of them ends first. See journal/decisions/harmless-as-the-last.md.
  */
 public final class LastRevisionRestraint {
-    /** Under the least time between the revisions of a starved pool, and over what a unit's budget needs for a command. */
-    private static final double REPEAT_SECONDS = 0.8;
-    /** The dead time and lag of a quick inverter. */
-    private static final double QUICKEST_SECONDS = 0.4;
 
     private final Survey survey;
     private final UnitTable table;

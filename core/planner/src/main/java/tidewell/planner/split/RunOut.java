@@ -1,5 +1,13 @@
 package tidewell.planner.split;
 
+import static tidewell.planner.tuning.UnloadTuning.ERROR_SHARE;
+import static tidewell.planner.tuning.UnloadTuning.FAILOVER_SECONDS;
+import static tidewell.planner.tuning.UnloadTuning.FITTED_OPPOSED_SHARE;
+import static tidewell.planner.tuning.UnloadTuning.MUCH_OPPOSED_SHARE;
+import static tidewell.planner.tuning.UnloadTuning.SERIOUS_SHARE;
+import static tidewell.planner.tuning.UnloadTuning.SLACK_SHARE;
+import static tidewell.planner.tuning.UnloadTuning.SLOWEST_LAG_SECONDS;
+
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -22,27 +30,6 @@ import tidewell.planner.survey.UnitTable;
 public final class RunOut {
     private static final double STEP_SECONDS = 0.125;
     private static final int STEPS = 96;
-
-    /** What is still on its way at the end of the survey's forecast is the slowest units', which settle about so fast. */
-    private static final double TAIL_SECONDS = 2.5;
-
-    /** Holds are left alone while power would stray by less than this share of the sold power. */
-    private static final double SLACK_SHARE = 0.003;
-
-    /** And while less than this share of it is opposed. */
-    private static final double LEAST_OPPOSED_SHARE = 0.01;
-
-    /** Only where power would stray by this share is a hold made too short for a failover, or a setpoint repeated for its hold. */
-    private static final double SERIOUS_SHARE = 0.01;
-
-    /** It is repeated only while setpoints of this share oppose each other. With less, the moves have more need of that command. */
-    private static final double MUCH_OPPOSED_SHARE = 0.15;
-
-    /** The forecast is off by about this share of what is opposed, so power is kept that far inside its span. */
-    private static final double ERROR_SHARE = 0.1;
-
-    /** It is kept short of the target only once a failover would be over. */
-    private static final double FAILOVER_SECONDS = 2;
 
     /** A shortened hold is renewed when it would have been anyway, so this leaves it 0.6 s to spare. */
     private static final int MOST_SHORTENED_STEPS = step(0.9);
@@ -85,7 +72,7 @@ public final class RunOut {
             addedDownWatts += Math.max(0, -newWatts) - Math.max(0, -oldWatts);
         }
         double opposedWatts = Math.min(mostWatts(1, addedUpWatts), mostWatts(-1, addedDownWatts));
-        if (opposedWatts < LEAST_OPPOSED_SHARE * soldWatts) {
+        if (opposedWatts < FITTED_OPPOSED_SHARE * soldWatts) {
             return;
         }
         drawSpan(targetWatts, SLACK_SHARE * soldWatts, ERROR_SHARE * opposedWatts);
@@ -122,7 +109,8 @@ public final class RunOut {
             double seconds = step * STEP_SECONDS;
             int forecastStep = (int) Math.min(Forecast.STEPS, Math.round(seconds / Forecast.STEP_SECONDS));
             double beyondSeconds = Math.max(0, seconds - Forecast.STEPS * Forecast.STEP_SECONDS);
-            watts[step] = (survey.watts()[forecastStep] - settledWatts) * Decay.after(beyondSeconds / TAIL_SECONDS);
+            watts[step] =
+                    (survey.watts()[forecastStep] - settledWatts) * Decay.after(beyondSeconds / SLOWEST_LAG_SECONDS);
         }
     }
 

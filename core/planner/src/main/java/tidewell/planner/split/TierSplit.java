@@ -1,17 +1,17 @@
 package tidewell.planner.split;
 
-import static tidewell.planner.survey.SteeringTuning.EXCESS_SHARE;
-import static tidewell.planner.survey.SteeringTuning.FEWEST_MOVED;
-import static tidewell.planner.survey.SteeringTuning.FEWEST_UNWOUND;
-import static tidewell.planner.survey.SteeringTuning.LEAST_MOVE_BANDS;
-import static tidewell.planner.survey.SteeringTuning.LEVELLING_BANDS;
-import static tidewell.planner.survey.SteeringTuning.PASSED_ON_BANDS;
-import static tidewell.planner.survey.SteeringTuning.PRUDENT_BANDS;
-import static tidewell.planner.survey.SteeringTuning.PRUDENT_MIN_WATTS;
-import static tidewell.planner.survey.SteeringTuning.RATIONED_EXCESS_SHARE;
-import static tidewell.planner.survey.SteeringTuning.RATIONED_STRIDE;
-import static tidewell.planner.survey.SteeringTuning.STRIDE;
-import static tidewell.planner.survey.SteeringTuning.UNITS_PER_UNWOUND;
+import static tidewell.planner.tuning.SteeringTuning.EXCESS_SHARE;
+import static tidewell.planner.tuning.SteeringTuning.FEWEST_MOVED;
+import static tidewell.planner.tuning.SteeringTuning.FEWEST_UNWOUND;
+import static tidewell.planner.tuning.SteeringTuning.LEAST_MOVE_BANDS;
+import static tidewell.planner.tuning.SteeringTuning.LEVELLING_BANDS;
+import static tidewell.planner.tuning.SteeringTuning.PASSED_ON_BANDS;
+import static tidewell.planner.tuning.SteeringTuning.PRUDENT_BANDS;
+import static tidewell.planner.tuning.SteeringTuning.PRUDENT_MIN_WATTS;
+import static tidewell.planner.tuning.SteeringTuning.RATIONED_EXCESS_SHARE;
+import static tidewell.planner.tuning.SteeringTuning.RATIONED_STRIDE;
+import static tidewell.planner.tuning.SteeringTuning.STRIDE;
+import static tidewell.planner.tuning.SteeringTuning.UNITS_PER_UNWOUND;
 
 import java.util.BitSet;
 import tidewell.planner.steer.LoadBounds;

@@ -1,8 +1,8 @@
 package tidewell.planner.split;
 
-import static tidewell.planner.survey.SteeringTuning.READYING_BANDS;
-import static tidewell.planner.survey.SteeringTuning.READY_SHARE_OF_SOLD;
-import static tidewell.planner.survey.SteeringTuning.READY_SHARE_OF_TARGET;
+import static tidewell.planner.tuning.SteeringTuning.READYING_BANDS;
+import static tidewell.planner.tuning.SteeringTuning.READY_SHARE_OF_SOLD;
+import static tidewell.planner.tuning.SteeringTuning.READY_SHARE_OF_TARGET;
 
 import java.util.BitSet;
 import tidewell.planner.survey.RecentTargets;

@@ -1,12 +1,28 @@
 package tidewell.planner.split;
 
+import static tidewell.planner.tuning.UnloadTuning.ANSWER_STEP;
+import static tidewell.planner.tuning.UnloadTuning.FIRST_CAUGHT_STEP;
+import static tidewell.planner.tuning.UnloadTuning.HALTING_SHARE;
+import static tidewell.planner.tuning.UnloadTuning.LAST_CATCH_SECONDS;
+import static tidewell.planner.tuning.UnloadTuning.LAST_CAUGHT_STEP;
+import static tidewell.planner.tuning.UnloadTuning.LEAST_ANSWER;
+import static tidewell.planner.tuning.UnloadTuning.LEAST_LEFT_SECONDS;
+import static tidewell.planner.tuning.UnloadTuning.LEAST_PACE_WATTS;
+import static tidewell.planner.tuning.UnloadTuning.PACE_SHARE;
+import static tidewell.planner.tuning.UnloadTuning.RELEASED_SHARE;
+import static tidewell.planner.tuning.UnloadTuning.RINGING_MARGIN;
+import static tidewell.planner.tuning.UnloadTuning.SLOW_HASTE;
+import static tidewell.planner.tuning.UnloadTuning.SLOW_LAGS;
+import static tidewell.planner.tuning.UnloadTuning.STRAY_BANDS;
+import static tidewell.planner.tuning.UnloadTuning.TAPER_SECONDS;
+
 import java.util.List;
 import java.util.stream.IntStream;
 import tidewell.planner.survey.Forecast;
 import tidewell.planner.survey.Holds;
 import tidewell.planner.survey.RecentTargets;
-import tidewell.planner.survey.SteeringTuning;
 import tidewell.planner.survey.Tier;
+import tidewell.planner.tuning.SteeringTuning;
 
 /**
  * One round of lowering a pool whose operator has fallen silent. No deadline is left to meet, so every load moves toward zero,
@@ -15,47 +31,6 @@ import tidewell.planner.survey.Tier;
  * those are gone.
  */
 public final class WindDown {
-    /** By about this step of the forecast, quick units have answered. */
-    private static final int ANSWER_STEP = 10;
-
-    /** Power is caught if it would pass zero, or the last target, by this share of the band, between these steps of the forecast. */
-    private static final double STRAY_BANDS = 0.3;
-
-    private static final int FIRST_CAUGHT_STEP = 7;
-    private static final int LAST_CAUGHT_STEP = 11;
-
-    /** A tier that has hardly begun to move by then is not overdriven to make up for it. */
-    private static final double LEAST_ANSWER = 0.5;
-
-    /** Loads that cancel each other come off by this share of the sold power in a round. */
-    private static final double PACE_SHARE = 0.01;
-
-    /** In a tiny pool that is less than a unit's least load, which would then never come off, or only on one side. */
-    private static final double LEAST_PACE_WATTS = 1.1 * SteeringTuning.PRUDENT_MIN_WATTS;
-
-    /** They slow down as power strays, and wait once it does so by this share of the sold power. */
-    private static final double HALTING_SHARE = 0.0075;
-
-    /** The units are released once power would then stray by less than this share of the sold power. */
-    private static final double RELEASED_SHARE = 0.004;
-
-    /** Nothing is in a hurry, so ringing is allowed for twice as amply as on the way to a target. */
-    private static final double RINGING_MARGIN = 2 * SteeringTuning.OVERSHOOT_MARGIN;
-
-    /** What is still loaded when time runs out is tapered over this long, since no two units stop alike. */
-    private static final double TAPER_SECONDS = 3;
-
-    /** A load that is added later than this could not be tapered again. */
-    private static final double LAST_CATCH_SECONDS = 1;
-
-    /** The pace is raised if the last of those loads would otherwise be left with less time than this. */
-    private static final double TAIL_SECONDS = 8;
-
-    /** Units with so many times the lag of the quickest would have a tail long after the ramp. */
-    private static final double SLOW_LAGS = 3;
-
-    /** Their load comes off this much faster, if their meters are prompt. */
-    private static final double SLOW_HASTE = 3;
 
     private final List<Tier> tiers;
     private final double[] forecastWatts;
@@ -90,7 +65,8 @@ public final class WindDown {
         tapers = released || leftSeconds <= TAPER_SECONDS;
         evenShare = tapers
                 ? shareToEndIn(released ? 0 : leftSeconds + Holds.ROUND_SECONDS)
-                : Math.max(shareToEndIn(leftSeconds - TAIL_SECONDS), (1 - strayShare / HALTING_SHARE) * pacedShare);
+                : Math.max(
+                        shareToEndIn(leftSeconds - LEAST_LEFT_SECONDS), (1 - strayShare / HALTING_SHARE) * pacedShare);
     }
 
     private static double shareToEndIn(double seconds) {

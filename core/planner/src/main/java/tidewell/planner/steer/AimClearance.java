@@ -1,13 +1,14 @@
 package tidewell.planner.steer;
 
-import static tidewell.planner.survey.SteeringTuning.LIMIT_BANDS;
-import static tidewell.planner.survey.SteeringTuning.UNSEEN_BANDS;
-import static tidewell.planner.survey.SteeringTuning.UNSEEN_SHARE;
-import static tidewell.planner.survey.SteeringTuning.UNSEEN_SHARE_AT_LIMIT;
+import static tidewell.planner.tuning.SteeringTuning.LIMIT_BANDS;
+import static tidewell.planner.tuning.SteeringTuning.UNSEEN_BANDS;
+import static tidewell.planner.tuning.SteeringTuning.UNSEEN_SHARE;
+import static tidewell.planner.tuning.SteeringTuning.UNSEEN_SHARE_AT_LIMIT;
 
 import tidewell.planner.survey.RecentTargets;
 import tidewell.planner.survey.Survey;
 import tidewell.planner.survey.Tier;
+import tidewell.planner.tuning.SteeringRule;
 
 /**
  * How far power is steered short of its aim on purpose. Units with late meters make a large move unseen, and the forecast
@@ -25,7 +26,7 @@ public final class AimClearance {
         double unseenWatts = Tier.sum(
                 survey.usedTiers(),
                 tier -> tier.kind == Tier.Kind.SELDOM_HEARD ? tier.levelWatts - tier.meteredWatts : 0);
-        if (targets.newestAim().atLimit()) {
+        if (targets.newestAim().atLimit() && survey.follows(SteeringRule.AWARD_CLEARANCE)) {
             int side = Long.signum(targets.newestAim().targetWatts());
             return side * (LIMIT_BANDS * target.bandWatts + UNSEEN_SHARE_AT_LIMIT * Math.max(0, side * unseenWatts));
         }
@@ -33,7 +34,9 @@ public final class AimClearance {
         double shortWatts =
                 UNSEEN_SHARE * (sign * unseenWatts - unwinding.underWayWatts()) - UNSEEN_BANDS * target.bandWatts;
         // After a reversal to a small target, more would keep power on the wrong side of zero.
-        double mostWatts = Math.abs(target.watts) + UNSEEN_BANDS * target.bandWatts;
+        double mostWatts = survey.follows(SteeringRule.UNSEEN_CLEARANCE)
+                ? Math.abs(target.watts) + UNSEEN_BANDS * target.bandWatts
+                : 0;
         return sign * Math.max(settling.watts(survey, target, seconds, mayBeLast), Math.min(shortWatts, mostWatts));
     }
 }

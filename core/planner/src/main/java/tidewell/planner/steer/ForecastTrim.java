@@ -1,13 +1,14 @@
 package tidewell.planner.steer;
 
-import static tidewell.planner.survey.SteeringTuning.TRIM_FORGETTING_SECONDS;
-import static tidewell.planner.survey.SteeringTuning.TRIM_LEARNING_SECONDS;
-import static tidewell.planner.survey.SteeringTuning.TRIM_MOST_BANDS;
-import static tidewell.planner.survey.SteeringTuning.TRIM_STEADY_BANDS;
+import static tidewell.planner.tuning.SteeringTuning.TRIM_FORGETTING_SECONDS;
+import static tidewell.planner.tuning.SteeringTuning.TRIM_LEARNING_SECONDS;
+import static tidewell.planner.tuning.SteeringTuning.TRIM_MOST_BANDS;
+import static tidewell.planner.tuning.SteeringTuning.TRIM_STEADY_BANDS;
 
 import tidewell.planner.survey.RecentTargets;
-import tidewell.planner.survey.SteeringTuning;
 import tidewell.planner.survey.Survey;
+import tidewell.planner.tuning.SteeringRule;
+import tidewell.planner.tuning.SteeringTuning;
 
 /**
  * The steady part of what the forecast gets wrong, in bands. Units that keep failing to set out make every forecast
@@ -26,6 +27,9 @@ public final class ForecastTrim {
      * @param clearWatts how far power is kept short of the target on purpose
      */
     public double watts(Survey survey, RecentTargets targets, double clearWatts) {
+        if (!survey.follows(SteeringRule.FORECAST_TRIM)) {
+            return 0;
+        }
         RecentTargets.Target target = targets.newest();
         double nowSeconds = survey.nowSeconds();
         double seconds = Math.min(1, nowSeconds - observedSeconds);

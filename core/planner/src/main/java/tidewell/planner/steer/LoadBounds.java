@@ -1,10 +1,29 @@
 package tidewell.planner.steer;
 
+import static tidewell.planner.tuning.BoundTuning.FALLING_SHARE;
+import static tidewell.planner.tuning.BoundTuning.LEAST_OPPOSED_SHARE;
+import static tidewell.planner.tuning.BoundTuning.LEAVING_SHARE;
+import static tidewell.planner.tuning.BoundTuning.MEAN_HOLD_SECONDS;
+import static tidewell.planner.tuning.BoundTuning.MOST_OPPOSED_SHARE;
+import static tidewell.planner.tuning.BoundTuning.OPPOSED_SHARE_PER_UNIT;
+import static tidewell.planner.tuning.BoundTuning.OVERDRIVE;
+import static tidewell.planner.tuning.BoundTuning.PROMPT_OPPOSED_SHARE;
+import static tidewell.planner.tuning.BoundTuning.RINGING_SHARE;
+import static tidewell.planner.tuning.BoundTuning.SMALL_SHARDS_TAIL_SHARE;
+import static tidewell.planner.tuning.BoundTuning.SMALL_SHARDS_TAIL_STEP;
+import static tidewell.planner.tuning.BoundTuning.TAIL_SHARE;
+import static tidewell.planner.tuning.BoundTuning.TAIL_SHARE_PER_UNIT;
+import static tidewell.planner.tuning.BoundTuning.TAIL_STEP;
+import static tidewell.planner.tuning.BoundTuning.UNSURE_SHARE;
+import static tidewell.planner.tuning.BoundTuning.WAKING_SECONDS;
+
 import java.util.List;
 import tidewell.planner.survey.RecentTargets;
 import tidewell.planner.survey.Survey;
 import tidewell.planner.survey.Tier;
 import tidewell.planner.survey.UnitTable;
+import tidewell.planner.tuning.PoolSizes;
+import tidewell.planner.tuning.SteeringRule;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 
@@ -13,42 +32,9 @@ import tidewell.protocol.log.PoolSettings;
  * power can then stray by all the load that no target asks for. See journal/decisions/a-bound-on-opposed-loads.md.
  */
 public final class LoadBounds {
-    /** Steering gets to a target sooner by asking for more, up to this many times as much. */
-    static final double OVERDRIVE = 1.6;
-    /** This share of the sold power may always stand against other load. Test loads and readying come to as much. */
-    private static final double LEAST_SHARE = 0.005;
-    /** In a log of up to so many units, too few carry the opposed load for their holds to end in step. */
-    private static final int FEW_UNITS = 150;
-    /** Each further unit allows this share more. */
-    private static final double SHARE_PER_UNIT = 0.001;
-    /** Up to this one, and the load of units that have late meters or take few changes. Their stops are ill foreseen. */
-    private static final double PROMPT_SHARE = 0.12;
 
-    private static final double MOST_SHARE = 0.6;
-    /** Units that do not ring are learned to swing past a step by less than this share of it. */
-    private static final double RINGING_SHARE = 0.02;
-    /** So much more may cancel the power of units that have been told to stop, and are slow to. */
-    private static final double TAIL_SHARE = 0.035;
-    /** A small shard keeps no load standing, so its tails are long. The errors of a larger pool's shards partly cancel. */
-    private static final double SMALL_SHARDS_TAIL_SHARE = 0.062;
-
-    /** And as much of it as prompt meters show will outlast a hold, which is this long on average. */
-    private static final double HOLD_SECONDS = 2.6;
-    /** But no more than this for each unit. A few would only be turned against their own power. */
-    private static final double TAIL_SHARE_PER_UNIT = 0.002;
-    /** That power is read at this step of the forecast, by when quick units have answered. */
-    static final int TAIL_STEP = 10;
-    /** A small shard may have no quick unit, and its homes answer only by this one. */
-    private static final int SMALL_SHARDS_TAIL_STEP = 20;
-    /** With this share of the units out of reach or on probation, nobody knows when the load that is cancelled will end. */
-    private static final double UNSURE_SHARE = 0.25;
-    /** Sleepers that were asked together wake within so long of the first. Until then some that seem ready are not. */
-    private static final double WAKING_SECONDS = 4;
-    /** A log that is being split has handed its share on once that is under this much of the sold power. */
-    private static final double LEAVING_SHARE = 0.01;
-
-    /** Each second, the bound of loads that stand falls by this share at most. Quick units would else stop before slow ones. */
-    private static final double FALLING_SHARE = 0.02;
+    /** More than any pool has. It is finite, since tiers get shares of it. */
+    private static final double UNBOUNDED_WATTS = 1e12;
 
     /** The bound in one direction. All are positive. */
     private static final class Side {
@@ -94,7 +80,7 @@ public final class LoadBounds {
         boolean waking = survey.nowSeconds() < wokenSeconds;
         double fallenShare = standingShare - FALLING_SHARE * Math.max(0, survey.nowSeconds() - takenSeconds);
         standingShare = Math.max(
-                beingSplit || unsure || waking ? LEAST_SHARE : allowedShare(),
+                beingSplit || unsure || waking ? LEAST_OPPOSED_SHARE : allowedShare(),
                 Math.min(fallenShare, Tier.opposedWatts(tiers) / soldWatts));
         takenSeconds = survey.nowSeconds();
         // Units that ring would swing past the target, if their load came off in one step.
@@ -105,7 +91,7 @@ public final class LoadBounds {
             side(sign).mostWatts = standingShare * soldWatts
                     + (unsure || isLeaving() ? 0 : cancellingWatts(sign))
                     + Math.max(0, -sign * ringingWatts)
-                    + askedWatts(sign);
+                    + (survey.follows(SteeringRule.LOAD_BOUND) ? askedWatts(sign) : UNBOUNDED_WATTS);
         }
     }
 
@@ -124,9 +110,11 @@ public final class LoadBounds {
         double unreadWatts =
                 Tier.sum(survey.usedTiers(), tier -> tier.kind == Tier.Kind.FREE ? 0 : Math.abs(tier.loadWatts()));
         return Math.clamp(
-                SHARE_PER_UNIT * (sureUnits() - FEW_UNITS),
-                LEAST_SHARE,
-                Math.min(MOST_SHARE, (quickUnitsRing() ? LEAST_SHARE : PROMPT_SHARE) + unreadWatts / soldWatts));
+                OPPOSED_SHARE_PER_UNIT * (sureUnits() - PoolSizes.SMALL),
+                LEAST_OPPOSED_SHARE,
+                Math.min(
+                        MOST_OPPOSED_SHARE,
+                        (quickUnitsRing() ? LEAST_OPPOSED_SHARE : PROMPT_OPPOSED_SHARE) + unreadWatts / soldWatts));
     }
 
     private double sureUnits() {
@@ -161,7 +149,7 @@ public final class LoadBounds {
                 : Tier.sum(
                         survey.movableTiers(),
                         tier -> tier.kind == Tier.Kind.FREE
-                                ? (tier.meteredWatts - tier.levelWatts) * (1 - tier.shareAfter(HOLD_SECONDS))
+                                ? (tier.meteredWatts - tier.levelWatts) * (1 - tier.shareAfter(MEAN_HOLD_SECONDS))
                                 : 0);
         return Math.min(
                 Math.clamp(-sign * tailWatts, 0, mostTailWatts(sign)) + Math.max(0, -sign * outlastingWatts),
@@ -170,7 +158,7 @@ public final class LoadBounds {
 
     /** Homes that ring swing past zero unseen. In a small pool no load may stand against others, so that counts as some. */
     private double mostTailWatts(int sign) {
-        if (shardsInPool * survey.table.rows() > FEW_UNITS) {
+        if (shardsInPool * survey.table.rows() > PoolSizes.SMALL) {
             return (isSmallShard() ? SMALL_SHARDS_TAIL_SHARE : TAIL_SHARE) * soldWatts;
         }
         double swingWatts =
@@ -179,7 +167,7 @@ public final class LoadBounds {
     }
 
     private boolean isSmallShard() {
-        return survey.table.rows() <= FEW_UNITS && shardsInPool * survey.table.rows() > FEW_UNITS;
+        return survey.table.rows() <= PoolSizes.SMALL && shardsInPool * survey.table.rows() > PoolSizes.SMALL;
     }
 
     private Side side(int sign) {

@@ -2,13 +2,23 @@ package tidewell.planner.steer;
 
 import static tidewell.planner.survey.Forecast.STEPS;
 import static tidewell.planner.survey.Forecast.STEP_SECONDS;
+import static tidewell.planner.tuning.UnloadTuning.AMPLE_QUICK_UNITS;
+import static tidewell.planner.tuning.UnloadTuning.BEARABLE_SHARE;
+import static tidewell.planner.tuning.UnloadTuning.ENDING_SECONDS;
+import static tidewell.planner.tuning.UnloadTuning.FEW_UNITS_HASTE;
+import static tidewell.planner.tuning.UnloadTuning.LEAST_BANDS_PER_SECOND;
+import static tidewell.planner.tuning.UnloadTuning.SETTLED_BANDS;
+import static tidewell.planner.tuning.UnloadTuning.STANDING_SECONDS;
+import static tidewell.planner.tuning.UnloadTuning.STANDING_SHARE;
+import static tidewell.planner.tuning.UnloadTuning.UNWINDING_SECONDS;
 
 import java.util.List;
 import tidewell.planner.survey.Holds;
 import tidewell.planner.survey.RecentTargets;
-import tidewell.planner.survey.SteeringTuning;
 import tidewell.planner.survey.Survey;
 import tidewell.planner.survey.Tier;
+import tidewell.planner.tuning.PoolSizes;
+import tidewell.planner.tuning.SteeringRule;
 
 /**
  * How fast loads that cancel each other come off. After a jump, quick units work against slow ones, which could not have
@@ -16,34 +26,6 @@ import tidewell.planner.survey.Tier;
  * just enough to be done in time. See journal/decisions/no-fighting.md.
  */
 public final class LoadUnwinding {
-    /** The most that was opposed comes off in this time. */
-    private static final double WHOLE_SECONDS = 45;
-
-    /** The ramp ends as softly as a lag of this length. */
-    private static final double ENDING_SECONDS = 4;
-
-    /** Up to this share of the sold power is left to the tiers' drift. Test loads and readying come to as much. */
-    private static final double BEARABLE_SHARE = 0.005;
-
-    /** In a smaller log one unit's step is several bands, so the ramp is slower, by the square. */
-    private static final double AMPLE_UNITS = 150;
-
-    /** The drift is as fast as this by itself. */
-    private static final double LEAST_BANDS_PER_SECOND = 0.3;
-
-    /** The ramp waits while power is further from the target, since steering then needs the whole forecast. */
-    private static final double SETTLED_BANDS = 4;
-
-    /** A target stands once it has kept within this share of the sold power for this long. */
-    private static final double STANDING_SHARE = 0.02;
-
-    private static final double STANDING_SECONDS = 5;
-
-    /** Under such a target, so many quick units have enough commands in their budgets to follow the ramp. */
-    private static final double AMPLE_QUICK_UNITS = 8;
-
-    /** In a small log some of them are always out of budget, and the ramp is faster by this much to make up for their rounds. */
-    private static final double FEW_UNITS_HASTE = 1.25;
 
     private double stoodWatts = Double.NaN;
     private double stoodSinceSeconds;
@@ -60,22 +42,26 @@ public final class LoadUnwinding {
         }
         double haste = haste(survey);
         paceWattsPerSecond =
-                Math.clamp(paceWattsPerSecond, haste * opposedWatts / WHOLE_SECONDS, opposedWatts / ENDING_SECONDS);
+                Math.clamp(paceWattsPerSecond, haste * opposedWatts / UNWINDING_SECONDS, opposedWatts / ENDING_SECONDS);
         boolean settled = Math.abs(survey.watts()[0] - target.watts) <= SETTLED_BANDS * target.bandWatts;
-        wattsPerSecond =
-                settled && paceWattsPerSecond >= LEAST_BANDS_PER_SECOND * target.bandWatts ? paceWattsPerSecond : 0;
+        wattsPerSecond = survey.follows(SteeringRule.UNWINDING)
+                        && settled
+                        && paceWattsPerSecond >= LEAST_BANDS_PER_SECOND * target.bandWatts
+                ? paceWattsPerSecond
+                : 0;
         List<Tier> movable = survey.movableTiers();
         answerStep = movable.isEmpty()
                 ? STEPS
                 : Math.clamp(Math.round(TierDrift.quickLagSeconds(movable) / STEP_SECONDS), 0, STEPS);
     }
 
+    /** In a small log one unit's step is several bands, so the ramp is slower, by the square. */
     private double haste(Survey survey) {
-        double haste = Math.min(1, Math.pow(survey.table.rows() / AMPLE_UNITS, 2));
+        double haste = Math.min(1, Math.pow(survey.table.rows() / (double) PoolSizes.SMALL, 2));
         if (survey.nowSeconds() < stoodSinceSeconds + STANDING_SECONDS) {
             return haste;
         }
-        double most = survey.table.rows() <= SteeringTuning.SMALL_LOG_UNITS ? FEW_UNITS_HASTE : 1;
+        double most = survey.table.rows() <= PoolSizes.RESTS_ON_QUICK_UNITS ? FEW_UNITS_HASTE : 1;
         return Math.clamp(Math.pow(survey.quickUnits() / AMPLE_QUICK_UNITS, 2), haste, most);
     }
 

@@ -1,5 +1,15 @@
 package tidewell.planner.steer;
 
+import static tidewell.planner.tuning.BoundTuning.HARMLESS_SHARE;
+import static tidewell.planner.tuning.BoundTuning.KNOWN_FACTOR;
+import static tidewell.planner.tuning.BoundTuning.LEARNING_SECONDS;
+import static tidewell.planner.tuning.BoundTuning.OVERDRIVE;
+import static tidewell.planner.tuning.BoundTuning.SMALL_TARGET_SHARE;
+import static tidewell.planner.tuning.BoundTuning.TAIL_STEP;
+import static tidewell.planner.tuning.BoundTuning.TIMES_AT_LIMIT;
+import static tidewell.planner.tuning.BoundTuning.TRADED_SHARE;
+import static tidewell.planner.tuning.BoundTuning.WEAK_AFTER_LAGS;
+
 import tidewell.planner.estimate.Lesson;
 import tidewell.planner.survey.Commands;
 import tidewell.planner.survey.RecentTargets;
@@ -7,6 +17,8 @@ import tidewell.planner.survey.Survey;
 import tidewell.planner.survey.Tier;
 import tidewell.planner.survey.Totals;
 import tidewell.planner.survey.UnreadPower;
+import tidewell.planner.tuning.PoolSizes;
+import tidewell.planner.tuning.SteeringRule;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 
@@ -16,29 +28,6 @@ import tidewell.protocol.log.PoolSettings;
  * journal/decisions/overdrive.md.
  */
 public final class OverdriveLimit {
-    /** This share of the sold power beyond the band is harmless even if all of it comes. */
-    private static final double HARMLESS_SHARE = 0.01;
-
-    /** In a pool of more units than this, the errors in what was measured of them begin to cancel. */
-    private static final double FEW_UNITS = 60;
-
-    /** An award bounds the sum itself. What is unread may pass it by this share of a small pool's room, or a reversal is late. */
-    private static final double TIMES_AT_LIMIT = 0.4;
-
-    /** A response is known for targets of up to so many times the power that meters have shown in that direction. */
-    private static final double KNOWN_FACTOR = 2;
-
-    /** For a target of up to this share of the sold power either direction will do, since it has little overdrive. */
-    static final double SMALL_SHARE = 0.05;
-
-    /** What meters show takes about this long to be learned. */
-    private static final double LEARNING_SECONDS = 6;
-
-    /** Units count as weak once they have given too little for so many times their lag. Until then they may be late. */
-    private static final double WEAK_AFTER_LAGS = 4;
-
-    /** Load that passes between tiers is unread on both, and a trade is soon traded back. So it gets this share of the room. */
-    private static final double TRADED_SHARE = 0.25;
 
     private static final Commands NONE = new Commands();
 
@@ -84,9 +73,10 @@ public final class OverdriveLimit {
                 ? TIMES_AT_LIMIT
                 : times(
                         units,
-                        units > FEW_UNITS && isKnown(askedWatts) ? UnreadPower.unmeasuredShare(survey.table) : 1);
+                        units > PoolSizes.TINY && isKnown(askedWatts) ? UnreadPower.unmeasuredShare(survey.table) : 1);
         double beyondWatts = atLimit ? 0 : times * (targets.newest().bandWatts + HARMLESS_SHARE * survey.soldWatts);
-        sumRoomWatts = askedWatts + beyondWatts - setWatts;
+        sumRoomWatts =
+                survey.follows(SteeringRule.SUM_BOUND) ? askedWatts + beyondWatts - setWatts : Double.POSITIVE_INFINITY;
         worstRoomWatts = worstRoomWatts(NONE);
     }
 
@@ -118,18 +108,21 @@ public final class OverdriveLimit {
     }
 
     private boolean isKnown(double askedWatts) {
-        double shownWatts = askedWatts < SMALL_SHARE * survey.soldWatts
+        double shownWatts = askedWatts < SMALL_TARGET_SHARE * survey.soldWatts
                 ? Math.max(shownUpWatts, shownDownWatts)
                 : sign > 0 ? shownUpWatts : shownDownWatts;
         return askedWatts <= KNOWN_FACTOR * shownWatts;
     }
 
     private double worstRoomWatts(Commands commands) {
+        if (!survey.follows(SteeringRule.UNREAD_BOUND)) {
+            return Double.POSITIVE_INFINITY;
+        }
         double latelyWatts = targets.latelyWatts(sign, survey.nowSeconds());
         double unreadWatts = new UnreadPower(survey, sign, commands).watts();
-        if (latelyWatts < SMALL_SHARE * survey.soldWatts) {
+        if (latelyWatts < SMALL_TARGET_SHARE * survey.soldWatts) {
             // Loads this small do little but cancel a tail, and what they may bring only shortens it.
-            unreadWatts = Math.max(0, unreadWatts - Math.max(0, -sign * survey.watts()[LoadBounds.TAIL_STEP]));
+            unreadWatts = Math.max(0, unreadWatts - Math.max(0, -sign * survey.watts()[TAIL_STEP]));
         }
         return Math.max(0, latelyWatts - unreadWatts) + times * UnaskedEdge.harmlessWatts(survey, targets) - setWatts;
     }
@@ -153,12 +146,12 @@ public final class OverdriveLimit {
 
     /** By what share the setpoints may pass a target that is all that the pool has sold. */
     public static double harmlessShare(double bandShare, double units, double unmeasuredShare) {
-        return Math.min(LoadBounds.OVERDRIVE - 1, times(units, unmeasuredShare) * (bandShare + HARMLESS_SHARE));
+        return Math.min(OVERDRIVE - 1, times(units, unmeasuredShare) * (bandShare + HARMLESS_SHARE));
     }
 
     /** Only errors in what was measured cancel over many units. */
     private static double times(double units, double unmeasuredShare) {
-        return 1 + (1 - unmeasuredShare) * Math.max(0, units / FEW_UNITS - 1);
+        return 1 + (1 - unmeasuredShare) * Math.max(0, units / PoolSizes.TINY - 1);
     }
 
     /** Power the other way, of units that have yet to stop. Load that cancels it adds nothing. */

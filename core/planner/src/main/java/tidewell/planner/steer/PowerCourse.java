@@ -2,29 +2,30 @@ package tidewell.planner.steer;
 
 import static tidewell.planner.survey.Forecast.STEPS;
 import static tidewell.planner.survey.Forecast.STEP_SECONDS;
-import static tidewell.planner.survey.SteeringTuning.ABANDONED_BANDS;
-import static tidewell.planner.survey.SteeringTuning.ABANDONED_SECONDS;
-import static tidewell.planner.survey.SteeringTuning.ABANDONED_WEIGHT;
-import static tidewell.planner.survey.SteeringTuning.BAND_SHARE;
-import static tidewell.planner.survey.SteeringTuning.COMMITS_PER_MOVE;
-import static tidewell.planner.survey.SteeringTuning.CORRIDOR_WEIGHT;
-import static tidewell.planner.survey.SteeringTuning.EARLY_SECONDS;
-import static tidewell.planner.survey.SteeringTuning.HEDGED_BAND_SHARE;
-import static tidewell.planner.survey.SteeringTuning.LEAD_AFTER_SECONDS;
-import static tidewell.planner.survey.SteeringTuning.LEAD_BANDS;
-import static tidewell.planner.survey.SteeringTuning.LEAD_BAND_SHARE;
-import static tidewell.planner.survey.SteeringTuning.NEGLIGIBLE_BANDS;
-import static tidewell.planner.survey.SteeringTuning.PROOF_SECONDS;
-import static tidewell.planner.survey.SteeringTuning.PROOF_WEIGHT;
-import static tidewell.planner.survey.SteeringTuning.REACH_WEIGHT;
-import static tidewell.planner.survey.SteeringTuning.STANDING_BANDS;
-import static tidewell.planner.survey.SteeringTuning.TURN_BACK_BANDS;
+import static tidewell.planner.tuning.SteeringTuning.ABANDONED_BANDS;
+import static tidewell.planner.tuning.SteeringTuning.ABANDONED_SECONDS;
+import static tidewell.planner.tuning.SteeringTuning.ABANDONED_WEIGHT;
+import static tidewell.planner.tuning.SteeringTuning.BAND_SHARE;
+import static tidewell.planner.tuning.SteeringTuning.COMMITS_PER_MOVE;
+import static tidewell.planner.tuning.SteeringTuning.CORRIDOR_WEIGHT;
+import static tidewell.planner.tuning.SteeringTuning.EARLY_SECONDS;
+import static tidewell.planner.tuning.SteeringTuning.HEDGED_BAND_SHARE;
+import static tidewell.planner.tuning.SteeringTuning.LEAD_AFTER_SECONDS;
+import static tidewell.planner.tuning.SteeringTuning.LEAD_BANDS;
+import static tidewell.planner.tuning.SteeringTuning.LEAD_BAND_SHARE;
+import static tidewell.planner.tuning.SteeringTuning.NEGLIGIBLE_BANDS;
+import static tidewell.planner.tuning.SteeringTuning.PROOF_SECONDS;
+import static tidewell.planner.tuning.SteeringTuning.PROOF_WEIGHT;
+import static tidewell.planner.tuning.SteeringTuning.REACH_WEIGHT;
+import static tidewell.planner.tuning.SteeringTuning.STANDING_BANDS;
+import static tidewell.planner.tuning.SteeringTuning.TURN_BACK_BANDS;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import tidewell.planner.survey.RecentTargets;
 import tidewell.planner.survey.Survey;
+import tidewell.planner.tuning.SteeringRule;
 
 /**
  * What is wanted of the pool's power over the next seconds, as a cost: stay in the corridor, reach each open target in
@@ -61,6 +62,9 @@ public final class PowerCourse {
     private final double unwoundShare;
     private final double scale;
     private final int direction;
+    private final double unaskedWeight;
+    private final double abandonedWeight;
+    private final double turnBackBands;
 
     /** At each step, power beyond this in that direction is unasked. */
     private final double[] unasked = new double[STEPS + 1];
@@ -87,17 +91,26 @@ public final class PowerCourse {
             high[step] = bands(targets.edgeWatts(1, BAND_SHARE, atSeconds))
                     + Math.min(aim[step], HEDGED_BAND_SHARE - BAND_SHARE)
                     + Math.min(0, firmBands);
-            free[step] += counted(standingWatts[step] / target.bandWatts, step, survey);
+            if (survey.follows(SteeringRule.STANDING_ORDERS)) {
+                free[step] += counted(standingWatts[step] / target.bandWatts, step, survey);
+            }
             furthest = Math.max(furthest, step <= LAST_FIXED_STEP ? 0 : Math.abs(free[step]));
         }
         scale = furthest;
         direction = targets.lastSign();
+        unaskedWeight = survey.follows(SteeringRule.UNASKED_COST) ? UNASKED_WEIGHT : 0;
+        abandonedWeight = survey.follows(SteeringRule.ABANDONED_COST) ? ABANDONED_WEIGHT : 0;
+        turnBackBands = survey.follows(SteeringRule.NO_TURNING_BACK) ? TURN_BACK_BANDS : Double.POSITIVE_INFINITY;
         markUnasked(survey, targets, correctionWatts);
-        lead(targets, survey.nowSeconds());
+        if (survey.follows(SteeringRule.TARGET_LEAD)) {
+            lead(targets, survey.nowSeconds());
+        }
         stopShort(RingingOvershoot.of(survey, targets), survey.nowSeconds());
         double commitSeconds = survey.commitTime.seconds();
         double[] planned =
-                Math.abs(survey.unreachable.heldWatts()) > target.bandWatts ? CLOSE_MOVE_SECONDS : MOVE_SECONDS;
+                Math.abs(survey.unreachable.heldWatts()) > target.bandWatts && survey.follows(SteeringRule.CLOSE_MOVES)
+                        ? CLOSE_MOVE_SECONDS
+                        : MOVE_SECONDS;
         moveSeconds = new double[planned.length];
         // One revision is in flight at a time, and a new target may have to wait for one.
         Arrays.setAll(
@@ -111,7 +124,9 @@ public final class PowerCourse {
         for (RecentTargets.Target open : targets.open(survey.nowSeconds())) {
             if (targets.isSought(open)) {
                 addReach(open, open.deadlineSeconds - EARLY_SECONDS - survey.nowSeconds(), REACH_WEIGHT);
-                addReach(open, open.deadlineSeconds - PROOF_SECONDS - survey.nowSeconds(), PROOF_WEIGHT);
+                if (survey.follows(SteeringRule.EARLY_REACH)) {
+                    addReach(open, open.deadlineSeconds - PROOF_SECONDS - survey.nowSeconds(), PROOF_WEIGHT);
+                }
             }
         }
     }
@@ -169,7 +184,7 @@ public final class PowerCourse {
         int lastStep = Math.min(STEPS, (int) (withinSeconds / STEP_SECONDS));
         // Power that turned back from so far would be late for the newest target, and then for each one after it.
         boolean leftBehind =
-                sign * (open.watts - target.watts) > TURN_BACK_BANDS * Math.max(open.bandWatts, target.bandWatts);
+                sign * (open.watts - target.watts) > turnBackBands * Math.max(open.bandWatts, target.bandWatts);
         if (sign != 0 && lastStep > 0 && !leftBehind) {
             double level = bands(open.watts - sign * BAND_SHARE * open.bandWatts);
             reaches.add(new Reach(open, sign, level, lastStep, weight));
@@ -257,7 +272,7 @@ public final class PowerCourse {
             curvature[step] = weight / scale;
             cost += penalty(outside(path, step), weight * CORRIDOR_WEIGHT, step, slope, curvature);
             double beyond = direction * Math.max(0, direction * (path[step] - unasked[step]));
-            cost += penalty(beyond, weight * UNASKED_WEIGHT, step, slope, curvature);
+            cost += penalty(beyond, weight * unaskedWeight, step, slope, curvature);
         }
         for (Reach reach : reaches) {
             double gap = Math.max(0, gap(reach, path));
@@ -277,7 +292,7 @@ public final class PowerCourse {
                 double most = Math.max(high[step], bands(0)) + ABANDONED_BANDS;
                 cost += penalty(
                         path[step] - Math.clamp(path[step], least, most),
-                        STEP_SECONDS * ABANDONED_WEIGHT,
+                        STEP_SECONDS * abandonedWeight,
                         step,
                         slope,
                         curvature);

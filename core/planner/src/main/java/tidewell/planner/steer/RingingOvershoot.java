@@ -1,15 +1,17 @@
 package tidewell.planner.steer;
 
-import static tidewell.planner.survey.SteeringTuning.EARLY_SECONDS;
-import static tidewell.planner.survey.SteeringTuning.HARMLESS_OVERSHOOT_BANDS;
-import static tidewell.planner.survey.SteeringTuning.OVERSHOOT_MARGIN;
-import static tidewell.planner.survey.SteeringTuning.PEAK_LAGS;
-import static tidewell.planner.survey.SteeringTuning.PROOF_SECONDS;
-import static tidewell.planner.survey.SteeringTuning.RELEASE_SECONDS;
+import static tidewell.planner.tuning.MarginTuning.STRONG_RINGING_SHARE;
+import static tidewell.planner.tuning.SteeringTuning.EARLY_SECONDS;
+import static tidewell.planner.tuning.SteeringTuning.HARMLESS_OVERSHOOT_BANDS;
+import static tidewell.planner.tuning.SteeringTuning.OVERSHOOT_MARGIN;
+import static tidewell.planner.tuning.SteeringTuning.PEAK_LAGS;
+import static tidewell.planner.tuning.SteeringTuning.PROOF_SECONDS;
+import static tidewell.planner.tuning.SteeringTuning.RELEASE_SECONDS;
 
 import tidewell.planner.survey.RecentTargets;
 import tidewell.planner.survey.Survey;
 import tidewell.planner.survey.Tier;
+import tidewell.planner.tuning.SteeringRule;
 
 /**
  * How far ringing inverters would carry the pool past the newest target, which no first-order forecast shows. Steering
@@ -23,11 +25,11 @@ import tidewell.planner.survey.Tier;
 record RingingOvershoot(double bands, double fromSeconds, double untilSeconds, boolean strong) {
     private static final RingingOvershoot NONE = new RingingOvershoot(0, 0, 1, false);
 
-    /** Units that do not ring can seem to, by up to this share of the sold power beyond the band. */
-    private static final double STRONG_SHARE = 0.03;
-
     /** That of the newest step, or a stronger one of a step before it that is still under way. */
     static RingingOvershoot of(Survey survey, RecentTargets targets) {
+        if (!survey.follows(SteeringRule.RINGING)) {
+            return NONE;
+        }
         RingingOvershoot most = NONE;
         for (RecentTargets.Target target : targets.open(survey.nowSeconds())) {
             RingingOvershoot ringing = of(survey, target, targets);
@@ -61,7 +63,7 @@ record RingingOvershoot(double bands, double fromSeconds, double untilSeconds, b
         }
         double overSeconds =
                 Math.min(target.dueSeconds + PEAK_LAGS * lagWeighted / watts, target.deadlineSeconds - PROOF_SECONDS);
-        boolean strong = OVERSHOOT_MARGIN * watts > bandWatts + STRONG_SHARE * survey.soldWatts;
+        boolean strong = OVERSHOOT_MARGIN * watts > bandWatts + STRONG_RINGING_SHARE * survey.soldWatts;
         return new RingingOvershoot(
                 Math.copySign(bands, stepWatts),
                 overSeconds - RELEASE_SECONDS,

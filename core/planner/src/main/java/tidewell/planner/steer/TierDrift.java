@@ -1,13 +1,13 @@
 package tidewell.planner.steer;
 
-import static tidewell.planner.survey.SteeringTuning.DRIFT_AHEAD_BANDS;
-import static tidewell.planner.survey.SteeringTuning.DRIFT_SHARE;
-import static tidewell.planner.survey.SteeringTuning.DUTY_SLACK_SHARE;
-import static tidewell.planner.survey.SteeringTuning.LEAST_LAG_SECONDS;
-import static tidewell.planner.survey.SteeringTuning.SHEDDING_HASTE;
-import static tidewell.planner.survey.SteeringTuning.TAIL_BANDS;
-import static tidewell.planner.survey.SteeringTuning.TAIL_SECONDS;
-import static tidewell.planner.survey.SteeringTuning.TRAILING_SECONDS;
+import static tidewell.planner.tuning.SteeringTuning.DRIFT_AHEAD_BANDS;
+import static tidewell.planner.tuning.SteeringTuning.DRIFT_SHARE;
+import static tidewell.planner.tuning.SteeringTuning.DUTY_SLACK_SHARE;
+import static tidewell.planner.tuning.SteeringTuning.LEAST_LAG_SECONDS;
+import static tidewell.planner.tuning.SteeringTuning.SHEDDING_HASTE;
+import static tidewell.planner.tuning.SteeringTuning.TAIL_BANDS;
+import static tidewell.planner.tuning.SteeringTuning.TAIL_SECONDS;
+import static tidewell.planner.tuning.SteeringTuning.TRAILING_SECONDS;
 
 import java.util.List;
 import tidewell.planner.survey.Holds;

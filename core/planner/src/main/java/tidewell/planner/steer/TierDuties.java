@@ -1,20 +1,20 @@
 package tidewell.planner.steer;
 
-import static tidewell.planner.survey.SteeringTuning.BASE_FROM;
-import static tidewell.planner.survey.SteeringTuning.BASE_TO;
-import static tidewell.planner.survey.SteeringTuning.COVER_SECONDS;
-import static tidewell.planner.survey.SteeringTuning.FOLLOWING_LOAD;
-import static tidewell.planner.survey.SteeringTuning.LASTING_SECONDS;
-import static tidewell.planner.survey.SteeringTuning.LATEST_COVER_SECONDS;
-import static tidewell.planner.survey.SteeringTuning.PLATEAU_RESERVES;
-import static tidewell.planner.survey.SteeringTuning.RESERVE_ENERGY_FACTOR;
-import static tidewell.planner.survey.SteeringTuning.RESERVE_HASTE;
-import static tidewell.planner.survey.SteeringTuning.RESERVE_LOAD;
-import static tidewell.planner.survey.SteeringTuning.STEADY_RESERVE_HASTE;
-import static tidewell.planner.survey.SteeringTuning.STEADY_SHARE;
-import static tidewell.planner.survey.SteeringTuning.SUDDEN_COVER_SECONDS;
-import static tidewell.planner.survey.SteeringTuning.TRUSTED_LOAD;
-import static tidewell.planner.survey.SteeringTuning.WELL_HEARD_SHARE;
+import static tidewell.planner.tuning.SteeringTuning.BASE_FROM;
+import static tidewell.planner.tuning.SteeringTuning.BASE_TO;
+import static tidewell.planner.tuning.SteeringTuning.COVER_SECONDS;
+import static tidewell.planner.tuning.SteeringTuning.FOLLOWING_LOAD;
+import static tidewell.planner.tuning.SteeringTuning.LASTING_SECONDS;
+import static tidewell.planner.tuning.SteeringTuning.LATEST_COVER_SECONDS;
+import static tidewell.planner.tuning.SteeringTuning.PLATEAU_RESERVES;
+import static tidewell.planner.tuning.SteeringTuning.RESERVE_ENERGY_FACTOR;
+import static tidewell.planner.tuning.SteeringTuning.RESERVE_HASTE;
+import static tidewell.planner.tuning.SteeringTuning.RESERVE_LOAD;
+import static tidewell.planner.tuning.SteeringTuning.STEADY_RESERVE_HASTE;
+import static tidewell.planner.tuning.SteeringTuning.STEADY_SHARE;
+import static tidewell.planner.tuning.SteeringTuning.SUDDEN_COVER_SECONDS;
+import static tidewell.planner.tuning.SteeringTuning.TRUSTED_LOAD;
+import static tidewell.planner.tuning.SteeringTuning.WELL_HEARD_SHARE;
 
 import java.util.Arrays;
 import java.util.BitSet;
@@ -22,7 +22,9 @@ import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import tidewell.planner.survey.FailureCover;
 import tidewell.planner.survey.RecentTargets;
+import tidewell.planner.survey.Survey;
 import tidewell.planner.survey.Tier;
+import tidewell.planner.tuning.SteeringRule;
 
 /**
  * Where each tier should come to rest. Load stays on the quick units that took it, since handing it on is wear. Slow
@@ -38,18 +40,13 @@ public final class TierDuties {
     private final boolean steady;
     private final double coveredShare;
 
-    public TierDuties(
-            List<Tier> tiers,
-            RecentTargets targets,
-            double nowSeconds,
-            double soldWatts,
-            double coveredShare,
-            boolean keepsReserve) {
+    public TierDuties(Survey survey, RecentTargets targets) {
+        double nowSeconds = survey.nowSeconds();
         double targetWatts = targets.newest().watts;
         double lastingWatts = targets.lastingWatts(nowSeconds - LASTING_SECONDS);
-        double lastingShare = lastingWatts / soldWatts;
-        this.tiers = tiers;
-        this.coveredShare = coveredShare;
+        double lastingShare = lastingWatts / survey.soldWatts;
+        tiers = survey.movableTiers();
+        coveredShare = survey.coveredShare;
         sign = targetWatts > 0 ? 1 : -1;
         double watts = Math.abs(targetWatts);
         double[] following = fill(watts, tier -> tiers.get(tier).pull(), FOLLOWING_LOAD);
@@ -57,12 +54,15 @@ public final class TierDuties {
         double[] usual = evenShare == 0
                 ? following
                 : blend(following, fill(watts, tier -> side(tier).preferredWatts + 1, 1), evenShare);
-        boolean slowFirst = targets.isOnPlateau(soldWatts, nowSeconds) && areWellHeard(tiers, sign);
+        boolean slowFirst = targets.isOnPlateau(survey.soldWatts, nowSeconds)
+                && areWellHeard(tiers, sign)
+                && survey.follows(SteeringRule.SLOW_FIRST);
         steady = slowFirst || lastingWatts >= STEADY_SHARE * watts;
         var cover = new FailureCover(tiers, sign, steady ? SUDDEN_COVER_SECONDS : COVER_SECONDS, coveredShare);
         double[] safest = slowestFirst(watts, cover);
-        double neededShare =
-                keepsReserve ? leastShareThatCovers(cover.uncoveredWatts(usual), cover.uncoveredWatts(safest)) : 0;
+        double neededShare = survey.follows(SteeringRule.RESERVE)
+                ? leastShareThatCovers(cover.uncoveredWatts(usual), cover.uncoveredWatts(safest))
+                : 0;
         reserveShare = slowFirst ? Math.min(1, PLATEAU_RESERVES * neededShare) : neededShare;
         loadWatts = blend(usual, safest, reserveShare);
     }

@@ -1,8 +1,8 @@
 package tidewell.planner.steer;
 
-import static tidewell.planner.survey.SteeringTuning.EFFORT;
-import static tidewell.planner.survey.SteeringTuning.FULL_PRICE_EXPONENT;
-import static tidewell.planner.survey.SteeringTuning.ROOM_MARGIN;
+import static tidewell.planner.tuning.SteeringTuning.EFFORT;
+import static tidewell.planner.tuning.SteeringTuning.FULL_PRICE_EXPONENT;
+import static tidewell.planner.tuning.SteeringTuning.ROOM_MARGIN;
 
 import java.util.ArrayList;
 import java.util.List;

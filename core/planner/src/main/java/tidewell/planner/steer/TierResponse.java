@@ -1,7 +1,7 @@
 package tidewell.planner.steer;
 
 import static tidewell.planner.survey.Forecast.STEP_SECONDS;
-import static tidewell.planner.survey.SteeringTuning.SPREAD_SECONDS;
+import static tidewell.planner.tuning.SteeringTuning.SPREAD_SECONDS;
 
 import tidewell.planner.survey.Tier;
 

@@ -1,7 +1,12 @@
 package tidewell.planner.steer;
 
-import tidewell.planner.survey.SteeringTuning;
+import static tidewell.planner.tuning.MarginTuning.HOPELESS_BANDS;
+import static tidewell.planner.tuning.MarginTuning.LEAN_AFTER_A_TRIP_BANDS;
+import static tidewell.planner.tuning.MarginTuning.USUAL_LEAN_BANDS;
+
 import tidewell.planner.survey.Survey;
+import tidewell.planner.tuning.SteeringRule;
+import tidewell.planner.tuning.SteeringTuning;
 
 /**
  * How far the aim leans toward covering silent units that may have tripped. Power stays in the band if they have not. See
@@ -10,17 +15,16 @@ import tidewell.planner.survey.Survey;
  * @param firm whether steering gives up its slack behind the aim
  */
 record TripHedge(double mostBands, boolean firm) {
-    private static final double USUAL_BANDS = 0.45;
-    private static final double AFTER_A_TRIP_BANDS = 0.75;
-
-    /** With more than this in doubt no aim suits both a trip and a failed link, and the forecast is at its worst. */
-    private static final double HOPELESS_BANDS = 4;
 
     /** Only prompt meters can prove a target with power that near the edge of its band. */
     static TripHedge of(Survey survey, int sign) {
+        if (!survey.follows(SteeringRule.TRIP_HEDGE)) {
+            return new TripHedge(0, false);
+        }
         boolean firm = survey.unreachable.tripRecord.hasAny(survey.nowSeconds())
                 && TierDuties.areWellHeard(survey.movableTiers(), sign);
-        return new TripHedge(firm || survey.unreachable.hasTrippedLately() ? AFTER_A_TRIP_BANDS : USUAL_BANDS, firm);
+        return new TripHedge(
+                firm || survey.unreachable.hasTrippedLately() ? LEAN_AFTER_A_TRIP_BANDS : USUAL_LEAN_BANDS, firm);
     }
 
     /** Halfway between the power with and without what may have tripped, as long as that can keep both in the band. */

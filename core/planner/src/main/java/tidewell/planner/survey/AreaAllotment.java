@@ -1,5 +1,6 @@
 package tidewell.planner.survey;
 
+import tidewell.planner.tuning.SteeringTuning;
 import tidewell.protocol.AreaLimits;
 import tidewell.protocol.StepFunction;
 import tidewell.protocol.log.AreaLimit;

@@ -1,6 +1,7 @@
 package tidewell.planner.survey;
 
 import java.util.BitSet;
+import tidewell.planner.tuning.SteeringTuning;
 
 /**
  * Keeps all load off the units whose stated doubt would cost the pool its proof, for as long as the others are enough. Any

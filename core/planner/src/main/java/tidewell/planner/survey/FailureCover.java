@@ -1,6 +1,6 @@
 package tidewell.planner.survey;
 
-import static tidewell.planner.survey.SteeringTuning.COVERED_RANDOM_SHARE;
+import static tidewell.planner.tuning.SteeringTuning.COVERED_RANDOM_SHARE;
 
 import java.util.BitSet;
 import java.util.List;

@@ -5,6 +5,7 @@ import tidewell.planner.estimate.CommandDelays;
 import tidewell.planner.estimate.LinkEstimate;
 import tidewell.planner.estimate.SentCommands;
 import tidewell.planner.estimate.Stagger;
+import tidewell.planner.tuning.SteeringRule;
 import tidewell.protocol.Commanding;
 
 /**
@@ -85,10 +86,13 @@ public final class Holds {
         if (survey.table.renewals.areRare()) {
             return RARE_CYCLE_SECONDS;
         }
-        if (makersBeyondCover.get((int) survey.table.value(slot, UnitTable.MAKER))) {
+        if (makersBeyondCover.get((int) survey.table.value(slot, UnitTable.MAKER))
+                && survey.follows(SteeringRule.LONG_HOLDS)) {
             return LONG_CYCLE_SECONDS;
         }
-        return survey.unreachable.hasTrippedLately() ? SHORT_CYCLE_SECONDS : CYCLE_SECONDS;
+        return survey.unreachable.hasTrippedLately() && survey.follows(SteeringRule.SHORT_HOLDS)
+                ? SHORT_CYCLE_SECONDS
+                : CYCLE_SECONDS;
     }
 
     /** When the command that renews this hold should leave. */

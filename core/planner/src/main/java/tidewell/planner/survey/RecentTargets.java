@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tidewell.planner.tuning.SteeringTuning;
 import tidewell.protocol.Aim;
 import tidewell.protocol.log.PoolSettings;
 

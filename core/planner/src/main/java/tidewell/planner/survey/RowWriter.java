@@ -7,6 +7,7 @@ import tidewell.planner.estimate.Stagger;
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.Trajectory;
 import tidewell.planner.estimate.UnitResponse;
+import tidewell.planner.tuning.SteeringTuning;
 
 /** Works out a unit's row of the {@link UnitTable} from all that is believed of the unit. */
 final class RowWriter {

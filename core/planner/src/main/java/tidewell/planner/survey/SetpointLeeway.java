@@ -1,10 +1,10 @@
 package tidewell.planner.survey;
 
-import static tidewell.planner.survey.SteeringTuning.LONGEST_WAIT_SECONDS;
-import static tidewell.planner.survey.SteeringTuning.MIN_MARGIN;
-import static tidewell.planner.survey.SteeringTuning.PRUDENT_MIN_SHARE;
-import static tidewell.planner.survey.SteeringTuning.PRUDENT_MIN_WATTS;
-import static tidewell.planner.survey.SteeringTuning.WAKING_WATTS;
+import static tidewell.planner.tuning.SteeringTuning.LONGEST_WAIT_SECONDS;
+import static tidewell.planner.tuning.SteeringTuning.MIN_MARGIN;
+import static tidewell.planner.tuning.SteeringTuning.PRUDENT_MIN_SHARE;
+import static tidewell.planner.tuning.SteeringTuning.PRUDENT_MIN_WATTS;
+import static tidewell.planner.tuning.SteeringTuning.WAKING_WATTS;
 
 /**
  * Which setpoints one unit's hardware allows now. It may be asleep, face a long rest at zero, have changed too lately

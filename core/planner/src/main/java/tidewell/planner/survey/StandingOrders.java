@@ -2,6 +2,7 @@ package tidewell.planner.survey;
 
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.Trajectory;
+import tidewell.planner.tuning.SteeringTuning;
 
 /**
  * The power beyond the forecast that orders which still stand may bring. A unit that has fallen short may have followed

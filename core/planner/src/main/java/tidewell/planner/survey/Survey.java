@@ -3,11 +3,14 @@ package tidewell.planner.survey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 import tidewell.planner.model.Aggregate;
 import tidewell.planner.model.StrayPower;
-import tidewell.planner.model.Substitution;
+import tidewell.planner.tuning.PoolSizes;
+import tidewell.planner.tuning.SteeringRule;
+import tidewell.planner.tuning.SteeringTuning;
 
 /** The whole pool at one instant: who can be steered, and where power goes if nothing new is asked of them. */
 public final class Survey {
@@ -48,6 +51,7 @@ public final class Survey {
     /** Whether the aim is on its way down from a last target, so that a little too much is nothing unasked. */
     public boolean rampsDown;
 
+    private final Set<SteeringRule> leftOut;
     private final Totals totals;
     private final Forecast certain = new Forecast();
     private final Forecast doubtful = new Forecast();
@@ -73,15 +77,21 @@ public final class Survey {
     private @Nullable BitSet dueInRound;
     private @Nullable Aggregate aggregate;
 
-    public Survey(Substitution substitution, UnitTable table) {
+    public Survey(Set<SteeringRule> leftOut, UnitTable table) {
+        this.leftOut = Set.copyOf(leftOut);
         this.table = table;
         totals = table.totals;
         tiers = totals.tiers;
         reachable = new ReachablePower(table);
-        unreachable = new UnreachableUnits(substitution, table);
+        unreachable = new UnreachableUnits(follows(SteeringRule.AWAIT_HOLD_END), table);
         kept = new KeptPower(table);
         inherited = new InheritedLoad(table, unreachable);
         areas = new AreaLimiter(table, unreachable);
+    }
+
+    /** Always true on a node. */
+    public boolean follows(SteeringRule rule) {
+        return !leftOut.contains(rule);
     }
 
     /** Silence is judged as of {@code listenedSeconds}, so that a stall of this process is not blamed on the units. */
@@ -220,7 +230,7 @@ public final class Survey {
 
     /** Whether a few of them make the moves for a small log of mostly slower ones. */
     public boolean hasFewQuickUnits() {
-        return table.rows() <= SteeringTuning.SMALL_LOG_UNITS
+        return table.rows() <= PoolSizes.RESTS_ON_QUICK_UNITS
                 && quickUnits()
                         <= Math.min(SteeringTuning.FEW_QUICK_UNITS, (table.rows() - unreachable.all.count()) / 2);
     }

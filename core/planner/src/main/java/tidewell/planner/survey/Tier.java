@@ -1,8 +1,8 @@
 package tidewell.planner.survey;
 
-import static tidewell.planner.survey.SteeringTuning.LAG_EXPONENT;
-import static tidewell.planner.survey.SteeringTuning.RINGING_RAMP_TAUS;
-import static tidewell.planner.survey.SteeringTuning.TYPICAL_MOVE;
+import static tidewell.planner.tuning.SteeringTuning.LAG_EXPONENT;
+import static tidewell.planner.tuning.SteeringTuning.RINGING_RAMP_TAUS;
+import static tidewell.planner.tuning.SteeringTuning.TYPICAL_MOVE;
 
 import java.util.ArrayList;
 import java.util.BitSet;

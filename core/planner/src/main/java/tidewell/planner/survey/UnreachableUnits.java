@@ -5,7 +5,6 @@ import java.util.BitSet;
 import tidewell.planner.estimate.LinkEstimate;
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.Trajectory;
-import tidewell.planner.model.Substitution;
 
 /** The units that a survey found out of reach, being silent or deaf, and what they are taken to deliver. */
 public final class UnreachableUnits {
@@ -28,7 +27,7 @@ public final class UnreachableUnits {
 
     public final TripRecord tripRecord = new TripRecord();
 
-    private final Substitution substitution;
+    private final boolean awaitsHoldEnd;
     private final UnitTable table;
     private final Silences silences = new Silences();
     private final BlindnessWatch blindness = new BlindnessWatch();
@@ -45,8 +44,8 @@ public final class UnreachableUnits {
     private double heldWatts;
     private double deafWatts;
 
-    UnreachableUnits(Substitution substitution, UnitTable table) {
-        this.substitution = substitution;
+    UnreachableUnits(boolean awaitsHoldEnd, UnitTable table) {
+        this.awaitsHoldEnd = awaitsHoldEnd;
         this.table = table;
     }
 
@@ -136,7 +135,7 @@ public final class UnreachableUnits {
             // That others are heard again does not show that this unit missed what it was told meanwhile.
             unit.cutSeconds = Math.max(unit.cutSeconds, link.blindUntilSeconds());
         }
-        if (substitution == Substitution.AT_ONCE && !unit.presumedTripped && !answering && !isBlind()) {
+        if (!awaitsHoldEnd && !unit.presumedTripped && !answering && !isBlind()) {
             unit.presumedTripped = true;
             table.changed(unit, nowSeconds);
         }

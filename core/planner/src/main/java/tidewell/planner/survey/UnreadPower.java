@@ -1,35 +1,22 @@
 package tidewell.planner.survey;
 
+import static tidewell.planner.tuning.BoundTuning.LATE_SECONDS;
+import static tidewell.planner.tuning.BoundTuning.LINGERING_SHARE;
+import static tidewell.planner.tuning.BoundTuning.READ_SHARE;
+import static tidewell.planner.tuning.BoundTuning.STALLED_SWING_SHARE;
+import static tidewell.planner.tuning.BoundTuning.SUBSTITUTE_SECONDS;
+import static tidewell.planner.tuning.BoundTuning.SWING_SHARE;
+import static tidewell.planner.tuning.BoundTuning.UNCORRECTED_SHARE;
+
 import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.tuning.PoolSizes;
+import tidewell.planner.tuning.SteeringTuning;
 
 /**
  * What orders that no reading has shown may bring beyond the sum of the setpoints, in one direction. Errors that a whole kind
  * shares add up, and those of single units add as squares. See journal/decisions/worst-case-of-a-move.md.
  */
 public final class UnreadPower {
-    /** A unit may swing past a rise by this share, until its kind is measured. */
-    private static final double SWING_SHARE = 0.2;
-
-    /** In a log of more units, only those with late meters are held back so. Prompt ones learn more from a whole step. */
-    private static final int FEW_UNITS = 60;
-
-    /** A log of so few with no quick unit cannot take a swing back, so it keeps this much of that share for good. */
-    private static final double UNCORRECTED_SHARE = 0.5;
-
-    /** One that starts from a stall behind a late meter makes its whole step unseen. */
-    private static final double STALLED_SWING_SHARE = 0.3;
-
-    /** The share of a load that was taken off which may outlast its substitutes' start. */
-    private static final double LINGERING_SHARE = 0.4;
-
-    /** An order may show this much later than its unit's dead time says, and a fence window later still if its link has failed. */
-    private static final double LATE_SECONDS = 0.5;
-
-    /** A substitute needs this long to deliver, so it may set out that much before a silent unit's latest possible end. */
-    private static final double SUBSTITUTE_SECONDS = 1.2;
-
-    /** A unit whose reading is within this share of nameplate of its goal has nothing unread. */
-    private static final double READ_SHARE = 0.02;
 
     /** A larger log is judged by an even sample of so many units, so that a revision's cost does not grow with it. */
     private static final int MOST_UNITS = 512;
@@ -48,7 +35,7 @@ public final class UnreadPower {
     public UnreadPower(Survey survey, int sign, Commands commands) {
         table = survey.table;
         this.sign = sign;
-        leastUnmeasuredShare = table.rows() <= FEW_UNITS && survey.quickUnits() == 0 ? UNCORRECTED_SHARE : 0;
+        leastUnmeasuredShare = table.rows() <= PoolSizes.TINY && survey.quickUnits() == 0 ? UNCORRECTED_SHARE : 0;
         stride = strideOf(table);
         for (int slot = 0; slot < table.rows(); slot += stride) {
             if (!table.is(slot, UnitTable.STEERED)) {
@@ -126,7 +113,7 @@ public final class UnreadPower {
     }
 
     private double swingShare(TrackedUnit unit) {
-        boolean unseen = table.is(unit.slot, UnitTable.SELDOM_HEARD) || table.rows() <= FEW_UNITS;
+        boolean unseen = table.is(unit.slot, UnitTable.SELDOM_HEARD) || table.rows() <= PoolSizes.TINY;
         return Math.max(
                 unseen ? SWING_SHARE * Math.max(leastUnmeasuredShare, unit.kind.unmeasuredShare()) : 0,
                 SteeringTuning.OVERSHOOT_MARGIN * table.value(unit.slot, UnitTable.OVERSHOOT));

@@ -8,6 +8,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidewell.planner.tuning.EstimateTuning;
 
 class KindFitTest {
     private static final double NAMEPLATE_WATTS = 6_000;

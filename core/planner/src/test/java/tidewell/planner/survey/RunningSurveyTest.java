@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.estimate.CommandDelays;
 import tidewell.planner.estimate.Estimator;
@@ -14,7 +15,6 @@ import tidewell.planner.estimate.Makers;
 import tidewell.planner.estimate.SuddenLoss;
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.Trajectory;
-import tidewell.planner.model.Substitution;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Unit;
@@ -99,7 +99,7 @@ class RunningSurveyTest {
         units.forEach(unit -> table.outdate(unit.slot));
         table.bringUpToDate(seconds);
         table.inUse(true);
-        return new Survey(Substitution.AT_HOLD_END, table);
+        return new Survey(Set.of(), table);
     }
 
     private double play(int tick, boolean withSilences) {

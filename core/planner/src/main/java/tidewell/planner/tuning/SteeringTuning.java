@@ -1,4 +1,4 @@
-package tidewell.planner.survey;
+package tidewell.planner.tuning;
 
 /** The values that steering was tuned to in the lab. None depends on a fleet: what differs between fleets is learned. */
 public final class SteeringTuning {
@@ -11,10 +11,8 @@ public final class SteeringTuning {
     /** A log with few quick units is revised only in its rounds. */
     public static final double SPARING_REVISION_GAP_SECONDS = 0.45;
 
-    /** They are few up to this many, in a log of up to this many units. A larger one has slow units enough to take turns. */
-    static final int FEW_QUICK_UNITS = 32;
-
-    public static final int SMALL_LOG_UNITS = 400;
+    /** They are few up to this many, in a log of up to {@link PoolSizes#RESTS_ON_QUICK_UNITS}. */
+    public static final int FEW_QUICK_UNITS = 32;
 
     /** A round goes this far ahead of each target, so that its first revision need renew nothing. */
     public static final double AHEAD_OF_TARGET_SECONDS = 0.22;
@@ -96,7 +94,7 @@ public final class SteeringTuning {
     public static final double RELEASE_SECONDS = 0.8;
 
     /** A step overshoots no more than one that the ramp limit allows in so many settling times. */
-    static final double RINGING_RAMP_TAUS = 3;
+    public static final double RINGING_RAMP_TAUS = 3;
 
     /** Moves are at least so many commits apart. */
     public static final double COMMITS_PER_MOVE = 2;
@@ -137,10 +135,10 @@ public final class SteeringTuning {
     public static final double SPREAD_SECONDS = 0.2;
 
     /** A lag counts the time to ramp through this share of nameplate. */
-    static final double TYPICAL_MOVE = 0.1;
+    public static final double TYPICAL_MOVE = 0.1;
 
     /** The price of a move grows with a tier's lag to this power: a slow tail is hard to predict, and to cancel. */
-    static final double LAG_EXPONENT = 2.7;
+    public static final double LAG_EXPONENT = 2.7;
 
     // ---- A revision and its sum ----
 
@@ -198,12 +196,12 @@ public final class SteeringTuning {
     public static final double STEADY_SHARE = 0.75;
 
     /** A target is on a plateau from this share of the sold power, once it has been steady for this long. */
-    static final double PLATEAU_SHARE = 0.7;
+    public static final double PLATEAU_SHARE = 0.7;
 
-    static final double PLATEAU_SECONDS = 8;
+    public static final double PLATEAU_SECONDS = 8;
 
     /** But not while the signal makes steps of this share. Slow units would still be coming down long after the next. */
-    static final double JUMP_SHARE = 0.25;
+    public static final double JUMP_SHARE = 0.25;
 
     /** On a plateau, so many times the load that cover needs goes to slow units. What quick ones keep is then soon made up too. */
     public static final double PLATEAU_RESERVES = 2;
@@ -218,7 +216,7 @@ public final class SteeringTuning {
     public static final double RESERVE_ENERGY_FACTOR = 3;
 
     /** The share of units whose loss at random is covered. */
-    static final double COVERED_RANDOM_SHARE = 0.15;
+    public static final double COVERED_RANDOM_SHARE = 0.15;
 
     // ---- How fast tiers get there ----
 
@@ -290,19 +288,19 @@ public final class SteeringTuning {
     // ---- What hardware allows ----
 
     /** A unit that needs longer than this to wake or to reverse is no use to a plan until it has done so. */
-    static final double LONGEST_WAIT_SECONDS = 1.5;
+    public static final double LONGEST_WAIT_SECONDS = 1.5;
 
     /** A minimum shows only once a unit has been asked for less, so loads keep above the largest that is sold. */
     public static final double PRUDENT_MIN_WATTS = 550;
 
     /** No minimum is more than this share of nameplate. */
-    static final double PRUDENT_MIN_SHARE = 0.12;
+    public static final double PRUDENT_MIN_SHARE = 0.12;
 
     /** The baseline wanders under a setpoint, and must not take the total under the minimum. */
-    static final double MIN_MARGIN = 1.1;
+    public static final double MIN_MARGIN = 1.1;
 
     /** The least setpoint that readies a unit, whatever its baseline. */
-    static final double WAKING_WATTS = 60;
+    public static final double WAKING_WATTS = 60;
 
     /** Ready units should have this many times the sold power. */
     public static final double READY_SHARE_OF_SOLD = 1.3;
