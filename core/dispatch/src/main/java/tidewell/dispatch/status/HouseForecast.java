@@ -23,6 +23,7 @@ final class HouseForecast {
     private final Deque<Made> made = new ArrayDeque<>();
     private UnheardBaseline unheard = UnheardBaseline.NONE;
     private int knownUnits;
+    private int silentUnits;
 
     // Of silent units that a predecessor had heard, and this leader has not.
     private double inheritedWatts;
@@ -42,12 +43,18 @@ final class HouseForecast {
         // Once the lead is off no planner tells this, but what was declared still holds.
         UnheardBaseline next = figures.unheardBaseline().orElse(unheard);
         inherit(figures, next, seconds);
+        // Units that connect after a start are no change of the houses, and no error of the forecast.
+        boolean afresh = first || (!hasSettled() && next.unknownUnits() < unheard.unknownUnits());
+        if (afresh) {
+            made.clear();
+        }
         unheard = next;
         knownUnits = figures.units() - next.unknownUnits();
+        silentUnits = knownUnits - figures.answering();
         answeringWatts = (double) figures.baselineWatts();
         readMillis = nowMillis;
         readSeconds += seconds;
-        forecastWatts += (watts() - forecastWatts) * (first ? 1 : -Math.expm1(-seconds / SMOOTHED_SECONDS));
+        forecastWatts += (watts() - forecastWatts) * (afresh ? 1 : -Math.expm1(-seconds / SMOOTHED_SECONDS));
         made.add(new Made(nowMillis, forecastWatts));
         while (!made.isEmpty() && made.getFirst().atMillis <= nowMillis - horizonMillis) {
             double errorWatts = watts() - made.removeFirst().watts;
@@ -65,10 +72,14 @@ final class HouseForecast {
         }
         inheritedWatts *= kept;
         inheritedDoubtWatts *= kept;
-        if (next.unknownUnits() > unheard.unknownUnits() && figures.units() - next.unknownUnits() < knownUnits) {
+        int lostUnits = knownUnits - (figures.units() - next.unknownUnits());
+        if (next.unknownUnits() > unheard.unknownUnits() && lostUnits > 0) {
             double lostWatts = answeringWatts + (double) (unheard.watts() - figures.baselineWatts() - next.watts());
             inheritedWatts += lostWatts;
-            inheritedDoubtWatts += Math.max(Math.abs(lostWatts), (double) (unheard.doubtWatts() - next.doubtWatts()));
+            // A leader that was cut off had many silent units that its successor hears. Their doubt has ended.
+            double lostShare = (double) lostUnits / Math.max(lostUnits, silentUnits);
+            inheritedDoubtWatts +=
+                    Math.max(Math.abs(lostWatts), lostShare * (double) (unheard.doubtWatts() - next.doubtWatts()));
         }
     }
 
