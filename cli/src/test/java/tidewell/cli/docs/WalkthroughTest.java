@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
@@ -26,7 +28,7 @@ class WalkthroughTest {
     private static final Pattern NOT_RUN = Pattern.compile(String.join(
             "|",
             // These need root, a prompt, or the build that this test is part of.
-            "^(useradd|tar|ln|install|cp|systemctl|openssl|packaging/release|export PATH)",
+            "^(useradd|tar|ln|install|cp (?!bid)|systemctl|openssl|packaging/release|export PATH)",
             "tidewell (demo|test)",
             // These need more than three nodes, or a service manager.
             "systemctl restart",
@@ -42,13 +44,14 @@ class WalkthroughTest {
             curl --json '{"seq": 4, "target_kw": 3000}' "http://$TIDEWELL_NODE/v1/pools/p01/targets"
             """;
 
-    /** One node, with the sold power that the pages' targets need. */
     private static final String SMALL_AND_IN_THE_BACKGROUND = """
              --nodes 1 --replicas 1 --any-ports >local.log 2>&1 &
             until grep -q 'cluster is up' local.log; do kill -0 $! || { cat local.log; return 1; }; sleep 0.2; done
             export TIDEWELL_NODE=$(grep -o -m1 '127.0.0.1:[0-9]*' local.log)
-            tidewell pools set p01 sold_kw=5000
             """;
+
+    /** The sold power that the pages' targets need. */
+    private static final String SELL_MORE = "tidewell pools set p01 sold_kw=5000";
 
     private final Terminal terminal;
 
@@ -89,6 +92,30 @@ class WalkthroughTest {
                 .contains("Dry run, nothing was changed", "enrol u1 in north");
         terminal.follow("docs/reference/pool-settings.md", WalkthroughTest::onLocal);
         terminal.follow("rig/scenario/README.md", WalkthroughTest::onLocal);
+    }
+
+    /** Targets come six times as fast as on the page, so the pool's time in band is no condition of pay here. */
+    @Test
+    @Execution(ExecutionMode.CONCURRENT)
+    void aNewPoolsFirstMinutesLeadToTomorrowsBidAndToOwnersPages() throws IOException {
+        // In this one, midnight does not come during the test.
+        String zone = LocalTime.now(ZoneId.of("Europe/Berlin")).getHour() == 23 ? "Europe/Helsinki" : "Europe/Berlin";
+        UnaryOperator<String> quickly = command -> onLocal(command)
+                .replaceFirst("^./tidewell local .*", "$0 " + Matcher.quoteReplacement(SMALL_AND_IN_THE_BACKGROUND))
+                .replaceFirst(".*--month 2027-03.*", "")
+                .replace("Europe/Berlin", zone)
+                .replace("sleep 30", "sleep 5")
+                .replace("min_delivery_pct: 50", "min_delivery_pct: 0");
+
+        String desk = terminal.follow("docs/operating/a-day-at-the-desk.md", quickly);
+
+        assertThat(desk.lines().filter(line -> line.matches("p01,.*,[1-9]\\d*\\.0,[1-9]\\d*\\.0,\\w+,\\w+")))
+                .as(desk)
+                .hasSize(6);
+        assertThat(desk).contains(",outage,outage", "note: awards of p01 could not be compared");
+        assertThat(terminal.follow("docs/operating/closing-a-month.md", quickly))
+                .contains("p01: 1010.00 EUR of revenue");
+        assertThat(terminal.type("cat payouts/*/run-1/owners/*.html")).contains("u0000005");
     }
 
     @Test
@@ -136,7 +163,7 @@ class WalkthroughTest {
 
     private static String onLocal(String command) {
         if (command.equals("./tidewell local --units 600")) {
-            return command + " " + SMALL_AND_IN_THE_BACKGROUND;
+            return command + " " + SMALL_AND_IN_THE_BACKGROUND + SELL_MORE;
         }
         return command.replaceAll("'?http://127.0.0.1:7200([^'\\s]*)'?", "\"http://\\$TIDEWELL_NODE$1\"")
                 .replaceFirst("^curl -N .*", "grep -m1 '\"kind\":\"short\"' <($0)");

@@ -25,7 +25,7 @@ import tidewell.desk.offer.Power;
 import tidewell.desk.offer.Way;
 import tidewell.web.NodeClient;
 
-/** Warns of awards above what {@code tidewell offer} would bid by default. A pool with too little history gets no warning. */
+/** Warns of awards above what {@code tidewell offer} would bid by default. It names the pools that have too little history for that. */
 final class OfferCheck {
     /** The offer has moved by about so much since the bid was made from it. */
     private static final double TOLERATED_SHARE = 0.02;
@@ -35,6 +35,12 @@ final class OfferCheck {
 
     private static final int ATTEMPTS = 3;
     private static final Duration RETRY_GAP = Duration.ofSeconds(1);
+
+    private static final int NAMED_POOLS = 5;
+    private static final double CONFIDENCE = OfferCommand.DEFAULT_CONFIDENCE_PERCENT / 100.0;
+
+    /** @param offer empty if there is too little history */
+    private record Sale(Block quarter, double soldKw, Optional<Power> offer) {}
 
     private record Excess(Block quarter, double soldKw, Power offer) {}
 
@@ -79,47 +85,74 @@ final class OfferCheck {
             return;
         }
         var grounds = new OfferGrounds(client, Map.of());
+        var uncompared = new ArrayList<String>();
         for (var pool : byPool.entrySet()) {
             if (Instant.now().isAfter(now.plus(PATIENCE))) {
-                out.accept("the awards of " + pool.getKey()
+                out.accept("warning: the awards of " + pool.getKey()
                         + " and later pools were not compared with their offers. `tidewell offer` prints those.");
-                return;
+                break;
             }
-            warnings(
-                            pool.getValue(),
-                            grounds.history(pool.getKey(), now, LikeDays.RECALLED_DAYS + 1),
-                            grounds.plans(pool.getKey(), List.of()))
-                    .forEach(out);
+            Map<Way, List<Sale>> sales = sales(
+                    pool.getValue(),
+                    grounds.history(pool.getKey(), now, LikeDays.RECALLED_DAYS + 1),
+                    grounds.plans(pool.getKey(), List.of()));
+            sales.forEach((way, ofWay) -> furthestOver(ofWay)
+                    .map(excess -> warning(pool.getKey(), way, excess))
+                    .ifPresent(out));
+            if (sales.values().stream().flatMap(List::stream).anyMatch(sale -> sale.offer.isEmpty())) {
+                uncompared.add(pool.getKey());
+            }
+        }
+        if (!uncompared.isEmpty()) {
+            out.accept(note(uncompared));
         }
     }
 
-    /** One for each direction at most, of the quarter-hour that is furthest over. */
-    List<String> warnings(List<ScheduleEdit> ofPool, CoverHistory history, PoolPlans plans) {
+    private static String warning(String pool, Way way, Excess excess) {
+        return "warning: pool %s sells %s kW %s at %s, but by its history only %d kW are safe to offer then (bound by: %s). See `tidewell offer`."
+                .formatted(
+                        pool,
+                        Numbers.plain(excess.soldKw),
+                        Words.of(way),
+                        excess.quarter.from().toInstant(),
+                        (long) excess.offer.kw(),
+                        Words.of(excess.offer.cause()));
+    }
+
+    private static String note(List<String> pools) {
+        String named = pools.stream().limit(NAMED_POOLS).collect(Collectors.joining(", "));
+        return "note: awards of %s could not be compared with an offer. That needs %d days of history, with their time of day among them."
+                .formatted(
+                        pools.size() > NAMED_POOLS ? named + " and " + (pools.size() - NAMED_POOLS) + " more" : named,
+                        LikeDays.daysNeeded(CONFIDENCE));
+    }
+
+    /** Each quarter-hour to come in which something is sold. */
+    private Map<Way, List<Sale>> sales(List<ScheduleEdit> ofPool, CoverHistory history, PoolPlans plans) {
         var byLength = new EnumMap<Block.Length, LikeDays>(Block.Length.class);
         for (Block.Length length : Block.Length.values()) {
-            byLength.put(
-                    length, new LikeDays(history, now, zone, length, OfferCommand.DEFAULT_CONFIDENCE_PERCENT / 100.0));
+            byLength.put(length, new LikeDays(history, now, zone, length, CONFIDENCE));
         }
-        var warnings = new ArrayList<String>();
+        List<Block> quarters = quartersUntil(
+                ofPool.stream().mapToLong(ScheduleEdit::getUntilS).max().orElseThrow());
+        var sales = new EnumMap<Way, List<Sale>>(Way.class);
         for (Way way : Way.values()) {
-            quartersUntil(ofPool.stream()
-                            .mapToLong(ScheduleEdit::getUntilS)
-                            .max()
-                            .orElseThrow())
-                    .stream()
-                    .flatMap(quarter -> excess(quarter, way, soldKw(ofPool, quarter, way), byLength, plans).stream())
-                    .reduce((one, later) -> later.soldKw - later.offer.kw() > one.soldKw - one.offer.kw() ? later : one)
-                    .ifPresent(excess -> warnings.add(
-                            "pool %s sells %s kW %s at %s, but by its history only %d kW are safe to offer then (bound by: %s). See `tidewell offer`."
-                                    .formatted(
-                                            ofPool.getFirst().getPool(),
-                                            Numbers.plain(excess.soldKw),
-                                            Words.of(way),
-                                            excess.quarter.from().toInstant(),
-                                            (long) excess.offer.kw(),
-                                            Words.of(excess.offer.cause()))));
+            sales.put(
+                    way,
+                    quarters.stream()
+                            .filter(quarter -> soldKw(ofPool, quarter, way) > 0)
+                            .map(quarter -> new Sale(
+                                    quarter, soldKw(ofPool, quarter, way), offer(quarter, way, byLength, plans)))
+                            .toList());
         }
-        return warnings;
+        return sales;
+    }
+
+    private static Optional<Excess> furthestOver(List<Sale> sales) {
+        return sales.stream()
+                .flatMap(sale -> sale.offer.map(offer -> new Excess(sale.quarter, sale.soldKw, offer)).stream())
+                .filter(excess -> excess.soldKw > (1 + TOLERATED_SHARE) * excess.offer.kw())
+                .reduce((one, later) -> later.soldKw - later.offer.kw() > one.soldKw - one.offer.kw() ? later : one);
     }
 
     private List<Block> quartersUntil(long untilSecond) {
@@ -142,13 +175,10 @@ final class OfferCheck {
     }
 
     /** An award may have come from an offer of either length. */
-    private static Optional<Excess> excess(
-            Block quarter, Way way, double soldKw, Map<Block.Length, LikeDays> byLength, PoolPlans plans) {
+    private static Optional<Power> offer(
+            Block quarter, Way way, Map<Block.Length, LikeDays> byLength, PoolPlans plans) {
         return byLength.entrySet().stream()
-                .filter(_ -> soldKw > 0)
                 .flatMap(history -> plans.offer(history.getValue(), quarter.within(history.getKey()), way).stream())
-                .reduce((one, other) -> other.kw() > one.kw() ? other : one)
-                .filter(offer -> soldKw > (1 + TOLERATED_SHARE) * offer.kw())
-                .map(offer -> new Excess(quarter, soldKw, offer));
+                .reduce((one, other) -> other.kw() > one.kw() ? other : one);
     }
 }

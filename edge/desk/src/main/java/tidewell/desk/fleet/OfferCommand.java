@@ -35,6 +35,7 @@ import tidewell.desk.offer.Foresight;
 import tidewell.desk.offer.LikeDays;
 import tidewell.desk.offer.PoolPlans;
 import tidewell.desk.offer.Power;
+import tidewell.desk.offer.ShareOfLowest;
 import tidewell.desk.offer.Span;
 import tidewell.desk.offer.Way;
 import tidewell.web.NodeOptions;
@@ -88,7 +89,7 @@ public final class OfferCommand implements Subcommand, Callable<Integer> {
             names = "--share",
             paramLabel = "PERCENT",
             description =
-                    "For a pool's first days, in place of --confidence: so much of the least that it has covered at that time of day.")
+                    "For a pool's first days, in place of --confidence: so much of the least that it has covered at that time of day, or else at any time.")
     private @Nullable Double sharePercent;
 
     @Option(names = "--pool", paramLabel = "NAME", description = "Only this pool. It can be given several times.")
@@ -204,9 +205,48 @@ public final class OfferCommand implements Subcommand, Callable<Integer> {
                     likeDays);
             return;
         }
-        Foresight foresight = sharePercent == null ? likeDays : likeDays.shareOfLowest(sharePercent / 100);
-        int lacking = 0;
         List<Block> blocks = Block.of(day, zone(), length());
+        if (sharePercent != null) {
+            addShare(
+                    pool,
+                    new ShareOfLowest(history, LocalDate.ofInstant(now, zone()), sharePercent / 100),
+                    blocks,
+                    plans);
+            return;
+        }
+        int lacking = addRows(pool, likeDays, blocks, plans);
+        if (lacking > 0) {
+            tellOfShortHistory(
+                    "%s has no offer for %d of %d blocks".formatted(pool, lacking, blocks.size()),
+                    likeDays,
+                    0,
+                    " Until then, give --share or --forecast.");
+        }
+    }
+
+    private void addShare(String pool, ShareOfLowest foresight, List<Block> blocks, PoolPlans plans) {
+        int lacking = addRows(pool, foresight, blocks, plans);
+        long unseen = blocks.stream()
+                .filter(block -> !foresight.hasSeen(block) && !plans.isForecast(block))
+                .count();
+        if (lacking > 0) {
+            tell(
+                    "%s has no offer for %d of %d blocks: its record has no figures. A pool records them while it has a target."
+                            .formatted(pool, lacking, blocks.size()));
+        } else if (unseen > 0) {
+            remark(
+                    "%s has never been through %d of %d blocks. Their offers go by the least that it has covered at any time, in %d min of figures."
+                            .formatted(
+                                    pool,
+                                    unseen,
+                                    blocks.size(),
+                                    foresight.history().minutes()));
+        }
+    }
+
+    /** Gives the number of blocks that lack an offer. */
+    private int addRows(String pool, Foresight foresight, List<Block> blocks, PoolPlans plans) {
+        int lacking = 0;
         for (Block block : blocks) {
             Optional<Power> up = plans.offer(foresight, block, Way.UP);
             Optional<Power> down = plans.offer(foresight, block, Way.DOWN);
@@ -224,16 +264,7 @@ public final class OfferCommand implements Subcommand, Callable<Integer> {
                         down.map(cause).orElse("")));
             }
         }
-        if (lacking > 0 && sharePercent != null) {
-            tell("%s has no offer for %d of %d blocks: its record has no day with figures throughout them."
-                    .formatted(pool, lacking, blocks.size()));
-        } else if (lacking > 0) {
-            tellOfShortHistory(
-                    "%s has no offer for %d of %d blocks".formatted(pool, lacking, blocks.size()),
-                    likeDays,
-                    0,
-                    " Until then, give --share or --forecast.");
-        }
+        return lacking;
     }
 
     private void addBacktest(String pool, Backtest result, LikeDays likeDays) {
@@ -262,8 +293,12 @@ public final class OfferCommand implements Subcommand, Callable<Integer> {
 
     private void tell(String lack) {
         incomplete = true;
+        remark(lack);
+    }
+
+    private void remark(String line) {
         PrintWriter remarks = spec.commandLine().getErr();
-        remarks.println(lack);
+        remarks.println(line);
         remarks.flush();
     }
 

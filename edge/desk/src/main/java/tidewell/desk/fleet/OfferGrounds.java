@@ -22,6 +22,7 @@ import tidewell.web.NodeClient;
 /** Asks a cluster for what an offer rests on: a pool's series, its grid limits, its trades and its units' ratings. */
 final class OfferGrounds {
     private static final String WHOLE_POOL = "";
+    private static final int STEP_SECONDS = 10;
 
     private final NodeClient client;
     private final Map<String, Double> soldKw = new LinkedHashMap<>();
@@ -80,9 +81,9 @@ final class OfferGrounds {
 
     /** Of so many days before now. */
     CoverHistory history(String pool, Instant now, int days) {
-        Instant end = now.truncatedTo(ChronoUnit.MINUTES);
-        String path = "/v1/pools/%s/series.csv?step=10&from=%s&to=%s"
-                .formatted(NodeClient.encode(pool), end.minus(days, ChronoUnit.DAYS), end);
+        Instant end = Instant.ofEpochSecond(now.getEpochSecond() / STEP_SECONDS * STEP_SECONDS);
+        String path = "/v1/pools/%s/series.csv?step=%d&from=%s&to=%s"
+                .formatted(NodeClient.encode(pool), STEP_SECONDS, end.minus(days, ChronoUnit.DAYS), end);
         var history = new CoverHistory();
         history.read("the series of " + pool, TextFiles.utf8(client.open(path)));
         return history;

@@ -54,8 +54,7 @@ public final class ScheduleCommand implements Subcommand {
         // After the load, which must not wait for weeks of history, nor fail with it.
         try (var client = upload.node.client().givingUpOnce()) {
             var check = new OfferCheck(Instant.now(), sheet.zone().orElse(ZoneOffset.UTC));
-            check.compared(ScheduleSheet.read(sheet).getEditsList(), client)
-                    .forEach(line -> out.println("warning: " + line));
+            check.compared(ScheduleSheet.read(sheet).getEditsList(), client).forEach(out::println);
         } catch (InputException problem) {
             out.println("warning: the awards were not compared with the offers: " + problem.getMessage());
         }

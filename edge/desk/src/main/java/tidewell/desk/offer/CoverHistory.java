@@ -34,6 +34,10 @@ public final class CoverHistory {
         Quarter with(Quarter other) {
             return new Quarter(up.atMost(other.up), down.atMost(other.down), minutes | other.minutes);
         }
+
+        Power toward(Way way) {
+            return way == Way.UP ? up : down;
+        }
     }
 
     private final NavigableMap<Long, Quarter> quarters;
@@ -76,6 +80,13 @@ public final class CoverHistory {
                 quarters.subMap(from.getEpochSecond(), true, until.getEpochSecond() - Award.QUARTER_SECONDS, true));
     }
 
+    /** How many minutes have figures. */
+    public int minutes() {
+        return quarters.values().stream()
+                .mapToInt(quarter -> Integer.bitCount(quarter.minutes))
+                .sum();
+    }
+
     Optional<Instant> oldest() {
         return Optional.ofNullable(quarters.firstEntry()).map(first -> Instant.ofEpochSecond(first.getKey()));
     }
@@ -83,6 +94,11 @@ public final class CoverHistory {
     /** When its last quarter-hour with figures began. */
     public Optional<Instant> newest() {
         return Optional.ofNullable(quarters.lastEntry()).map(last -> Instant.ofEpochSecond(last.getKey()));
+    }
+
+    /** The least in any of its figures. */
+    Optional<Power> lowest(Way way) {
+        return quarters.values().stream().map(quarter -> quarter.toward(way)).reduce(Power::atMost);
     }
 
     /** Empty unless all of the block is known. */
@@ -93,7 +109,7 @@ public final class CoverHistory {
             if (quarter == null || Integer.bitCount(quarter.minutes) < LEAST_MINUTES) {
                 return Optional.empty();
             }
-            known.add(way == Way.UP ? quarter.up : quarter.down);
+            known.add(quarter.toward(way));
         }
         return known.stream().reduce(Power::atMost);
     }

@@ -116,24 +116,6 @@ public final class LikeDays implements Foresight {
                 : usual(block, way).map(usual -> new Power(safeShare.getAsDouble() * usual.kw(), usual.cause()));
     }
 
-    /** For a pool's first days, which bear out no confidence: this share of the least that it has covered at each time of day. */
-    public Foresight shareOfLowest(double share) {
-        return new Foresight() {
-            @Override
-            public Optional<Power> safe(Block block, Way way) {
-                return days.stream()
-                        .flatMap(day -> history.in(block.on(day), way).stream())
-                        .reduce(Power::atMost)
-                        .map(lowest -> new Power(share * lowest.kw(), lowest.cause()));
-            }
-
-            @Override
-            public Optional<Instant> oldest() {
-                return history.oldest();
-            }
-        };
-    }
-
     /** The median of the other days, with the cause of their lowest. */
     private Optional<Power> usual(Block block, Way way) {
         List<Past> others = days.stream()

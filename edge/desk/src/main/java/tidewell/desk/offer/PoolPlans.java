@@ -54,6 +54,13 @@ public record PoolPlans(
                 : Optional.empty();
     }
 
+    /** Whether the history has no say in it. */
+    public boolean isForecast(Block block) {
+        return block.quarters()
+                .allMatch(quarter -> Stream.of(Way.values())
+                        .allMatch(way -> kwIn(forecast, quarter, way).findAny().isPresent()));
+    }
+
     /** The cause is whichever takes the most, if any takes some. A unit that is out may be among the best, so all its rating goes. */
     private Power less(Power whole, double allowedShareBefore, long quarter, Way way) {
         double limitedShare = 1 - Math.min(1, allowedShare(quarter, way) / Math.max(1e-9, allowedShareBefore));

@@ -56,7 +56,7 @@ class OfferCommandTest extends DeskFixture {
                 .contains("north,%sT04:00:00Z,%sT08:00:00Z,800.0,600.0,power,charge".formatted(day, day));
         assertThat(run("schedule", "apply", file(String.join("\n", table))))
                 .contains("1 changed")
-                .doesNotContain("warning");
+                .doesNotContain("warning", "note:");
         assertThat(offer("--block", "15m")).hasSize(97);
     }
 
@@ -118,6 +118,30 @@ class OfferCommandTest extends DeskFixture {
                 .asString()
                 .endsWith("1000.0,250.0,sold_kw,forecast");
         assertThat(exitCode).isZero();
+    }
+
+    @Test
+    void aShareOfTheFirstMinutesIsABidForTheWholeDayAndItsAwardsAreSaidNotToBeCompared() throws IOException {
+        Instant end = now.truncatedTo(ChronoUnit.MINUTES);
+        series = SERIES_HEADER + end.minusSeconds(90) + ",800.5,900.5,700.5,950.5,800.5,600.5\n" + end.minusSeconds(30)
+                + ",800.5,900.5,950.5,950.5,800.5,400.5\n";
+
+        List<String> lines = offer("--share", "50");
+
+        assertThat(exitCode).isZero();
+        assertThat(lines)
+                .anyMatch(line -> line.contains("never been through 6 of 6 blocks") && line.contains("in 2 min"));
+        List<String> table =
+                lines.stream().filter(line -> !line.startsWith("north has")).toList();
+        assertThat(table.subList(1, table.size())).hasSize(6).allMatch(row -> row.endsWith("350.0,200.0,speed,charge"));
+        assertThat(run("schedule", "apply", file(String.join("\n", table))))
+                .contains("1 changed", "note: awards of north could not be compared with an offer. That needs 9 days");
+    }
+
+    @Test
+    void aPoolWithNoFiguresHasNoShare() {
+        assertThat(offer("--share", "50")).anyMatch(line -> line.contains("its record has no figures"));
+        assertThat(exitCode).isOne();
     }
 
     @Test
