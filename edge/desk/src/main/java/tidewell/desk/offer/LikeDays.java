@@ -21,11 +21,16 @@ public final class LikeDays implements Foresight {
     /** With fewer working days, or fewer days of a weekend, all days count as alike. */
     private static final int LEAST_ALIKE = 5;
 
-    /** A median needs so many days. */
+    /** A quantile needs so many days. */
     private static final int LEAST_DAYS = 3;
 
     /** A dull day or an outage spoils several blocks at once. So only this share of the failures that are allowed is planned for. */
     private static final double PLANNED_FAILURES = 0.75;
+
+    private static final double USUAL_DAY = 0.5;
+
+    /** Offers start from this quantile of like days. So a noon gets a margin for the weather, which a night does not need. */
+    private static final double POOR_DAY = 0.15;
 
     private static final int BLOCKS_A_DAY = 24 / Block.HOURS;
 
@@ -36,7 +41,7 @@ public final class LikeDays implements Foresight {
     private final List<LocalDate> days;
     private final double knownDays;
 
-    /** What is offered of a block's usual cover. */
+    /** What is offered of a block's cover on a poor day. */
     private final OptionalDouble safeShare;
 
     /** @param confidence the share of offers that must hold, from 0 to 1 */
@@ -45,7 +50,8 @@ public final class LikeDays implements Foresight {
         LocalDate today = LocalDate.ofInstant(now, zone);
         history = all.between(today.minusDays(RECALLED_DAYS).atStartOfDay(zone).toInstant(), now);
         days = today.minusDays(RECALLED_DAYS).datesUntil(today.plusDays(1)).toList();
-        var shares = new ArrayList<Double>();
+        var sharesOfUsual = new ArrayList<Double>();
+        var sharesOfPoor = new ArrayList<Double>();
         int known = 0;
         for (Block block : days.stream()
                 .flatMap(day -> Block.of(day, zone, length).stream())
@@ -53,33 +59,32 @@ public final class LikeDays implements Foresight {
             for (Way way : Way.values()) {
                 Optional<Power> had = history.in(block, way);
                 known += had.isPresent() ? 1 : 0;
-                had.ifPresent(power -> usual(block, way)
-                        .filter(usual -> usual.kw() > 0)
-                        .ifPresent(usual -> shares.add(power.kw() / usual.kw())));
+                had.ifPresent(power -> {
+                    List<Power> others = onLikeDays(block, way);
+                    shareOf(power, others, USUAL_DAY).ifPresent(sharesOfUsual::add);
+                    shareOf(power, others, POOR_DAY).ifPresent(sharesOfPoor::add);
+                });
             }
         }
         knownDays = (double) known / samplesADay();
         safeShare = knownDays < daysNeeded(confidence)
                 ? OptionalDouble.empty()
-                : OptionalDouble.of(fleetShare(shares) * lowShare(shares, confidence));
+                : OptionalDouble.of(fleetShare(sharesOfUsual) * lowShare(sharesOfPoor, confidence));
     }
 
-    private int samplesADay() {
-        return Way.values().length * BLOCKS_A_DAY * failingTogether();
+    private static Optional<Double> shareOf(Power had, List<Power> others, double quantile) {
+        return quantileKw(others, quantile).filter(kw -> kw > 0).map(kw -> had.kw() / kw);
     }
 
     /** Neighbouring quarter-hours fail together, so a day of them says no more than its six long blocks do. */
-    private int failingTogether() {
-        return length == Block.Length.FOUR_HOURS ? 1 : 4 * Block.HOURS;
+    private int samplesADay() {
+        return Way.values().length * BLOCKS_A_DAY * (length == Block.Length.FOUR_HOURS ? 1 : 4 * Block.HOURS);
     }
 
     /** Room is left for one more block that is worse than any so far. */
-    private double lowShare(List<Double> shares, double confidence) {
-        double allowed = Math.floor((shares.size() + failingTogether()) * (1 - confidence)) - failingTogether();
-        return shares.stream()
-                .sorted()
-                .skip((long) Math.max(0, PLANNED_FAILURES * allowed))
-                .findFirst()
+    private static double lowShare(List<Double> shares, double confidence) {
+        double rank = PLANNED_FAILURES * (shares.size() + 1) * (1 - confidence) - 1;
+        return atRank(shares.stream().mapToDouble(Double::doubleValue), Math.max(0, rank))
                 .orElse(0.0);
     }
 
@@ -111,33 +116,44 @@ public final class LikeDays implements Foresight {
 
     @Override
     public Optional<Power> safe(Block block, Way way) {
-        return safeShare.isEmpty()
-                ? Optional.empty()
-                : usual(block, way).map(usual -> new Power(safeShare.getAsDouble() * usual.kw(), usual.cause()));
+        if (safeShare.isEmpty()) {
+            return Optional.empty();
+        }
+        List<Power> others = onLikeDays(block, way);
+        return quantileKw(others, POOR_DAY)
+                .map(kw -> new Power(
+                        safeShare.getAsDouble() * kw,
+                        others.stream().reduce(Power::atMost).orElseThrow().cause()));
     }
 
-    /** The median of the other days, with the cause of their lowest. */
-    private Optional<Power> usual(Block block, Way way) {
+    /** On the other days of its kind. Empty if there are too few. */
+    private List<Power> onLikeDays(Block block, Way way) {
         List<Past> others = days.stream()
                 .filter(day -> !day.equals(block.day()))
                 .map(block::on)
                 .flatMap(then -> history.in(then, way).map(power -> new Past(then, power)).stream())
                 .toList();
         if (others.size() < LEAST_DAYS) {
-            return Optional.empty();
+            return List.of();
         }
         List<Past> alike = others.stream()
                 .filter(past -> past.block.isOnAWeekend() == block.isOnAWeekend())
                 .toList();
-        List<Power> powers = (alike.size() < LEAST_ALIKE ? others : alike)
+        return (alike.size() < LEAST_ALIKE ? others : alike)
                 .stream().map(Past::power).toList();
-        return Optional.of(new Power(
-                median(powers.stream().mapToDouble(Power::kw)),
-                powers.stream().reduce(Power::atMost).orElseThrow().cause()));
     }
 
-    private static double median(DoubleStream values) {
+    private static Optional<Double> quantileKw(List<Power> powers, double quantile) {
+        return atRank(powers.stream().mapToDouble(Power::kw), quantile * (powers.size() - 1));
+    }
+
+    /** @param rank from 0 for the lowest. A fraction lies between two */
+    private static Optional<Double> atRank(DoubleStream values, double rank) {
         double[] sorted = values.sorted().toArray();
-        return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
+        if (sorted.length == 0) {
+            return Optional.empty();
+        }
+        double below = sorted[(int) rank];
+        return Optional.of(below + (rank - Math.floor(rank)) * (sorted[(int) Math.ceil(rank)] - below));
     }
 }

@@ -58,6 +58,16 @@ class LikeDaysTest {
     }
 
     @Test
+    void theWeatherAtNoonCostsTheNightsLittle() {
+        CoverHistory history = history(28, minute -> minute % DAY / 240 == 3 ? 600 + minute / DAY % 5 * 100 : 1_000);
+
+        List<Double> offers = offers(history, 29);
+
+        assertThat(offers.getFirst()).isGreaterThan(900);
+        assertThat(offers.get(3)).isLessThanOrEqualTo(600);
+    }
+
+    @Test
     void aTimeOfDayAtWhichThePoolAlwaysRestedHasNoOffer() {
         assertThat(offers(history(28, minute -> minute % DAY < 30 ? Double.NaN : 500), 29))
                 .startsWith(-1.0, 500.0);
