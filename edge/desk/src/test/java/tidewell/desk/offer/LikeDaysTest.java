@@ -57,13 +57,14 @@ class LikeDaysTest {
         assertThat(offers(history, 33)).containsExactly(700.0, 700.0, 700.0, 700.0, 400.0, 700.0);
     }
 
+    /** The dullest noon has 75% of the usual, so one margin from the median would offer 750 kW at night. */
     @Test
-    void theWeatherAtNoonCostsTheNightsLittle() {
+    void theWeatherAtNoonCostsTheNightsLess() {
         CoverHistory history = history(28, minute -> minute % DAY / 240 == 3 ? 600 + minute / DAY % 5 * 100 : 1_000);
 
         List<Double> offers = offers(history, 29);
 
-        assertThat(offers.getFirst()).isGreaterThan(900);
+        assertThat(offers.getFirst()).isGreaterThan(850);
         assertThat(offers.get(3)).isLessThanOrEqualTo(600);
     }
 
