@@ -41,6 +41,16 @@ public final class Makers {
         }
     }
 
+    /** From now on no idle unit is presumed to sleep. Says whether any could be. */
+    public boolean stopPresumingSleep() {
+        List<Kind> kinds = byNumber.stream()
+                .flatMap(Maker::kinds)
+                .filter(Kind::presumesSleep)
+                .toList();
+        kinds.forEach(Kind::stopPresumingSleep);
+        return !kinds.isEmpty();
+    }
+
     /** What this planner's own readings have measured. */
     public List<KindFinding> findings(String log) {
         return byNumber.stream()

@@ -19,6 +19,9 @@ final class Stalls {
     /** An inverter may fall asleep after so long under so little power. */
     private static final double SLEEP_SECONDS = 60;
 
+    /** The news of a pause may be 8 s old, and a plan looks 4 s ahead. */
+    private static final double PAUSE_LEAD_SECONDS = 12;
+
     /** Another idle unit is tried this long before what the last has shown runs out. */
     private static final double RETRY_AHEAD_SECONDS = 8;
 
@@ -92,9 +95,9 @@ final class Stalls {
         return 1.4 * leastWatts + 2 * IDLE_WATTS;
     }
 
-    /** The same for a pause. The news of it may be 8 s old, and a plan looks 4 s ahead. */
+    /** The same for a pause. */
     static double likelyPauseSeconds(double leastSeconds) {
-        return leastSeconds + Math.min(12, 1 + 4 * leastSeconds);
+        return leastSeconds + Math.min(PAUSE_LEAD_SECONDS, 1 + 4 * leastSeconds);
     }
 
     /** Says whether anything that the kind has learned was new to it. */
@@ -195,11 +198,19 @@ final class Stalls {
 
     /** When the newest pause ends, on the schedule. */
     double untilSeconds() {
+        return untilSeconds(pause == Pause.WAKING ? expectedWakeSeconds() : 0);
+    }
+
+    private double expectedWakeSeconds() {
+        return kind.presumesSleep() && wake.isOpenEnded() ? Math.max(wakeSeconds, PAUSE_LEAD_SECONDS) : wakeSeconds;
+    }
+
+    private double untilSeconds(double wakingSeconds) {
         if (pause == Pause.NONE) {
             return Double.NEGATIVE_INFINITY;
         }
         double untilSeconds =
-                Math.min(overSeconds, originSeconds + (pause == Pause.WAKING ? wakeSeconds : restSeconds));
+                Math.min(overSeconds, originSeconds + (pause == Pause.WAKING ? wakingSeconds : restSeconds));
         return untilSeconds > fromSeconds ? untilSeconds : Double.NEGATIVE_INFINITY;
     }
 
@@ -380,8 +391,17 @@ final class Stalls {
 
     /** How much later than usual a command that is applied at this time takes effect. */
     double delaySeconds(double atSeconds) {
-        double untilSeconds = untilSeconds();
-        return untilSeconds > atSeconds ? untilSeconds - atSeconds : isAsleep(atSeconds) ? wakeSeconds : 0;
+        return delaySeconds(atSeconds, expectedWakeSeconds());
+    }
+
+    /** The same by what has been seen, with no sleep presumed. */
+    double knownDelaySeconds(double atSeconds) {
+        return delaySeconds(atSeconds, wakeSeconds);
+    }
+
+    private double delaySeconds(double atSeconds, double wakingSeconds) {
+        double untilSeconds = untilSeconds(wakingSeconds);
+        return untilSeconds > atSeconds ? untilSeconds - atSeconds : isAsleep(atSeconds) ? wakingSeconds : 0;
     }
 
     /** It has been idle, and its like have shown neither that they sleep nor that they do not. */

@@ -23,6 +23,7 @@ final class Threshold {
     private final List<Bounds> teachers = new ArrayList<>();
     private double value;
     private boolean bounded;
+    private int boundedUnits;
     private double commonMost = Double.POSITIVE_INFINITY;
 
     /** With only a bound from below, the value is taken to be {@code reach} of that. */
@@ -74,6 +75,7 @@ final class Threshold {
         private void vote(int votes) {
             above[bin(least)] += least > 0 ? votes : 0;
             below[bin(most)] += isBounded() ? votes : 0;
+            boundedUnits += isBounded() ? votes : 0;
         }
 
         /** The kind's value, unless this unit has shown otherwise. */
@@ -100,6 +102,11 @@ final class Threshold {
         /** Whether a bound from below is beyond anything that this unit can be excused by, given the longest there is. */
         boolean exceeds(double bound, double longest) {
             return least > longest && bound > (bounded ? Math.min(value, longest) : 0);
+        }
+
+        /** Neither this unit nor a quorum of its kind has shown a bound from above. */
+        boolean isOpenEnded() {
+            return !isBounded() && boundedUnits < QUORUM;
         }
 
         /** Whether any unit of the kind has shown a bound from above. */

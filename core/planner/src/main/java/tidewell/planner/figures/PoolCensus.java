@@ -96,7 +96,7 @@ public final class PoolCensus {
             unmeasuredWatts += unit.kind.unmeasuredShare() * watts;
             double movingSeconds = movingSeconds(unit);
             double awakeWatts = unit.response.reachedWatts(watts, movingSeconds);
-            boolean sleeps = SetpointLeeway.isLong(unit.wakeSeconds(Double.POSITIVE_INFINITY));
+            boolean sleeps = SetpointLeeway.isLong(unit.knownWakeSeconds(Double.POSITIVE_INFINITY));
             boolean untested = unit.maySleepUnseen(nowSeconds)
                     || unit.mayRestUnseen(sign, nowSeconds)
                     || (sleeps && !unit.delivery.hasCarriedLoad());
@@ -130,8 +130,8 @@ public final class PoolCensus {
         /** How much of the deadline is left when a command takes effect. Plans leave out a unit that must wait long. */
         private double movingSeconds(TrackedUnit unit) {
             boolean reverses = sign * (unit.watts() + unit.charge.baselineWatts()) < 3 * unit.response.noiseWatts();
-            double stallSeconds = Math.max(unit.wakeSeconds(nowSeconds), reverses ? unit.restSeconds() : 0);
-            if (SetpointLeeway.isLong(Math.max(stallSeconds, unit.wakeSeconds(nowSeconds + DOZING_SECONDS)))) {
+            double stallSeconds = Math.max(unit.knownWakeSeconds(nowSeconds), reverses ? unit.restSeconds() : 0);
+            if (SetpointLeeway.isLong(Math.max(stallSeconds, unit.knownWakeSeconds(nowSeconds + DOZING_SECONDS)))) {
                 return 0;
             }
             double waitSeconds = Math.max(0, unit.commands.changeFromSeconds() - nowSeconds)

@@ -258,6 +258,14 @@ public final class Survey {
         return usableWatts(sign) + totals.watts(sign > 0 ? Totals.WAKING_UP : Totals.WAKING_DOWN);
     }
 
+    /** Whether the pool cannot do without the units that wait: the others could not carry the aim, or are the fewer. */
+    public boolean needsWaitingUnits(double aimWatts) {
+        double waitingUnits = totals.watts(Totals.WAITING_UNITS);
+        return waitingUnits > 0
+                && (2 * waitingUnits > table.rows()
+                        || Math.abs(aimWatts) > SteeringTuning.TRUSTED_LOAD * usableWatts(aimWatts > 0 ? 1 : -1));
+    }
+
     /** The share of the steerable power that may be asleep, for all that is known. */
     public double untriedShare() {
         return totals.watts(Totals.UNTRIED) / Math.max(1, totals.watts(Totals.UP) + totals.watts(Totals.DOWN));

@@ -61,6 +61,8 @@ public enum SteeringRule {
 
     // Which units carry the load.
 
+    /** Idle units with late meters are taken to be asleep, while the pool can do without them. */
+    PRESUMED_SLEEP,
     /** Load moves to slow units until the quick ones could cover a loss. */
     RESERVE,
     /** Twice as much moves under a high and steady target. */
