@@ -10,4 +10,8 @@ Found by: the node world, seed 600186.
 
 **Cost.** Such a verdict's nearer bound is 0, as is that of most under a period of 500 ms. Its kind and its `kw` are as before, so a target that was only touched can still be `short`.
 
-**Test.** `VerdictsTest.andForATargetThatWasReplacedBetweenTwoReadings`.
+**The same with late commands,** in seed 9100082 on 18c182dd. After a blackout a target was sought for 2 s, but its commands took effect only 0.2 s before the next one's. Power touched −57 kW, the readings' means allowed −42, and the `short` overstated its least lack by 12 kW.
+How long the planner sought a target does not show that. So the bounds also reach to a replaced target if the readings show a pulse: over three bands toward it and back, within half a second on each side.
+A first form took any such pulse, also of a target that still stood. That failed `boundsAllowForAPeakThatNoReadingShows`, rightly: with no new command, only a unit's ramp can turn.
+
+**Tests.** `VerdictsTest.andForATargetThatWasReplacedBetweenTwoReadings`, and `ShortfallSizesTest.aPulseMayHaveBeenHigherThanItsMean`.

@@ -14,6 +14,12 @@ final class ShortfallSizes {
     /** A meter's lag that is not enrolled passes for a slow response, so power may have moved this long before the proof has it. */
     private static final int UNLISTED_LAG_MILLIS = 1_000;
 
+    /** Commands that come late, just before those of the next target, give a pulse of up to twice this. No mean shows its height. */
+    private static final int PULSE_FLANK_MILLIS = 500;
+
+    /** A lesser pulse is within the noise of the bounds. */
+    private static final int PULSE_BANDS = 3;
+
     private ShortfallSizes() {}
 
     /** Of what the target lacks at the newest instant that has bounds. */
@@ -66,7 +72,7 @@ final class ShortfallSizes {
             lowWatts = limitsLast ? Math.min(lowWatts, -sums.down().statedWatts()) : Double.NEGATIVE_INFINITY;
         }
         double targetWatts = approach.target.watts;
-        if (approach.wasFleeting()) {
+        if (approach.wasFleeting() || (approach.wasReplaced() && hasPulse(approach, proof, endMillis))) {
             highWatts = Math.max(highWatts, targetWatts);
             lowWatts = Math.min(lowWatts, targetWatts);
         }
@@ -81,6 +87,27 @@ final class ShortfallSizes {
                         rated(lowWatts, supply),
                         rated(Math.max(proved.highWatts(), start.lowWatts()), supply)),
                 nowMillis);
+    }
+
+    /** Whether the bound that is nearest to the target went toward it and came straight back. */
+    private static boolean hasPulse(TargetApproach approach, Proof proof, long endMillis) {
+        double targetWatts = approach.target.watts;
+        long fromMillis = Math.max(approach.dueMillis, proof.startMillis());
+        for (long atMillis = fromMillis; atMillis <= endMillis; atMillis += Proof.TICK_MILLIS) {
+            double flankWatts = Math.min(
+                    distanceWatts(targetWatts, proof, atMillis - PULSE_FLANK_MILLIS),
+                    distanceWatts(targetWatts, proof, atMillis + PULSE_FLANK_MILLIS));
+            if (flankWatts - distanceWatts(targetWatts, proof, atMillis) > PULSE_BANDS * approach.target.bandWatts) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The least that power was from the target at the last tick until then. It is 0 if there is no such tick. */
+    private static double distanceWatts(double targetWatts, Proof proof, long atMillis) {
+        Proof.Extremes possible = proof.possible(atMillis - Proof.TICK_MILLIS + 1, atMillis);
+        return Math.abs(gapWatts(targetWatts, possible.lowWatts(), possible.highWatts()));
     }
 
     /** From a target to power whose lowest and highest were these. */

@@ -112,6 +112,7 @@ final class TargetApproach {
     private double seenWatts;
     private long seenMillis;
     private long firstSeenMillis = Long.MAX_VALUE;
+    private boolean replaced;
     private boolean fleeting;
     private boolean missed;
 
@@ -147,6 +148,11 @@ final class TargetApproach {
     /** The next target has come. */
     void replaced() {
         fleeting = !seen.isEmpty() && seenMillis - firstSeenMillis < UNREAD_MILLIS;
+        replaced = true;
+    }
+
+    boolean wasReplaced() {
+        return replaced;
     }
 
     /** It was sought so briefly that quick units may have been there and back between two readings. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.model.Aggregate;
 import tidewell.planner.model.Proof;
@@ -36,14 +37,33 @@ class ShortfallSizesTest {
                 .returns(11_000L, ShortfallSize::mostWatts);
     }
 
-    /** Of a target of 14 kW that is due at 1.2 s, and has its deadline at 5.2 s. */
+    @Test
+    void aPulseMayHaveBeenHigherThanItsMean() {
+        assertThat(sizeOf(millis -> millis == 3_000 ? 8_000 : 3_000).leastWatts())
+                .isZero();
+    }
+
+    @Test
+    void aLoadThatStoodForSomeReadingsWasNot() {
+        assertThat(sizeOf(millis -> millis >= 3_000 && millis <= 4_250 ? 8_000 : 3_000)
+                        .leastWatts())
+                .isEqualTo(5_500);
+    }
+
     private static ShortfallSize sizeOfAStep(double fromWatts, int lastMillis, double toWatts) {
+        return sizeOf(millis -> millis <= lastMillis ? fromWatts : toWatts);
+    }
+
+    /** Of a target of 14 kW that is due at 1.2 s, and has its deadline at 5.2 s. The next target has come. */
+    private static ShortfallSize sizeOf(IntToDoubleFunction wattsAtMillis) {
         double[] watts = new double[30];
-        Arrays.setAll(watts, tick -> tick * Proof.TICK_MILLIS <= lastMillis ? fromWatts : toWatts);
+        Arrays.setAll(watts, tick -> wattsAtMillis.applyAsDouble(tick * Proof.TICK_MILLIS));
         var proof = new Proof(0, watts, watts, new double[watts.length], new double[watts.length]);
         var target = new RecentTargets.Target(1, 14_000, 420, 1.2, 5.2);
         var side = new Aggregate.Side(20_000, 20_000, 20_000, 0, 0, 20_000, 20_000);
         var supply = new TargetSupply(target, new Aggregate(side, side, 0, List.of(), List.of(), 0, 0), 0);
-        return ShortfallSizes.byDeadline(11_000, 7_500, new TargetApproach(target), proof, supply, true);
+        var approach = new TargetApproach(target);
+        approach.replaced();
+        return ShortfallSizes.byDeadline(11_000, 7_500, approach, proof, supply, true);
     }
 }

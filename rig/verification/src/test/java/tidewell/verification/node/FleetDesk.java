@@ -417,8 +417,13 @@ final class FleetDesk {
         return change(person, "changes of settings", pool, "pools set " + pool + " " + values, values);
     }
 
-    /** Awards are compared after they are stored. If the node that a warning names was lost meanwhile, that warning is true. */
+    /** Awards are compared after they are stored. If the node that a warning names was lost meanwhile, that warning is true. So is that of a record which nodes in trouble cannot confirm. */
     private String withoutLostComparison(String text, long askedMicros) {
+        if (!town.wasCalm(askedMicros, timeline.nowMicros())) {
+            text = text.replace(
+                    "warning: the awards were not compared with the offers: this node cannot tell whether its record is complete",
+                    "");
+        }
         for (int node : town.nodes.ids()) {
             if (town.nodes
                     .find(node)
