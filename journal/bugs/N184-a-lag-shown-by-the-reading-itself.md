@@ -28,7 +28,19 @@ Both count as a deviation of the unit's own, so they cover one unit in full and 
 
 **Cost.** Those two families have prompt registers of means and enrol no lag, so their baseline of `met` falls by 4 points. A fleet that enrols a lag is not affected, and no command changes.
 
-**Left.** On 2,000 fresh seeds of each kind, 15 of 960,000 proofs were off by over 1% of the pool's rating, all behind late samples. With bounds in place of deviations it was 15 of 1,440,000, and the first of each such run was off by under 2%.
-A register of samples whose lag *is* enrolled is still taken for one of means, and was not tried.
+**A third cause.** On fresh seeds, 15 of 960,000 proofs were still off by over 1% of the pool's rating, all behind late samples. Bounds in place of deviations did not end that.
+In each one that was traced, the unit's response had learned to ring. The mean of an overshoot then matched the late sample, so nothing surprised, and the proof took the overshoot for power.
+
+So power may also have taken any course where the response has it beyond all that the unit had been told by then.
+
+| rule, behind late samples | false proofs | windows with a proof, % |
+| --- | --- | --- |
+| Before | 15 of 720,000 | 46.8 |
+| Beyond every setpoint between the two readings | 1 of 1,440,000 | 46.7 |
+| **Beyond every setpoint up to that reading** | **0 of 1,440,000** | **46.7** |
+
+That costs `each-meter-1s` another 0.5 points of `met`, and `each-meter-2s` 0.2.
+
+**Left.** A register of samples whose lag *is* enrolled is still taken for one of means, and was not tried.
 
 **Tests.** `UnlistedRegistersTest` and `UnlistedLagTest`.

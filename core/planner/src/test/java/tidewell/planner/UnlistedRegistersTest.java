@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.model.Proof;
 import tidewell.protocol.Pools;
 import tidewell.protocol.ReportRow;
@@ -42,6 +43,13 @@ class UnlistedRegistersTest {
                 .collect(groupingBy(outcome -> outcome, counting()));
         assertThat(outcomes).doesNotContainKey(Outcome.FALSE);
         assertThat(outcomes.get(Outcome.PROVED)).isGreaterThan(outcomes.getOrDefault(Outcome.OPEN, 0L) / 2);
+    }
+
+    /** In each a response that rings explains a late sample, and has power beyond its setpoint just after it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_655, 2_942, 2_951, 8_023})
+    void norAnOvershootThatNoReadingShowed(int seed) {
+        assertThat(new Run(seed, 1_200, false).outcomes()).doesNotContain(Outcome.FALSE);
     }
 
     /** Of one deadline's time: whether the proof has any power that was surely passed, and whether it truly was. */

@@ -21,6 +21,22 @@ final class UnlistedRegister {
         return Math.abs(surpriseWatts) > NOISE_DEVIATIONS * unit.response.noiseWatts() + unit.register.stepWatts();
     }
 
+    /**
+     * Whether the response has power beyond all that the unit was told, at this reading or the last. A late sample passes for the
+     * mean of a response that rings, and then causes no surprise.
+     */
+    static boolean overshoots(TrackedUnit unit, Schedule told, double fromWatts, double fromSeconds) {
+        return isBeyondOrders(unit, told, fromWatts, fromSeconds, fromSeconds)
+                || isBeyondOrders(unit, told, unit.delivery.watts(), fromSeconds, unit.delivery.seconds());
+    }
+
+    private static boolean isBeyondOrders(
+            TrackedUnit unit, Schedule told, double watts, double fromSeconds, double toSeconds) {
+        double lowWatts = unit.response.gain() * furthestToldWatts(unit, told, -1, fromSeconds, toSeconds);
+        double highWatts = unit.response.gain() * furthestToldWatts(unit, told, 1, fromSeconds, toSeconds);
+        return isUnexplained(unit, watts - Math.clamp(watts, lowWatts, highWatts));
+    }
+
     /** Its lag passes for a dead time, so power may have moved as soon as it was told. */
     static void allowLag(
             TrackedUnit unit, Trajectory trajectory, double sinceSeconds, double atSeconds, Evidence evidence) {
@@ -51,13 +67,23 @@ final class UnlistedRegister {
     static void allowAnyCourse(
             TrackedUnit unit, Schedule told, double fromWatts, double fromSeconds, Evidence evidence) {
         double atSeconds = unit.delivery.seconds();
-        double lowWatts = Math.min(fromWatts, unit.delivery.watts());
-        double highWatts = Math.max(fromWatts, unit.delivery.watts());
-        for (int step = told.stepAt(fromSeconds - longestDeadSeconds(unit)); step <= told.stepAt(atSeconds); step++) {
-            lowWatts = Math.min(lowWatts, told.watts(step));
-            highWatts = Math.max(highWatts, told.watts(step));
-        }
+        double watts = unit.delivery.watts();
+        double lowWatts =
+                Math.min(Math.min(fromWatts, watts), furthestToldWatts(unit, told, -1, fromSeconds, atSeconds));
+        double highWatts =
+                Math.max(Math.max(fromWatts, watts), furthestToldWatts(unit, told, 1, fromSeconds, atSeconds));
         evidence.scattered(highWatts - lowWatts, fromSeconds, atSeconds);
+    }
+
+    /** In the direction of the sign, of the setpoints that it may have followed between two readings. */
+    private static double furthestToldWatts(
+            TrackedUnit unit, Schedule told, int sign, double fromSeconds, double toSeconds) {
+        int last = told.stepAt(toSeconds);
+        double watts = sign * told.watts(last);
+        for (int step = told.stepAt(fromSeconds - longestDeadSeconds(unit)); step < last; step++) {
+            watts = Math.max(watts, sign * told.watts(step));
+        }
+        return sign * watts;
     }
 
     /** A meter that only seems to be a register may just repeat itself, so only a dead time that it has shown counts. */
