@@ -45,6 +45,9 @@ final class ProofMargins {
 
     static final double SUDDEN_DRAW_DEVIATIONS = 3;
 
+    /** Noise alone passes a proof's own margin about once an hour, so a sudden draw is proved only beyond this. */
+    static final double SURE_DRAW_DEVIATIONS = 6;
+
     /** In the mean over all the time that a proof covers. */
     static final double LASTING_DRAW_DEVIATIONS = 1.5;
 

@@ -2,6 +2,7 @@ package tidewell.planner.proof;
 
 import static tidewell.planner.proof.ProofMargins.LASTING_DRAW_DEVIATIONS;
 import static tidewell.planner.proof.ProofMargins.SUDDEN_DRAW_DEVIATIONS;
+import static tidewell.planner.proof.ProofMargins.SURE_DRAW_DEVIATIONS;
 import static tidewell.planner.proof.ProofTicks.index;
 
 import tidewell.planner.estimate.UnaskedPower;
@@ -59,7 +60,7 @@ final class RestReadings {
         }
     }
 
-    /** A sum that shows a draw counts with its noise. Any other may be that noise, or true, and the bounds allow for both. */
+    /** A sum that surely shows a draw counts with its noise. Any other may be that noise, or true, and the bounds allow for both. */
     void addTo(ProofSums sums, ProofTicks ticks) {
         double meanWatts = meanWatts(ticks.oldest(), ticks.newest());
         for (long tick = ticks.oldest(); tick <= ticks.newest(); tick++) {
@@ -67,12 +68,18 @@ final class RestReadings {
             double nearWatts =
                     meanWatts(Math.max(ticks.oldest(), tick - NEAR_TICKS), Math.min(ticks.newest(), tick + NEAR_TICKS));
             double deviationWatts = Math.sqrt(noise[at] + variance[at]);
-            if (Math.abs(watts[at]) > SUDDEN_DRAW_DEVIATIONS * deviationWatts
+            boolean sure = Math.abs(meanWatts) > LASTING_DRAW_DEVIATIONS * deviationWatts
+                    || Math.abs(watts[at]) > SURE_DRAW_DEVIATIONS * deviationWatts;
+            if (sure
+                    || Math.abs(watts[at]) > SUDDEN_DRAW_DEVIATIONS * deviationWatts
                     || Math.abs(nearWatts)
-                            > SUDDEN_DRAW_DEVIATIONS * Math.sqrt(noise[at] / NEAR_READINGS + variance[at])
-                    || Math.abs(meanWatts) > LASTING_DRAW_DEVIATIONS * deviationWatts) {
+                            > SUDDEN_DRAW_DEVIATIONS * Math.sqrt(noise[at] / NEAR_READINGS + variance[at])) {
                 double hiddenWatts = UnaskedPower.hiddenWatts(watts[at], telling[at], blank[at]);
-                sums.bound(tick, watts[at] + Math.min(0, hiddenWatts), watts[at] + Math.max(0, hiddenWatts));
+                double nearestWatts = sure ? watts[at] : 0;
+                sums.bound(
+                        tick,
+                        Math.min(nearestWatts, watts[at] + Math.min(0, hiddenWatts)),
+                        Math.max(nearestWatts, watts[at] + Math.max(0, hiddenWatts)));
                 sums.blur(tick, noise[at], variance[at]);
             } else {
                 // A target has many draws of quick meters' noise, and the best counts. Of slow ones' it may have just
