@@ -6,10 +6,13 @@ Found by: the audit's check `3q`, in `rejoin`, seed 16005, on starved nodes.
 
 **Cause.** An estimate must be outside the corridor for 1.5 s before that is an alarm, since a correction takes as long. A new coordinator counts that time from its first look.
 
-**Rule.** A replica that has lately missed reports gives that time only to a pool with no alarm. While one stands and its estimate is outside the corridor, its notices have no mark.
+The first rule covered only a replica that had lately missed reports, and whose own node had an alarm. In run 16030 a successor had missed none, and the alarm was another node's.
 
-**Cost.** No new alarm begins by this rule. One that stands may last a little longer.
+**Rule.** An estimate gets that time only if the last word that the operator had, from any node, is no alarm. Otherwise its warnings have no mark while it is outside the corridor.
+A replica that has lately missed reports may have missed that word too, so it also goes by the pool's alarm.
 
-**Left.** The audit [saw it once more](X6-seen-and-not-traced.md#not-traced) with this rule in, which was not traced.
+**Cost.** An alarm that stands may last a little longer, and a timer's may become the pool's. [N220](N220-a-path-that-seemed-to-reach.md) has the gate's false alarms, which were not measured for this rule alone.
+
+**Left.** The third case, in run 16013, was a notice of a node that still ran 0.7.0. A node that is cut off hears no other node's alarm, and still marks its notices while its units show a successor at work.
 
 **Test.** `AlarmAfterABreakTest`.

@@ -78,6 +78,15 @@ public final class AwaitedRestorations {
                         || nowMillis - last.toldMillis() >= deadlineMillis * 3L / 2);
     }
 
+    /** Whether an alarm stands that no notice of a later target, and no repeat that awaits meters, has followed. */
+    public synchronized boolean isLastWordAnAlarm() {
+        return alarm != null
+                && (marked == null
+                        || marked.toldMillis() <= alarm.toldMillis()
+                        || (RepeatNumbers.isVerdict(marked.notice())
+                                && marked.notice().getEpoch() <= alarm.notice().getEpoch()));
+    }
+
     /** No warning stands any more. */
     public synchronized void end() {
         alarm = marked = unproved = null;

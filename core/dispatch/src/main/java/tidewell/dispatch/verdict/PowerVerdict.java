@@ -250,18 +250,18 @@ final class PowerVerdict {
                 >= Math.max(
                         assuredUntilMillis(), provedMillis + state.settings().getDeadlineMs());
         Outlook own = ofTheCommitted(owed && dark ? standing.owed() : standing);
-        // The estimate is given time to come back. One that has missed reports may have been off for long, as the alarm
-        // says.
-        if (astray
-                && sitting.recovering()
-                && notices.isAlarmed()
-                && own instanceof Outlook.Unconfirmed doubt
-                && doubt.onTrack()) {
+        // An estimate is given time to come back, unless that would take back an alarm.
+        if (astray && isAlarmed(sitting) && own instanceof Outlook.Unconfirmed doubt && doubt.onTrack()) {
             own = new Outlook.Unconfirmed(doubt.size(), "by the estimate, the pool is not back on its target", false);
         }
         return !asked && own instanceof Outlook.Shortfall lack
                 ? new Outlook.Unconfirmed(lack.size(), lack.cause(), false)
                 : sitting.temper(own);
+    }
+
+    /** Any node's last word to the operator was an alarm. A replica that has missed reports may have missed that word too. */
+    private boolean isAlarmed(Sitting sitting) {
+        return restoration.isLastWordAnAlarm() || (sitting.recovering() && notices.isAlarmed());
     }
 
     /** Until a target's deadline, the corridor reaches back to the one before it. So it does after a ramp down. */
