@@ -110,6 +110,9 @@ final class PeerReceiver {
             open.heard(summary.getAssurance());
             open.brief(environment.nowMillis());
         }
+        if (summary.hasAlarmIds() && leader == environment.node()) {
+            watchdog.episode().avoidEnded(summary.getAlarmIds());
+        }
         if (node == leader) {
             shedder.turn().coordinatorSays(summary.getSetAside(), environment.nowMillis());
         }

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.dispatch.host.Answer;
 import tidewell.dispatch.status.Condition;
 import tidewell.dispatch.wire.Alarm;
+import tidewell.dispatch.wire.Assurance;
 import tidewell.planner.model.Outlook;
 import tidewell.protocol.NoticeKinds;
 
@@ -215,6 +216,14 @@ class OneAlarmForEachEpisodeTest {
 
     @Test
     void oneThatHasEndedOnANodeNeverStandsThereAgain() {
+        Alarm ended = endOnNode2AndGoOnWithItOnNode1();
+
+        assertThat(streamed(2).orElseThrow())
+                .returns(false, Alarm::hasEndUs)
+                .doesNotReturn(ended.getId(), Alarm::getId);
+    }
+
+    private Alarm endOnNode2AndGoOnWithItOnNode1() {
         lapse(OFF_TRACK, 1_000);
         lapse(ScriptedPlanner.ON_TRACK, 5_400);
         bench.node(1).cutOff = true;
@@ -226,9 +235,43 @@ class OneAlarmForEachEpisodeTest {
         bench.node(1).cutOff = false;
         bench.elect(1);
         lapse(OFF_TRACK, 2_000);
-        assertThat(streamed(2).orElseThrow())
-                .returns(false, Alarm::hasEndUs)
-                .doesNotReturn(ended.getId(), Alarm::getId);
+        return ended;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void theCoordinatorThenGoesOnUnderTheIdThatStandsThere(int lastToLead) {
+        endOnNode2AndGoOnWithItOnNode1();
+        bench.elect(lastToLead);
+        bench.run(500);
+
+        long recordedId = alarm(lastToLead).orElseThrow().getId();
+        assertThat(List.of(1, 2))
+                .allSatisfy(node -> assertThat(streamed(node).orElseThrow())
+                        .returns(false, Alarm::hasEndUs)
+                        .returns(recordedId, Alarm::getId));
+    }
+
+    /** Two timers raise one alarm. A word then ends it on one node alone, and the other comes to coordinate. */
+    @Test
+    void aSuccessorDoesNotKeepItsTimersIdIfAFollowerHasEndedThat() {
+        bench.node(0).paused = true;
+        bench.run(4_000);
+        long endedId = streamed(2).orElseThrow().getId();
+        assertThat(streamed(1).orElseThrow().getId()).isEqualTo(endedId);
+        var calm = Assurance.newBuilder().setGivenUs(bench.time.wallMicros()).build();
+        bench.node(2).replica.watchdog().assured(calm, bench.node(2).nowMillis());
+        bench.run(4_500);
+        long standingId = streamed(2).orElseThrow().getId();
+        assertThat(standingId).isGreaterThan(endedId);
+
+        bench.elect(1);
+        lapse(OFF_TRACK, 1_000);
+
+        assertThat(List.of(alarm(1), streamed(1), streamed(2)))
+                .allSatisfy(shown -> assertThat(shown.orElseThrow())
+                        .returns(Alarm.Cause.AT_RISK, Alarm::getCause)
+                        .returns(standingId, Alarm::getId));
     }
 
     @Test

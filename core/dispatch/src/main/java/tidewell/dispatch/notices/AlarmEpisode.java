@@ -6,8 +6,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.wire.Alarm;
+import tidewell.dispatch.wire.AlarmIds;
 import tidewell.protocol.Clock;
 
 /**
@@ -25,6 +27,7 @@ public final class AlarmEpisode {
     private static final int AMOUNT_STANDS_MILLIS = 700;
 
     private static final int IDS_REMEMBERED = 16;
+    private static final int ENDED_IDS_TOLD = 3;
     private static final String PASSED = "over by the estimate, and was: ";
 
     private final Clock clock;
@@ -167,6 +170,36 @@ public final class AlarmEpisode {
             raisedMillis = causedMillis = clock.nowMillis();
         }
         settle();
+    }
+
+    /** What a coordinator must know of this node's stream, to give its alarm an id that every node can show. */
+    public synchronized Optional<AlarmIds> ids() {
+        if (settled == null || settled.hasEndUs() || shownIds.size() < 2) {
+            return Optional.empty();
+        }
+        var ids = AlarmIds.newBuilder().setStanding(shownId);
+        Stream.concat(Stream.of(settled.getId()), shownIds.reversed().stream())
+                .filter(id -> id != shownId)
+                .limit(ENDED_IDS_TOLD)
+                .forEach(ids::addEnded);
+        return Optional.of(ids.build());
+    }
+
+    /** On a coordinator. If a replica has ended its alarm's id, the alarm goes on under the one that stands there, or else a new one. */
+    public synchronized void avoidEnded(AlarmIds replicas) {
+        proposedOpen()
+                .filter(alarm -> replicas.getEndedList().contains(alarm.getId())
+                        && !alarm.getDetail().startsWith(PASSED))
+                .ifPresent(alarm -> {
+                    long standing = replicas.getStanding();
+                    boolean usable = standing > alarm.getId() && (standing == shownId || !shownIds.contains(standing));
+                    long id = usable ? standing : nextId(shownIds.stream().reduce(standing, Math::max) + 1, false);
+                    largest = largest(alarm.getId())
+                            .map(worst -> worst.toBuilder().setId(id).build())
+                            .orElse(null);
+                    newest = alarm.toBuilder().setId(id).build();
+                    settle();
+                });
     }
 
     private void end() {

@@ -119,6 +119,7 @@ public final class PoolJudge {
                 // Before a pool's first epoch there is nothing to miss.
                 nowMillis < breakMillis + RECOVERING_MILLIS && target.anyDueBy(breakMillis),
                 breaks.hasJustWoken(nowMillis));
+        watchdog.episode().ids().ifPresent(watchdog.episode()::avoidEnded);
         verdicts.judge(sitting);
         power.judge(sitting);
         watchdog.takeRefusal().ifPresent(reason -> answered(new Answer.Refused(Answer.Cause.INVALID, reason)));
