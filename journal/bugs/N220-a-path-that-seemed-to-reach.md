@@ -1,12 +1,31 @@
-# N220: A plain miss had no alarm of its own (open)
+# N220: A plain miss had no alarm of its own
 
 Found by: `UnalarmedMissTest`, after a change of steering drew its seeds anew. No rule of the verdicts changed.
 
 **Showed.** Sixty real units behind late counters, on crowded nodes, reversed from −30 to 87 kW. They got to 83 kW, which is 1.7 bands short. The raw readings showed that 4.9 s after the deadline.
 The target had a notice that awaits meters, and was never `met`. But it got no alarm, where one is promised within a second.
 
-**Cause,** as far as it was traced. The estimate had the pool 0.3 bands off, and the middle of the proof's bounds under 0.1. Both rest on the units' fitted responses between their readings, which is the likely error.
+**Cause.** The first guess was the units' fitted responses between their readings. It was wrong: the proof had 81 to 87 kW, and the counters 82.3, for a true 82.0. But 10 kW of nameplate were silent.
+Readings were held against a target only after silent units had been given the benefit of all their doubt, and that reached the target.
 
-**Not tried.** Judging a miss by the raw readings alone, as the test does.
+**Rule.** From 1.6 s after the deadline, the plain middle of the bounds counts too. It is an alarm if it stays 0.9 bands away, and either all answering units are read or the counters stay over 1.5 bands away too.
 
-**Test.** `UnalarmedMissTest.evenIfThePathBetweenLateReadingsSeemsToReachTheTarget` is expected to fail. The other 79 runs of its kind keep the limit, and this one keeps the other checks.
+The rules below were replayed on 800 recorded runs of 40 to 120 real units: sharp and calm targets, failovers behind late counters, and losses. They had 37,600 targets. The last two columns are the share of targets within a band that an alarm names.
+
+| rule | plain misses with no alarm in time | failovers, % | 40 units, sharp, % |
+| --- | --- | --- | --- |
+| Before | 8 | 24.8 | 11.7 |
+| The middle is 1 band away, and the counters 1.5 | 6 | 24.9 | 11.7 |
+| All are read, and the middle is 1 band away | 5 | 25.0 | 11.8 |
+| The same at 0.6 bands | 2 | 25.7 | 12.8 |
+| **Either of the two, at 0.9 bands** | **2** | **25.1** | **11.9** |
+| That, however much is silent | 2 | 34.8 | 12.0 |
+
+A new coordinator bounds unheard units by their nameplates, and the middle of that says nothing. So the rule holds only while under 10 bands of nameplate are silent.
+
+**Cost.** The table has it by itself. With N184, N201 and N230, false alarms in 260 runs of the gate rose from 1.12 to 1.15%. No command changes.
+
+**Left.** The two that remain missed by 1.7 and 1.9 bands, after a fifth of the units had stopped behind late counters. Their readings never showed that: the counters reached the target, and the middle came within 0.7 bands.
+Promise 3 gives such a miss the pool's alarm once all are read, and they had none. Only an alarm for every target that is not proved would end that, which [N30](N30-misses-with-no-alarm.md#why-none-is-not-reached) counted.
+
+**Test.** `UnalarmedMissTest.evenIfASilentUnitCouldHaveMadeUpForIt`.

@@ -741,7 +741,9 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N201: A new coordinator took an alarm back with no readings](N201-an-alarm-taken-back-with-no-readings.md)
 - [M200: Three runs have wider bounds than their test allows (open)](M200-bounds-a-little-wider.md)
 - [M201: Sound units were called silent in a pool that was set aside](M201-silent-in-a-pool-that-was-set-aside.md)
-- [N220: A plain miss had no alarm of its own (open)](N220-a-path-that-seemed-to-reach.md)
+- [N220: A plain miss had no alarm of its own](N220-a-path-that-seemed-to-reach.md)
+- [N230: A coordinator kept an alarm's id that its followers had ended](N230-an-id-that-followers-had-ended.md)
+- [N231: The noise of resting units passed for proved power](N231-noise-proved-as-a-draw.md)
 - [P220: Two cases are later than their tests allow (open)](P220-late-within-the-bound.md)
 - [P210: A successor gave out load that was still in force](P210-unseen-load.md)
 - [M210: An owner's true energy lay outside its bounds, behind a late meter](M210-two-gaps-in-an-owners-bounds.md)

@@ -9,14 +9,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.checker.AlarmScore;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** A target from which power stays over one and a half bands away has an alarm: nearly always by its deadline, and else with its readings. */
 @Tag("slow")
 class UnalarmedMissTest {
-    private static final int MISREAD_SEED = 10;
-
     private static Hearing runOfASignalThatJumps(int units, int seed) {
         return Hearing.of("seed: " + seed + ", units: " + units + ", duration_s: 120, hardware: real, shape: sharp")
                 .run();
@@ -78,24 +75,14 @@ class UnalarmedMissTest {
     @ParameterizedTest
     @CsvSource({"false, 1", "true, 1", "false, 3", "true, 3"})
     void alsoBehindLateCountersInFailoversAndOnCrowdedNodes(boolean crowded, int shards) {
-        ManySeeds.upTo(20).allPass(seed -> {
-            if (crowded && shards == 1 && seed == MISREAD_SEED) {
-                var run = new PlainMisses(
-                                Hearing.of("hardware: real, seed: " + seed + ", " + lateCountersInFailovers(shards)),
-                                true)
-                        .run;
-                assertThat(run.falseMet()).isEmpty();
-                assertThat(run.silentMisses()).isEmpty();
-            } else {
-                assertAlarms(seed, lateCountersInFailovers(shards), crowded);
-            }
-        });
+        ManySeeds.upTo(20).allPass(seed -> assertAlarms(seed, lateCountersInFailovers(shards), crowded));
     }
 
-    @Test
-    @ExpectedToFail("N220")
-    void evenIfThePathBetweenLateReadingsSeemsToReachTheTarget() {
-        assertAlarms(MISREAD_SEED, lateCountersInFailovers(1), true);
+    /** In each the readings stay off the target, which the widest of their bounds still reaches. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 95, 119})
+    void evenIfASilentUnitCouldHaveMadeUpForIt(int seed) {
+        assertAlarms(seed, lateCountersInFailovers(1), true);
     }
 
     private static String lateCountersInFailovers(int shards) {

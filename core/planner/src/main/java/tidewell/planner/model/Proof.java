@@ -313,6 +313,15 @@ public final class Proof {
      * none were doubted, but for units that are silent or yet to be read. It is 0 if the span is not covered.
      */
     public double readGapWatts(double targetWatts, long fromMillis, long toMillis) {
+        return gapWatts(targetWatts, fromMillis, toMillis, true);
+    }
+
+    /** The same, if those units too are at the middle of their bounds. */
+    public double middleGapWatts(double targetWatts, long fromMillis, long toMillis) {
+        return gapWatts(targetWatts, fromMillis, toMillis, false);
+    }
+
+    private double gapWatts(double targetWatts, long fromMillis, long toMillis, boolean unreadMayHelp) {
         long first = Math.ceilDiv(fromMillis - startMillis, TICK_MILLIS);
         long last = Math.floorDiv(toMillis - startMillis, TICK_MILLIS);
         if (first < 0 || first > last || last >= ticks()) {
@@ -323,7 +332,7 @@ public final class Proof {
         for (int tick = (int) first; tick <= last; tick++) {
             double readMostWatts = mostWatts[tick] - unsureAboveWatts[tick];
             double middleWatts = (leastWatts[tick] + unsureBelowWatts[tick] + readMostWatts) / 2;
-            double openWatts = Math.max(0, readMostWatts - middleWatts);
+            double openWatts = unreadMayHelp ? Math.max(0, readMostWatts - middleWatts) : 0;
             if (startMillis + (long) tick * TICK_MILLIS <= readMillis) {
                 // A silent unit has given between nothing and what it was told.
                 openWatts = Math.min(openWatts, unheardWatts[tick] / 2);

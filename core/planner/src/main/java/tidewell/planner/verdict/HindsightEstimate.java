@@ -16,7 +16,7 @@ import tidewell.planner.model.ShortfallSize;
  */
 final class HindsightEstimate {
     /** Most units have reported by then. In newer counts they stand where they last did, and so trail every move. */
-    private static final int REPORTED_MILLIS = 1_600;
+    static final int REPORTED_MILLIS = 1_600;
 
     /** Counts are averaged over so long before and after an instant, so that their noise does not reach a target. */
     private static final int AVERAGED_MILLIS = 500;

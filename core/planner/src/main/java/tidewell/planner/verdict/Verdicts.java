@@ -37,6 +37,12 @@ public final class Verdicts {
     /** That witness must come this near by the last call. Later it only has to rule out a plain miss. */
     private static final double COUNTED_MISS_BANDS = 1.25;
 
+    /** The middle of a small pool's bounds can be over half a band from its power, so from here on a plain miss is possible. */
+    private static final double LIKELY_MISS_BANDS = 0.9;
+
+    /** With more nameplate silent than so many bands, the middle of the bounds says nothing. */
+    private static final double MOST_UNHEARD_BANDS = 10;
+
     /** An estimate that comes nearer than this many bands may be wrong, so the target is only unconfirmed. */
     private static final double SURELY_SHORT_BANDS = 2;
 
@@ -227,6 +233,10 @@ public final class Verdicts {
             if (Math.abs(readWatts) > target.bandWatts) {
                 return new Outlook.ReadOff(size(readWatts));
             }
+            double likelyWatts = lastCall ? likelyGapWatts() : 0;
+            if (likelyWatts != 0) {
+                return new Outlook.ReadOff(size(likelyWatts));
+            }
             if (toBeReached && supply.isBeyondAsked()) {
                 return new Outlook.Unconfirmed(size(lackWatts()), supply.cause(), false);
             }
@@ -253,6 +263,27 @@ public final class Verdicts {
             return Math.abs(watts) <= target.bandWatts && Math.abs(laterWatts) > PLAIN_MISS_BANDS * target.bandWatts
                     ? laterWatts
                     : watts;
+        }
+
+        /**
+         * A miss that only a silent unit, or the meters' error, could have made up for. The middle of the bounds counts once all
+         * that answer are read, or sooner if the counters have a plain miss too. It is 0 if neither holds.
+         */
+        private double likelyGapWatts() {
+            long dueMillis = approach.dueMillis;
+            long deadlineMillis = approach.deadlineMillis;
+            double watts = proof.middleGapWatts(target.watts, dueMillis, deadlineMillis);
+            if (nowMillis < deadlineMillis + HindsightEstimate.REPORTED_MILLIS
+                    || Math.abs(watts) < LIKELY_MISS_BANDS * target.bandWatts
+                    || !(proof.unheardWatts(dueMillis, deadlineMillis + Proof.BLUR_MILLIS)
+                            < MOST_UNHEARD_BANDS * target.bandWatts)) {
+                return 0;
+            }
+            Proof.Extremes counted = proof.counted(dueMillis, deadlineMillis);
+            double countedWatts = target.watts - (watts > 0 ? counted.highWatts() : counted.lowWatts());
+            boolean countedOff = Double.isFinite(countedWatts)
+                    && Math.signum(watts) * countedWatts > PLAIN_MISS_BANDS * target.bandWatts;
+            return countedOff ? countedWatts : proof.readMillis() >= deadlineMillis - Proof.TICK_MILLIS ? watts : 0;
         }
 
         /** A small pool's estimate can be sure for a moment, and be refuted by the next reports. */
