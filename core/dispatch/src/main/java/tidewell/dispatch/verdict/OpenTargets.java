@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tidewell.dispatch.fence.ClockPairs;
 import tidewell.dispatch.fence.DueTime;
 import tidewell.dispatch.fence.PeerTimeConverter;
 import tidewell.dispatch.notices.NoticeOutlet;
@@ -45,6 +46,9 @@ public final class OpenTargets {
 
     /** A process that has just started has this long to learn the clock that dates an entry. */
     private static final int DATING_MILLIS = 250;
+
+    /** Clocks drift apart by this in 10 s. */
+    private static final int ALLOWED_DRIFT_MILLIS = 20;
 
     /** One target, by the log. */
     static final class Open {
@@ -88,7 +92,9 @@ public final class OpenTargets {
 
         long earliestDeadlineMillis(long nowMillis) {
             boolean dated = due.isDated() || nowMillis >= arrivedMillis + DATING_MILLIS;
-            return (dated ? due.earliestMillis() : due.latestMillis()) - doubtMillis + first.getDeadlineMs();
+            return (dated ? due.earliestMillis() : due.latestMillis())
+                    - doubtMillis
+                    + onASlowClock(first.getDeadlineMs());
         }
 
         long latestDeadlineMillis() {
@@ -278,8 +284,14 @@ public final class OpenTargets {
         byEpoch.values().forEach(open -> open.left |= nowMillis > open.latestDeadlineMillis());
     }
 
+    /** How soon a deadline may be over, on this process's clock. */
     public int deadlineMillis() {
-        return settings().getDeadlineMs();
+        return onASlowClock(settings().getDeadlineMs());
+    }
+
+    /** The least that this process's clock advances in a deadline, but for what the lead of every notice allows for. */
+    static int onASlowClock(int deadlineMillis) {
+        return deadlineMillis - Math.max(0, (int) (deadlineMillis * ClockPairs.DRIFT) - ALLOWED_DRIFT_MILLIS);
     }
 
     /** The usual ones, for a replica that has not learned its pool's yet. */

@@ -141,7 +141,7 @@ final class TargetVerdicts {
     /** The planner counts from the latest that the target can have been due, so its deadline may be after the true one. */
     private Outlook outlook(Open target, Sitting sitting, boolean lastCall) {
         Outlook outlook = planner.outlook(target.epoch(), sitting.nowMillis(), lastCall);
-        long deadlineMillis = target.due.earliestMillis() + target.first.getDeadlineMs();
+        long deadlineMillis = target.due.earliestMillis() + OpenTargets.onASlowClock(target.first.getDeadlineMs());
         if (!(outlook instanceof Outlook.Met)) {
             return sitting.temper(target.due.isClose() ? outlook : ofAnotherTime(outlook));
         }
