@@ -35,6 +35,7 @@ final class Books {
         final long watts;
         final long dueMicros;
         int attemptsNotRefused;
+        int lastNode = -1;
         long epoch;
         long acceptedMicros = NEVER;
         /** The node that accepted it in good time then ran, and was listened to, until its deadline. */

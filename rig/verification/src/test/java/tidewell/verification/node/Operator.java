@@ -92,7 +92,7 @@ final class Operator {
         if (target.dueMicros < books.lastLossMicros() || timeline.nowMicros() - target.dueMicros > OLDEST_AGE_MICROS) {
             return;
         }
-        int node = town.nodes.any();
+        int node = nextNodeFor(target);
         long sentMicros = timeline.nowMicros();
         double kw = target.watts / (books.offtakePositive ? -1e3 : 1e3);
         String body = "{\"seq\":" + target.seq + ",\"target_kw\":" + kw + ",\"age_ms\":"
@@ -105,6 +105,14 @@ final class Operator {
                 Map.of("Content-Type", List.of("application/json")),
                 body.getBytes(UTF_8));
         var _ = call.reply.thenAccept(reply -> program.execute(() -> answered(target, node, sentMicros, reply)));
+    }
+
+    /** As the manual asks, a retry goes to another node. One that was added may not have started yet. */
+    private int nextNodeFor(Asked target) {
+        List<Integer> ids = town.nodes.ids();
+        int node = town.nodes.any();
+        target.lastNode = node == target.lastNode ? ids.get((ids.indexOf(node) + 1) % ids.size()) : node;
+        return target.lastNode;
     }
 
     private void answered(Asked target, int node, long sentMicros, WebCall.Reply reply) {
