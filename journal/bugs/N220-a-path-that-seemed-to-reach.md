@@ -8,7 +8,8 @@ The target had a notice that awaits meters, and was never `met`. But it got no a
 **Cause.** The first guess was the units' fitted responses between their readings. It was wrong: the proof had 81 to 87 kW, and the counters 82.3, for a true 82.0. But 10 kW of nameplate were silent.
 Readings were held against a target only after silent units had been given the benefit of all their doubt, and that reached the target.
 
-**Rule.** From 1.6 s after the deadline, the plain middle of the bounds counts too. It is an alarm if it stays 0.9 bands away, and either all answering units are read or the counters stay over 1.5 bands away too.
+**Rule.** The plain middle of the bounds counts too. It is an alarm if it stays 0.9 bands away, and either all answering units are read or the counters stay over 1.5 bands away too.
+The counters are asked from 1.6 s after the deadline on. At first both halves waited that long, which was 0.4 s too late behind prompt meters.
 
 The rules below were replayed on 800 recorded runs of 40 to 120 real units: sharp and calm targets, failovers behind late counters, and losses. They had 37,600 targets. The last two columns are the share of targets within a band that an alarm names.
 
@@ -28,4 +29,6 @@ A new coordinator bounds unheard units by their nameplates, and the middle of th
 **Left.** The two that remain missed by 1.7 and 1.9 bands, after a fifth of the units had stopped behind late counters. Their readings never showed that: the counters reached the target, and the middle came within 0.7 bands.
 Promise 3 gives such a miss the pool's alarm once all are read, and they had none. Only an alarm for every target that is not proved would end that, which [N30](N30-misses-with-no-alarm.md#why-none-is-not-reached) counted.
 
-**Test.** `UnalarmedMissTest.evenIfASilentUnitCouldHaveMadeUpForIt`.
+**Around a lost coordinator.** In 240 runs of 100 ideal units with long ticks, and 960 kills and cuts, ten targets were plainly missed. One had its alarm 0.2 s after the deadline, which is before its readings. A thousand real pools were not run.
+
+**Tests.** `UnalarmedMissTest.evenIfASilentUnitCouldHaveMadeUpForIt` and `andBehindPromptMetersItDoesNotWaitForCounters`.

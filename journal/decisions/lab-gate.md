@@ -149,6 +149,6 @@ This baseline also allows these falls, against the one before it:
 | --- | --- | --- |
 | `met` in `each-meter-1s` and `each-meter-2s`, % | 100, 94 | Four points are [N184](../bugs/N184-a-lag-shown-by-the-reading-itself.md): a register with no enrolled lag proves nothing beside a surprising reading. The rest is not traced. |
 | `met` in `real-three-failures`, % | 71.8, 68.0 | Not traced |
-| Unalarmed misses in all runs | 13, 18 | Not traced |
+| Unalarmed misses in all runs | 13, 18 | Thirteen, for ten before, are one event of `real-late-counters`: a tenth of the units stop following, and power is off for 4.1 to 6.3 s before the late counters bring it back. The measure counts from 4 s, so small shifts decide. Two more are such lapses with an alarm after 4.1 and 4.6 s. Two are misses by 1.7 and 1.8 bands, of which one was [N220](../bugs/N220-a-path-that-seemed-to-reach.md), and the other had its alarm with its readings. One, in `all-slow-sharp`, is not traced. |
 
 `met` in `real-sharp` is 73.5%, where 0.7.0 had 78.0. That is not traced either.

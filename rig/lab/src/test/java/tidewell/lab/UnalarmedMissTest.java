@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.checker.AlarmScore;
+import tidewell.planner.Planner;
 import tidewell.testkit.ManySeeds;
 
 /** A target from which power stays over one and a half bands away has an alarm: nearly always by its deadline, and else with its readings. */
@@ -83,6 +84,14 @@ class UnalarmedMissTest {
     @ValueSource(ints = {10, 95, 119})
     void evenIfASilentUnitCouldHaveMadeUpForIt(int seed) {
         assertAlarms(seed, lateCountersInFailovers(1), true);
+    }
+
+    @Test
+    void andBehindPromptMetersItDoesNotWaitForCounters() {
+        PoolCase pool = new Families(800, 1, null).cases("each-reversal-20s", 2).getFirst();
+
+        assertThat(new PlainMisses(new Hearing(pool, pool.settings(), Planner::create), false).all())
+                .allMatch(miss -> miss.hasAlarmWithin(1_000));
     }
 
     private static String lateCountersInFailovers(int shards) {

@@ -273,15 +273,15 @@ public final class Verdicts {
             long dueMillis = approach.dueMillis;
             long deadlineMillis = approach.deadlineMillis;
             double watts = proof.middleGapWatts(target.watts, dueMillis, deadlineMillis);
-            if (nowMillis < deadlineMillis + HindsightEstimate.REPORTED_MILLIS
-                    || Math.abs(watts) < LIKELY_MISS_BANDS * target.bandWatts
+            if (Math.abs(watts) < LIKELY_MISS_BANDS * target.bandWatts
                     || !(proof.unheardWatts(dueMillis, deadlineMillis + Proof.BLUR_MILLIS)
                             < MOST_UNHEARD_BANDS * target.bandWatts)) {
                 return 0;
             }
             Proof.Extremes counted = proof.counted(dueMillis, deadlineMillis);
             double countedWatts = target.watts - (watts > 0 ? counted.highWatts() : counted.lowWatts());
-            boolean countedOff = Double.isFinite(countedWatts)
+            boolean countedOff = nowMillis >= deadlineMillis + HindsightEstimate.REPORTED_MILLIS
+                    && Double.isFinite(countedWatts)
                     && Math.signum(watts) * countedWatts > PLAIN_MISS_BANDS * target.bandWatts;
             return countedOff ? countedWatts : proof.readMillis() >= deadlineMillis - Proof.TICK_MILLIS ? watts : 0;
         }
