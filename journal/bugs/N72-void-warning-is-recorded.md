@@ -12,6 +12,9 @@ Sound nodes also streamed such a warning when they were handed it (audit run 110
 
 Dropping whatever is forgotten would have lost the warning of a follower that was cut off between a proposal and its commit.
 
-**Test.** `LateWarningsTest`.
+The node that raises such a warning must stream it, since the target may have been accepted. The audit's runs 16006, 16007 and 16013 had four on nodes that were only starved, each for a target that never was.
+Nothing told them from the warnings of the epoch's true target but the `seq`. They now have `epoch_unconfirmed`. Naming epoch 0 instead would leave an accepted target with no notice under the epoch that its answer gave.
+
+**Tests.** `LateWarningsTest` and `NoticeRouteTest`.
 
 **Cost.** A few bytes in each snapshot for each coordinator. If a lost proposal's `seq` was accepted again under the same epoch, its warning is dropped after such a long cut.

@@ -124,7 +124,11 @@ class LateWarningsTest {
         bench.run(500);
         assertThat(bench.answer(1, 2, 20_000)).isEqualTo(new Answer.Accepted(1));
         bench.run(4_000);
-        assertThat(bench.node(2).notices).anyMatch(notice -> notice.getSeq() == 1);
+        assertThat(bench.node(2).notices)
+                .filteredOn(notice -> notice.getSeq() == 1)
+                .isNotEmpty()
+                .as("its own stream says that the epoch is unconfirmed")
+                .allMatch(Notice::hasProposalToken);
 
         bench.node(2).cutOff = false;
         bench.node(2).replica.stop();

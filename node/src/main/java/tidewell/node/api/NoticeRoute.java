@@ -47,6 +47,7 @@ public final class NoticeRoute {
     private record Event(
             String pool,
             long epoch,
+            @Nullable Boolean epochUnconfirmed,
             @Nullable Long seq,
             String kind,
             int repeat,
@@ -165,6 +166,7 @@ public final class NoticeRoute {
         return new Event(
                 posted.pool(),
                 notice.getEpoch(),
+                notice.hasProposalToken() ? true : null,
                 notice.hasSeq() ? notice.getSeq() : null,
                 Words.of(notice.getKind()),
                 notice.getRepeat(),

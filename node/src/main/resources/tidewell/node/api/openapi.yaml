@@ -1607,6 +1607,7 @@ components:
       properties:
         pool: {type: string}
         epoch: {type: integer, format: int64}
+        epoch_unconfirmed: {const: true, description: "The node does not know whether this target was accepted. If it was not, its epoch goes to another, so go by seq."}
         seq: {type: integer, format: int64, description: "Absent for epoch 0, in a notice about the schedule while no target is in force, and if the node no longer knows it."}
         kind: {enum: [short, unconfirmed, operator_silent, overridden, met, unproved, restored], description: "The last three only as verdicts."}
         repeat: {type: integer, description: "0 in a target's first verdict. It tells the epoch's later notices apart, and has gaps."}

@@ -91,6 +91,18 @@ class NoticeRouteTest {
         });
     }
 
+    @Test
+    void anEpochThatMayGoToAnotherTargetIsSaidToBeUnconfirmed() throws Exception {
+        var board = new NoticeBoard(new VirtualTime(0), (_, _) -> {});
+        board.post("p", Notice.newBuilder().setEpoch(7).setProposalToken(3).build());
+        board.post("p", Notice.newBuilder().setEpoch(7).build());
+
+        listen(board, request -> request.header("Last-Event-ID", "earlier-7"), events -> {
+            assertThat(events.next()).contains("\"epoch_unconfirmed\":true");
+            assertThat(events.next()).doesNotContain("epoch_unconfirmed");
+        });
+    }
+
     private void listen(NoticeBoard board, UnaryOperator<HttpRequest.Builder> headers, Consumer<Iterator<String>> check)
             throws Exception {
         Router router = routers.computeIfAbsent(board, _ -> {

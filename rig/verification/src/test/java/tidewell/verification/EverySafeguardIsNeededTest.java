@@ -97,12 +97,7 @@ class EverySafeguardIsNeededTest {
                         Check.RECORDED),
                 commitBeforeSend(Check.RECORDED),
                 commitBeforeSend(Check.MINORITY_REFUSES),
-                inPool(
-                        "notices",
-                        "dispatch.notices.NoticeOutlet",
-                        "stream.accept(published(notice));",
-                        "",
-                        Check.NEVER_SILENT),
+                inPool("notices", "dispatch.notices.NoticeOutlet", "stream.accept(notice);", "", Check.NEVER_SILENT),
                 inPool(
                         "keeping records until their receipt",
                         "agent.Agent",

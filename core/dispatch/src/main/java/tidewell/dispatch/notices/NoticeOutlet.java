@@ -134,11 +134,11 @@ public final class NoticeOutlet {
         if (!notice.getReplayed()) {
             restoration.told(notice, clock.nowMillis());
         }
-        stream.accept(published(notice));
+        stream.accept(notice);
         return true;
     }
 
-    /** As the stream and the log have it. */
+    /** As the log has it, whose epochs are all committed. */
     public static Notice published(Notice notice) {
         return notice.hasProposalToken()
                 ? notice.toBuilder().clearProposalToken().build()
