@@ -361,8 +361,14 @@ public final class Verdicts {
             boolean outOfTime = readMillis == approach.deadlineMillis
                     || (toGo == supply.sign() && supply.isBeyondAll() && nowMillis < approach.deadlineMillis)
                     || toGo * gapWatts.orElse(0) > SURELY_SHORT_BANDS * target.bandWatts;
+            // Power that units give of their own may end in the time that is not read yet.
+            double endingWatts = readMillis == approach.deadlineMillis
+                    ? 0
+                    : Math.max(0, -toGo * (double) estimate.stray().ownWatts());
             // Bounds that cover none of the time are infinite, and their movement is not a number.
-            return outOfTime && leastWatts > target.bandWatts + ShortfallSizes.SHAPE_ERROR * Math.max(0, movedWatts);
+            return outOfTime
+                    && leastWatts - endingWatts
+                            > target.bandWatts + ShortfallSizes.SHAPE_ERROR * Math.max(0, movedWatts);
         }
 
         /**

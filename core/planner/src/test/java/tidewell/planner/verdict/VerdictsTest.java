@@ -273,6 +273,23 @@ class VerdictsTest {
         assertThat(isOnTrack(outlook)).isFalse();
     }
 
+    /** Power is 8 kW short, and the last 750 ms are not read. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "8000, true", "-8000, false"})
+    void aTargetIsNotShortWhileTheEndOfAUnitsOwnPowerCouldBringIt(long ownWatts, boolean isShort) {
+        verdicts.aim(POOL, 1, new Aim(40_000, 0), 0);
+        Aggregate sums = sums(32_000, 0, 0).beside(new StrayPower(0, 0, 0, ownWatts, StrayPower.Kept.NONE));
+        double[] watts = new double[18];
+        Arrays.fill(watts, 32_000);
+        var proof = new Proof(-1_000, watts, watts, new double[18], new double[18]);
+        standingThrough(0, 3_600, sums);
+
+        Outlook outlook = verdicts.outlook(1, 3_650, true, proof, sums, 0);
+
+        assertThat(outlook).isInstanceOf(isShort ? Outlook.Shortfall.class : Outlook.Unconfirmed.class);
+        assertThat(isOnTrack(outlook)).isFalse();
+    }
+
     /** The last that its counters said was 8 kW the other way. */
     @Test
     void aShortOfAPoolWhoseUnitsAreAllSilentIsItsWholeTarget() {
