@@ -26,6 +26,9 @@ final class ReplicaLife {
     /** On a node with many replicas it may be older, until the regular one will do. */
     private static final long FRESH_MILLIS_PER_REPLICA = 5;
 
+    /** A dead node's refusals are told twice a second, and each begins this time anew. */
+    private static final long HURRIED_MILLIS = 1_500;
+
     private final Clock clock;
     private final TickLength tickLength;
     private final OwnedLoop loop;
@@ -60,6 +63,17 @@ final class ReplicaLife {
     /** False if it was dropped. */
     boolean receive(int from, Message message) {
         return loop.offer(message.payload().size(), () -> use(running -> running.receive(from, message)));
+    }
+
+    /**
+     * A log that is set aside must still elect a leader and take a dead member off its roster at once. A second failure
+     * would otherwise stop it until that member is back.
+     */
+    void disconnected(int node) {
+        if (sighting().filter(last -> last.members().contains(node)).isPresent()) {
+            loop.hurry(HURRIED_MILLIS);
+        }
+        run(running -> running.log().disconnected(node));
     }
 
     /** It wakes the replica only for a change. For one thread to call. */

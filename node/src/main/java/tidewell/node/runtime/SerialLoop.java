@@ -2,6 +2,7 @@ package tidewell.node.runtime;
 
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -40,7 +41,9 @@ public final class SerialLoop implements OwnedLoop {
     private final Arrears arrears = new Arrears(System.nanoTime());
     private final AtomicLong waitingBytes = new AtomicLong();
     private final CountDownLatch finished = new CountDownLatch(1);
+    private final AtomicBoolean turnGivesWay = new AtomicBoolean();
     private volatile boolean ended;
+    private volatile long hurriedUntilNanos = System.nanoTime();
     private volatile boolean givesWay;
     private volatile long waitingSinceNanos = NOT_NOW;
     private volatile long busySinceNanos = NOT_NOW;
@@ -67,11 +70,31 @@ public final class SerialLoop implements OwnedLoop {
         this.givesWay = givesWay;
     }
 
+    @Override
+    public void hurry(long millis) {
+        hurriedUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
+        if (turnGivesWay.get()) {
+            THREADS.schedule(this::takeTurnThatGaveWay, 0);
+        }
+    }
+
+    private boolean isGivingWay() {
+        return givesWay && System.nanoTime() - hurriedUntilNanos >= 0;
+    }
+
     private void askForTurn() {
-        if (givesWay) {
-            THREADS.scheduleRoutine(this::takeTurn, 0);
+        if (isGivingWay()) {
+            turnGivesWay.set(true);
+            THREADS.scheduleRoutine(this::takeTurnThatGaveWay, 0);
         } else {
             THREADS.schedule(this::takeTurn, 0);
+        }
+    }
+
+    /** It may be in both queues, and is taken once. */
+    private void takeTurnThatGaveWay() {
+        if (turnGivesWay.getAndSet(false)) {
+            takeTurn();
         }
     }
 
@@ -81,7 +104,7 @@ public final class SerialLoop implements OwnedLoop {
             execute(task);
             return;
         }
-        if (givesWay) {
+        if (isGivingWay()) {
             scheduleRoutine(task, delayMillis);
         } else {
             THREADS.schedule(later(task, delayMillis), delayMillis);

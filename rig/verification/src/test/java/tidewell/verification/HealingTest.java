@@ -23,6 +23,7 @@ class HealingTest {
                 "aHungDiskIsReplaced",
                 "oneVouchServesAllNodesThatWait",
                 "anEmptiedNodeSoonVotesAgain",
+                "poolsThatAreSetAsideOutliveTwoFailures",
                 "aNodeWarnsOfATargetThatItPassedOn"
             })
     void wholeNodes(String story, @TempDir Path folder) throws ReflectiveOperationException {

@@ -15,6 +15,10 @@ final class TaskQueue implements OwnedLoop, Machine.Worker {
     private boolean hasTurn;
     private boolean ended;
     private boolean givesWay;
+    private long hurriedUntilMicros;
+    private boolean turnGivesWay;
+    private boolean isPutOff;
+    private long turnsPutOff;
     private long stalledSinceMicros;
     private long stalledUntilMicros;
 
@@ -54,7 +58,9 @@ final class TaskQueue implements OwnedLoop, Machine.Worker {
     @Override
     public void execute(Runnable task) {
         if (!ended) {
-            if (givesWay && !hasTurn && program.computer.backlogMillis > 0) {
+            boolean hurried = program.life.trueMicros() < hurriedUntilMicros;
+            if (givesWay && !hurried && !hasTurn && program.computer.backlogMillis > 0) {
+                turnGivesWay = true;
                 holdUp(program.computer.backlogMillis * 1_000);
             }
             tasks.add(task);
@@ -79,6 +85,18 @@ final class TaskQueue implements OwnedLoop, Machine.Worker {
     @Override
     public void giveWay(boolean givesWay) {
         this.givesWay = givesWay;
+    }
+
+    @Override
+    public void hurry(long millis) {
+        hurriedUntilMicros = program.life.trueMicros() + millis * 1_000;
+        if (turnGivesWay) {
+            turnGivesWay = false;
+            stalledUntilMicros = program.life.trueMicros();
+            if (isPutOff) {
+                resume(turnsPutOff);
+            }
+        }
     }
 
     @Override
@@ -118,13 +136,23 @@ final class TaskQueue implements OwnedLoop, Machine.Worker {
 
     private void takeTurn() {
         if (stalledUntilMicros > program.life.trueMicros()) {
-            program.world().timeline.at(stalledUntilMicros, () -> program.execute(this::takeTurn));
+            long turn = ++turnsPutOff;
+            isPutOff = true;
+            program.world().timeline.at(stalledUntilMicros, () -> resume(turn));
         } else if (!ended) {
+            turnGivesWay = false;
             program.atWork = this;
             runOne();
             program.atWork = null;
             hasTurn = false;
             askForTurn();
+        }
+    }
+
+    private void resume(long turn) {
+        if (isPutOff && turn == turnsPutOff) {
+            isPutOff = false;
+            program.execute(this::takeTurn);
         }
     }
 

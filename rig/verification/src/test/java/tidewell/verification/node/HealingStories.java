@@ -53,6 +53,10 @@ public final class HealingStories {
         new HealingStories(folder, 3).tell(HealingStories::emptyANode);
     }
 
+    public static void poolsThatAreSetAsideOutliveTwoFailures(Path folder) throws IOException {
+        new HealingStories(folder, 3).tell(HealingStories::failTwiceUnderOverload);
+    }
+
     public static void aNodeWarnsOfATargetThatItPassedOn(Path folder) throws IOException {
         new HealingStories(folder, 4).tell(HealingStories::loseAllWhoKnowATarget);
     }
@@ -126,6 +130,35 @@ public final class HealingStories {
         user.sleep(5_000);
 
         assertThat(IntStream.range(0, pools)).allMatch(this::takesATarget);
+    }
+
+    /** The second node comes back empty, and can only be let in by a roster that no longer has the first. */
+    private void failTwiceUnderOverload() {
+        int pools = 9;
+        createPools(pools);
+        town.nodes.ids().forEach(node -> town.nodes.computer(node).setBacklog(3_500));
+        for (int round = 0; round < 30 && setAsideOn(1) < pools / 2; round++) {
+            IntStream.range(0, pools).forEach(pool -> offer(1, pool));
+            user.sleep(2_000);
+        }
+        assertThat(setAsideOn(1)).isGreaterThanOrEqualTo(pools / 2);
+
+        town.nodes.crash(2);
+        user.sleep(1_500);
+        town.nodes.crash(0);
+        town.nodes.replaceComputer(0);
+        town.nodes.ids().forEach(node -> town.nodes.computer(node).setBacklog(0));
+        town.nodes.start(0);
+        user.sleep(30_000);
+
+        assertThat(IntStream.range(0, pools)).allMatch(this::takesATarget);
+    }
+
+    private long setAsideOn(int node) {
+        var triage = town.nodes.find(node).orElseThrow().program().tickLength().triage();
+        return logsOn(node).stream()
+                .filter(log -> triage.refuses(log.placement().pool()))
+                .count();
     }
 
     private void createPools(int count) {
