@@ -219,3 +219,8 @@ Of its 2,617 misses, 1,117 came in the first 12 s of the maker's outage, 671 bef
 Half of each node's takeovers were done after 1.3 to 1.6 s, and the last after 4.7 s, both times on node 0.
 
 **The large pools were the last ones.** The largest missed 3 targets for the pause and 7 for the kill, after missing none in the run before. The second largest missed 16 targets in the first 44 s, and 10 around the kill. Why was not traced.
+
+## One slow machine
+
+**The question.** In that run every miss of the large pools has a shard on node 0, whose machine needed 5.2 cores for what others did with 3.3. Why is a large log late there, and do heirs that pass over such a node end the misses?
+That needs nodes of 8 vCPU under the real mix of 345 logs. A third of the size has it, with one node held to five of its cores.

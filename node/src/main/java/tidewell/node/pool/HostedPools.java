@@ -210,6 +210,16 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     }
 
     @Override
+    public int lateMillisOf(int node) {
+        return node == services.node()
+                ? services.machine()
+                        .tickLength()
+                        .strain()
+                        .rememberedLateMillis(services.clock().nowMillis())
+                : detector().lateMillisOf(node);
+    }
+
+    @Override
     public long unwrittenMillis() {
         return all().stream()
                 .flatMap(pool -> pool.sighting().stream())

@@ -32,6 +32,9 @@ final class Logs implements AutoCloseable {
         syncs.paceBy(() -> pace.gait().syncMillis);
         detector =
                 FailureDetector.start(services.clock(), timer, services.peers().wire(Part.PULSE, ""));
+        detector.tellOfLateness(() -> machine.tickLength()
+                .strain()
+                .rememberedLateMillis(services.clock().nowMillis()));
         services.peers().on(Part.PULSE, (from, beat) -> detector.receive(from, beat.payload()));
     }
 

@@ -1,13 +1,16 @@
 package tidewell.catalog.hosting;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
 
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
 import tidewell.catalog.directory.Directory;
 import tidewell.catalog.placement.NodeLoads;
 import tidewell.protocol.Clock;
@@ -24,6 +27,14 @@ public final class Heirs {
     /** While a log is taken over it costs this many times what it does afterwards. See journal/decisions/heirs.md. */
     private static final int TAKEOVER_COST = 3;
 
+    /** A node is slow beside another if its ticks are twice as late, and this much more. */
+    private static final int SLOW_MARGIN_MILLIS = 5;
+
+    /** A slow node would take several targets' time to take such a log over. */
+    private static final long LARGE_WEIGHT = 10_000;
+
+    private record Survivors(List<Integer> all, List<Integer> quick) {}
+
     record Log(String name, Set<Integer> voters, int leader, long weight) {}
 
     private final Clock clock;
@@ -38,45 +49,73 @@ public final class Heirs {
     public void tick(Directory directory) {
         if (clock.nowMillis() >= dueMillis) {
             dueMillis = clock.nowMillis() + EVERY_MILLIS;
-            host.nameHeirs(of(directory, host.replicas()));
+            host.nameHeirs(of(logs(directory, host.replicas()), host::lateMillisOf));
         }
     }
 
-    /** By log. One that has no leader is left out, and so keeps the heir that it had. */
-    private static Map<String, Integer> of(Directory directory, List<ReplicaView> replicas) {
-        return of(replicas.stream()
+    /** One that has no leader is left out, and so keeps the heir that it had. */
+    private static List<Log> logs(Directory directory, List<ReplicaView> replicas) {
+        return replicas.stream()
                 .filter(view -> view.voters().contains(view.coordinator()))
                 .flatMap(view -> directory.poolRow(view.pool()).stream()
                         .map(row -> new Log(
                                 view.pool(), Set.copyOf(view.voters()), view.coordinator(), NodeLoads.weight(row))))
-                .toList());
+                .toList();
     }
 
-    static Map<String, Integer> of(List<Log> logs) {
+    /** By log. */
+    static Map<String, Integer> of(List<Log> logs, IntUnaryOperator lateMillisOfNode) {
         Map<String, Integer> heirs = new HashMap<>();
         for (List<Log> fellows : logs.stream().collect(groupingBy(Log::voters)).values()) {
             Map<Integer, Long> loads = new HashMap<>();
             fellows.forEach(log -> loads.merge(log.leader(), log.weight(), Long::sum));
             for (List<Log> lost :
                     fellows.stream().collect(groupingBy(Log::leader)).values()) {
-                shareOut(lost, new HashMap<>(loads), heirs);
+                shareOut(lost, survivors(lost.getFirst(), lateMillisOfNode), loads, heirs);
             }
         }
         return heirs;
     }
 
-    /** The heaviest first, each to the lightest survivor. Ties go by the log's name, or the lowest node would win all. */
-    private static void shareOut(List<Log> lost, Map<Integer, Long> loads, Map<String, Integer> heirs) {
+    private static Survivors survivors(Log log, IntUnaryOperator lateMillisOfNode) {
+        Map<Integer, Integer> lateMillis = log.voters().stream()
+                .filter(node -> node != log.leader())
+                .collect(toMap(node -> node, lateMillisOfNode::applyAsInt));
+        int leastMillis = lateMillis.values().stream().min(Integer::compare).orElse(0);
+        return new Survivors(
+                List.copyOf(lateMillis.keySet()),
+                lateMillis.keySet().stream()
+                        .filter(node -> lateMillis.get(node) <= 2 * leastMillis + SLOW_MARGIN_MILLIS)
+                        .toList());
+    }
+
+    /**
+     * The heaviest first, each to the lightest survivor. A slow one leads little, since it has been relieved, and gets no
+     * more for that. Its large logs go to a quick one, and it keeps its small ones, since all of them would swamp that too.
+     */
+    private static void shareOut(
+            List<Log> lost, Survivors survivors, Map<Integer, Long> ledWeights, Map<String, Integer> heirs) {
+        long heaviest = survivors.all().stream()
+                .mapToLong(node -> ledWeights.getOrDefault(node, 0L))
+                .reduce(0, Math::max);
+        Map<Integer, Long> loads = survivors.all().stream()
+                .collect(toMap(
+                        node -> node,
+                        node -> survivors.quick().contains(node) ? ledWeights.getOrDefault(node, 0L) : heaviest));
         lost.stream()
                 .sorted(Comparator.comparingLong(Log::weight).reversed().thenComparing(Log::name))
-                .forEachOrdered(log -> log.voters().stream()
-                        .filter(node -> node != log.leader())
-                        .min(Comparator.comparingLong((Integer node) -> loads.getOrDefault(node, 0L))
-                                .thenComparingLong(node -> lot(log, node)))
-                        .ifPresent(heir -> {
-                            heirs.put(log.name(), heir);
-                            loads.merge(heir, TAKEOVER_COST * log.weight(), Long::sum);
-                        }));
+                .forEachOrdered(log -> lightest(survivors.all(), loads, log).ifPresent(first -> {
+                    List<Integer> able = log.weight() >= LARGE_WEIGHT ? survivors.quick() : survivors.all();
+                    heirs.put(log.name(), lightest(able, loads, log).orElseThrow());
+                    loads.merge(first, TAKEOVER_COST * log.weight(), Long::sum);
+                }));
+    }
+
+    /** Ties go by the log's name, or the lowest node would win all. */
+    private static Optional<Integer> lightest(List<Integer> nodes, Map<Integer, Long> loads, Log log) {
+        return nodes.stream()
+                .min(Comparator.comparingLong((Integer node) -> loads.getOrDefault(node, 0L))
+                        .thenComparingLong(node -> lot(log, node)));
     }
 
     private static long lot(Log log, int node) {

@@ -72,6 +72,11 @@ public interface PoolHost {
         return Poll.Processor.AT_EASE;
     }
 
+    /** How late the ticks of this node or another have been in the last minute or so. */
+    default int lateMillisOf(int node) {
+        return 0;
+    }
+
     /** The latest that is known of each running replica, without waiting for any. */
     List<ReplicaView> replicas();
 }

@@ -25,7 +25,11 @@ class HeirsTest {
 
     /** The part of the lost node's load that goes to the other. */
     private static double inherited(List<Log> logs, int lost, int node) {
-        Map<String, Integer> heirs = Heirs.of(logs);
+        return inherited(logs, lost, node, 0, 0, 0);
+    }
+
+    private static double inherited(List<Log> logs, int lost, int node, int... lateMillisByNode) {
+        Map<String, Integer> heirs = Heirs.of(logs, voter -> lateMillisByNode[voter]);
         List<Log> led = logs.stream().filter(log -> log.leader() == lost).toList();
         double all = led.stream().mapToLong(Log::weight).sum();
         return led.stream()
@@ -49,16 +53,37 @@ class HeirsTest {
     }
 
     @Test
+    void aSlowNodeInheritsNoLargeLogAndOnlyHalfOfTheSmallThoughItLeadsNothing() {
+        List<Log> logs = logs(rank -> rank % 2);
+        Map<String, Integer> heirs = Heirs.of(logs, node -> node == 2 ? 25 : 6);
+        List<Log> lost = logs.stream().filter(log -> log.leader() == 0).toList();
+        List<Log> toSlow = lost.stream()
+                .filter(log -> heirs.getOrDefault(log.name(), -1) == 2)
+                .toList();
+
+        assertThat(toSlow).allMatch(log -> log.weight() < 10_000);
+        assertThat((double) toSlow.size() / lost.size()).isBetween(0.4, 0.5);
+    }
+
+    @Test
+    void survivorsThatAreAboutAsLateShareTheLogs() {
+        List<Log> logs = logs(rank -> rank % 3);
+        assertThat(inherited(logs, 0, 2, 0, 3, 10)).isBetween(0.49, 0.51);
+        assertThat(inherited(logs, 0, 2, 0, 80, 150)).isBetween(0.49, 0.51);
+    }
+
+    @Test
     void votersAgreeThoughEachHasOtherLogsBesides() {
         List<Log> shared = logs(rank -> rank % 3);
         var more = new ArrayList<>(shared);
         more.add(new Log("other", Set.of(1, 3, 4), 1, 50_000));
         Collections.shuffle(more, new Random(1));
-        assertThat(Heirs.of(more)).containsAllEntriesOf(Heirs.of(shared));
+        assertThat(Heirs.of(more, _ -> 0)).containsAllEntriesOf(Heirs.of(shared, _ -> 0));
     }
 
     @Test
     void aSoleVoterHasNoHeir() {
-        assertThat(Heirs.of(List.of(new Log("alone", Set.of(0), 0, 200)))).isEmpty();
+        assertThat(Heirs.of(List.of(new Log("alone", Set.of(0), 0, 200)), _ -> 0))
+                .isEmpty();
     }
 }

@@ -46,11 +46,18 @@ public final class CpuStrain {
     private static final int STARVED_MILLIS = 60;
     private static final double NEWEST_ROUND_WEIGHT = 0.1;
 
+    /** A slow node is punctual once it has given up leads, and still slow. */
+    private static final int REMEMBERED_MILLIS = 60_000;
+
     private final Map<Work, Shedding> byMean = new EnumMap<>(Work.class);
     private final LastingLateness starved = new LastingLateness(STARVED_MILLIS);
     private final LastingLateness behind = new LastingLateness(MOST_LATE_MILLIS);
     private final LastingLateness farBehind = new LastingLateness(Work.REVISIONS.lateMillis);
     private double lateMillis;
+    /** Of one more than the lateness in milliseconds. */
+    private volatile double rememberedLogarithm;
+
+    private long tickedMillis;
     private volatile long lateTargetsUntilMillis = Long.MIN_VALUE;
 
     public CpuStrain() {
@@ -64,6 +71,10 @@ public final class CpuStrain {
         lateMillis += (Math.clamp(nowMillis - plannedMillis, 0, MOST_LATE_MILLIS) - lateMillis)
                 * NEWEST_ROUND_WEIGHT
                 / replicas;
+        rememberedLogarithm += (Math.log1p(lateMillis) - rememberedLogarithm)
+                * Math.clamp(nowMillis - tickedMillis, 0, TickLength.SPARSE_MILLIS)
+                / REMEMBERED_MILLIS;
+        tickedMillis = nowMillis;
         starved.ticked(plannedMillis, nowMillis, lateMillis >= STARVED_MILLIS);
         if (starved.isSwamped()) {
             lateMillis = Math.max(lateMillis, STARVED_MILLIS);
@@ -84,6 +95,14 @@ public final class CpuStrain {
 
     public synchronized double lateMillis() {
         return lateMillis;
+    }
+
+    /**
+     * The geometric mean of the last minute or so, in which some seconds of catching up count for little. A node that has
+     * just started has no such past, and may be starved now.
+     */
+    public int rememberedLateMillis(long nowMillis) {
+        return Math.max((int) Math.expm1(rememberedLogarithm), isBehind(nowMillis) ? STARVED_MILLIS : 0);
     }
 
     /** Its ticks are punctual now, whatever it still sheds. */

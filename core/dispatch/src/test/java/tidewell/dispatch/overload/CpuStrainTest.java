@@ -41,6 +41,31 @@ class CpuStrainTest {
         assertThat(strain.staysStarved(nowMillis)).isFalse();
     }
 
+    /** Or it would inherit what it has just been relieved of. */
+    @Test
+    void aNodeIsKnownToBeSlowAtOnceAndForAMinuteAfter() {
+        tick(40, 300);
+        assertThat(strain.rememberedLateMillis(nowMillis)).isGreaterThan(40);
+
+        tickFor(60_000, 150);
+        tickFor(40_000, 10);
+        assertThat(strain.rememberedLateMillis(nowMillis)).isGreaterThan(15);
+    }
+
+    @Test
+    void aNodeThatHasCaughtUpAfterAPauseIsNotSlow() {
+        tickFor(120_000, 4);
+        tickFor(10_000, 1_000);
+        tickFor(20_000, 4);
+        assertThat(strain.rememberedLateMillis(nowMillis)).isLessThan(10);
+    }
+
+    private void tickFor(long millis, long lateMillis) {
+        for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis += 100) {
+            strain.ticked(nowMillis - lateMillis, nowMillis, 1);
+        }
+    }
+
     @Test
     void oneStallOrALittleLatenessChangesNothing() {
         tick(1, 10_000);

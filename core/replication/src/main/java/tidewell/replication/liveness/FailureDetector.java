@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntSupplier;
 import tidewell.protocol.Background;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Loop;
@@ -24,6 +25,7 @@ public final class FailureDetector implements AutoCloseable {
     private final Wire wire;
     private final NodeTime time;
     private final Map<Integer, Neighbour> neighbours = new ConcurrentSkipListMap<>();
+    private volatile IntSupplier ownLateMillis = () -> 0;
     private boolean wasLate;
     private volatile boolean closed;
 
@@ -58,6 +60,17 @@ public final class FailureDetector implements AutoCloseable {
         return neighbours.computeIfAbsent(node, _ -> new Neighbour(node, clock));
     }
 
+    /** Each beat also says how late this node's routine work has lately been. */
+    public void tellOfLateness(IntSupplier lateMillis) {
+        ownLateMillis = lateMillis;
+    }
+
+    /** What another node has last said of that, or 0. */
+    public int lateMillisOf(int node) {
+        Neighbour neighbour = neighbours.get(node);
+        return neighbour == null ? 0 : neighbour.lateMillis();
+    }
+
     public NodeTime time() {
         return time;
     }
@@ -82,7 +95,7 @@ public final class FailureDetector implements AutoCloseable {
         long runMillis = time.runMillis();
         for (Neighbour neighbour : neighbours.values()) {
             neighbour
-                    .beat(runMillis, time.slownessMillis())
+                    .beat(runMillis, time.slownessMillis(), ownLateMillis.getAsInt())
                     .ifPresent(beat -> wire.send(neighbour.node, beat.toByteString()));
         }
         // After a stall the others' beats are still unread, and all replicas would seem to need a tick.

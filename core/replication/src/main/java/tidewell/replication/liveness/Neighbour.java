@@ -25,6 +25,7 @@ public final class Neighbour {
     private final Clock clock;
     private final RoundTrip roundTrip;
     private volatile Arrival last = Arrival.NONE;
+    private volatile int lateMillis;
     private long theirMillis;
     private long askedMillis;
 
@@ -38,6 +39,10 @@ public final class Neighbour {
         return last;
     }
 
+    int lateMillis() {
+        return lateMillis;
+    }
+
     boolean isSilent(long runMillis) {
         return runMillis - last.heardMillis > NodePresence.ALIVE_MILLIS;
     }
@@ -46,6 +51,7 @@ public final class Neighbour {
         Beat beat = envelope.getBeat();
         roundTrip.heard(node, envelope);
         theirMillis = beat.getRunMs();
+        lateMillis = beat.getLateMs();
         askedMillis = beat.getWantsBeats() ? runMillis : askedMillis;
         // One from the future is of an earlier process.
         long echoMillis = Math.max(last.echoMillis, beat.getHeardRunMs() > runMillis ? 0 : beat.getHeardRunMs());
@@ -65,12 +71,15 @@ public final class Neighbour {
     }
 
     /** None if neither node has a replica that cares. */
-    synchronized Optional<Envelope> beat(long runMillis, long slownessMillis) {
+    synchronized Optional<Envelope> beat(long runMillis, long slownessMillis, int ownLateMillis) {
         if (tiesByBond.isEmpty() && runMillis - askedMillis > NodePresence.ALIVE_MILLIS) {
             return Optional.empty();
         }
-        var beat =
-                Beat.newBuilder().setRunMs(runMillis).setHeardRunMs(theirMillis).setWantsBeats(!tiesByBond.isEmpty());
+        var beat = Beat.newBuilder()
+                .setRunMs(runMillis)
+                .setHeardRunMs(theirMillis)
+                .setWantsBeats(!tiesByBond.isEmpty())
+                .setLateMs(ownLateMillis);
         for (PeerTie tie : tiesByBond.values()) {
             if (tie.side != PeerTie.Side.AWAITS && tie.ticker.isWell(slownessMillis)) {
                 beat.addBondsAndStates(tie.bond).addBondsAndStates(tie.state());
