@@ -53,7 +53,19 @@ Triage is thus not what fails. With none, the compilers took 18 to 31% of each r
 Once units seem silent the planner grows dearer, not cheaper: on the largest leader, verdicts, figures and first plans took 41% of the time, and reading reports 12%. A plan then takes over a second.
 The 89% of 0c297662 came from followers' planners, which were 40% of the need and cost nothing to shed. Nothing so free is left. The next step is to let verdicts and figures on a starved node use the plan's survey.
 
-Pools that were set aside are refused for about 10 s after the overload ends: 4 s at ease, 2.5 s of listening, and the wait for a target. A change of such a pool's replicas waits behind all ticks, as the audit has seen.
+Pools that were set aside are refused for about 10 s after the overload ends: 4 s at ease, 2.5 s of listening, and the wait for a target. Their [rosters no longer wait](../bugs/P230-a-dead-vote-in-a-pool-set-aside.md).
 
 The audit found that sound units were [recorded as silent](../bugs/M201-silent-in-a-pool-that-was-set-aside.md) while their pool was set aside. That minute now has no row, as after a change of leader.
-Another of its findings is open: `priority` orders the pools of one node only, so one node can refuse a pool of high priority while another serves one of none.
+
+## Priority across nodes
+
+The audit twice saw a node refuse the only pool with a priority, for 22 and 48 s, while another node served a pool with none. There were two causes. A pool that was too large for the room was passed over for any smaller one, and only its own coordinator's room counted.
+
+| option | verdict |
+| --- | --- |
+| Every node sets its lower pools aside while any node refuses a higher one | Not built. It frees a fifth of their cost on the node that lacks room, and stops them on nodes that have it. |
+| Pools of a node's highest priority are never set aside | Not built. If all pools have the same priority, none would be served. |
+| **No pool is passed over for one of lower priority, and the lightest of the highest priority always has room** | Chosen. Without priorities nothing changes. |
+| **A follower that would serve the pool says so in its summary, and is handed it** | Chosen, for pools with a priority. It judges by its own room, so the pool does not come back. |
+
+Both are held by `PoolTriageTest`. A pool with a priority can still be refused while a node that holds none of its replicas serves a lower one.

@@ -116,6 +116,9 @@ final class PeerReceiver {
         if (node == leader) {
             shedder.turn().coordinatorSays(summary.getSetAside(), environment.nowMillis());
         }
+        if (summary.getOffersToLead() && shedder.turn().isSetAside()) {
+            now.leadership().handOver(node);
+        }
         if (summary.hasFigures() && node == leader && state.roster().defined()) {
             figures.heard(
                     summary.getFigures(),

@@ -141,6 +141,7 @@ final class TickWork {
         now.reception().tick(summary -> {
             word.ifPresent(summary::setAssurance);
             news.ifPresent(summary::setFigures);
+            summary.setOffersToLead(shedder.turn().offersToLead());
             watchdog.episode().ids().ifPresent(summary::setAlarmIds);
         });
         if (estimates && !groups.isShard()) {

@@ -71,6 +71,10 @@ public final class PoolTriage {
         return served.has(pool);
     }
 
+    synchronized boolean wouldHaveRoomFor(PoolRank rank, long weight) {
+        return served.wouldHave(rank, weight);
+    }
+
     /**
      * Before a pool's first tick, and whenever either may have changed.
      *

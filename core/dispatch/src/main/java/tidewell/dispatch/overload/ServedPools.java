@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The pools that fit into a node's room, taken in the order of their {@link PoolRank}. One that does not fit is passed
- * over for smaller ones, since keeping it would serve none. Room counts in the pools' weights. One thread at a time changes it.
+ * over for smaller ones of its own priority, since keeping it would serve none. Room counts in the pools' weights. One thread at a time changes it.
  */
 final class ServedPools {
     private static final long UNLIMITED = Long.MAX_VALUE;
@@ -74,17 +74,45 @@ final class ServedPools {
         fill(UNLIMITED);
     }
 
-    /** There is always room for the lightest. */
+    /** There is always room for the lightest of the highest priority. */
     void fill(long newRoom) {
-        var all = weights.values().stream().mapToLong(Long::longValue).summaryStatistics();
-        long left = Math.max(newRoom, all.getMin());
-        room = left >= all.getSum() ? UNLIMITED : left;
-        for (var pool : weights.entrySet()) {
-            boolean fits = pool.getValue() <= left;
-            left -= fits ? pool.getValue() : 0;
-            var _ = fits
-                    ? withoutRoom.remove(pool.getKey().name())
-                    : withoutRoom.add(pool.getKey().name());
+        long least = weights.entrySet().stream()
+                .takeWhile(
+                        pool -> pool.getKey().priority() == weights.firstKey().priority())
+                .mapToLong(Map.Entry::getValue)
+                .min()
+                .orElse(UNLIMITED);
+        long all = weights.values().stream().mapToLong(Long::longValue).sum();
+        room = Math.max(newRoom, least) >= all ? UNLIMITED : Math.max(newRoom, least);
+        var filling = new Filling(room);
+        weights.forEach((rank, weight) -> {
+            var _ = filling.takes(rank, weight) ? withoutRoom.remove(rank.name()) : withoutRoom.add(rank.name());
+        });
+    }
+
+    /** Whether the pool would be served if it weighed so much. */
+    boolean wouldHave(PoolRank rank, long weight) {
+        var filling = new Filling(room);
+        weights.headMap(rank).forEach(filling::takes);
+        return filling.takes(rank, weight);
+    }
+
+    /** Is offered pools in their order. */
+    private static final class Filling {
+        private long left;
+        private int leastPriority = Integer.MIN_VALUE;
+
+        Filling(long room) {
+            left = room;
+        }
+
+        boolean takes(PoolRank rank, long weight) {
+            if (weight > left || rank.priority() < leastPriority) {
+                leastPriority = Math.max(leastPriority, rank.priority());
+                return false;
+            }
+            left -= weight;
+            return true;
         }
     }
 }

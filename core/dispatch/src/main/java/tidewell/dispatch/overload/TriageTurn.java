@@ -19,6 +19,7 @@ public final class TriageTurn {
     private long wordMillis = NEVER;
     private long setAsideMillis = NEVER;
     private volatile boolean setAside;
+    private boolean offersToLead;
     private long takenSeq = NO_SEQ;
     private long awaitedSeq = NO_SEQ;
     private long awaitedMillis;
@@ -35,6 +36,10 @@ public final class TriageTurn {
         boolean noRoom = dispensable && !triage.get().hasRoomFor(pool);
         setAside = leads ? noRoom : nowMillis < wordMillis + (noRoom ? SHARED_WORD_HOLDS_MILLIS : WORD_HOLDS_MILLIS);
         setAsideMillis = setAside ? nowMillis : setAsideMillis;
+        offersToLead = setAside
+                && !leads
+                && rank.priority() > 0
+                && triage.get().wouldHaveRoomFor(rank, ReplicaCost.of(units, true));
         triage.get().ticked(pool, takesNoTarget(nowMillis), nowMillis - plannedMillis, nowMillis);
     }
 
@@ -49,6 +54,14 @@ public final class TriageTurn {
     /** Its reports are not read. Units repeat their records until those are stored. Any thread may ask. */
     public boolean isSetAside() {
         return setAside;
+    }
+
+    /**
+     * Its coordinator has set the pool aside in spite of its priority, and this node would serve it, at the cost of lower
+     * ones if need be. Pools without one are not worth a takeover on a starved node.
+     */
+    public boolean offersToLead() {
+        return offersToLead;
     }
 
     boolean wasSetAsideWithin(int millis, long nowMillis) {

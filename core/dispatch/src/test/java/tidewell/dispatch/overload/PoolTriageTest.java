@@ -101,6 +101,36 @@ class PoolTriageTest {
     }
 
     @Test
+    void aPoolIsNeverPassedOverForOneOfLowerPriority() {
+        triage.rank(new PoolRank(2, 0, "first"), 201);
+        triage.rank(new PoolRank(1, 0, "second"), 201);
+        loseAllUntilTheCut(3_000);
+
+        assertThat(triage.hasRoomFor("first")).isTrue();
+        assertThat(triage.hasRoomFor("second")).isFalse();
+
+        triage.rank(new PoolRank(2, 0, "first"), 100);
+        assertThat(POOLS).noneMatch(triage::hasRoomFor);
+    }
+
+    @Test
+    void aPoolWithAPriorityMovesToANodeThatWouldServeIt() {
+        var bench = new Bench(Bench.POOL.toBuilder().setPriority(1).build());
+        POOLS.forEach(pool -> triage.rank(new PoolRank(2, 0, pool), 1_000));
+        bench.node(0).replica.tickBy(tickLength);
+        nowMillis = bench.node(0).nowMillis();
+        step = () -> {
+            bench.run(STEP_MILLIS);
+            nowMillis = bench.node(0).nowMillis();
+        };
+
+        periods(10, 25);
+
+        assertThat(bench.node(2).status().coordinator()).isIn(1, 2);
+        assertThat(bench.answer(2, 1, 50_000)).isInstanceOf(Answer.Accepted.class);
+    }
+
+    @Test
     void aStarvedNodeShedsRevisionsOnceMostTargetsAreLateAndForTenSecondsAtMostAfterThat() {
         periods(5, 400);
         assertThat(tickLength.strain().isStarved(nowMillis)).isTrue();
