@@ -84,8 +84,9 @@ public final class Heirs {
         int leastMillis = lateMillis.values().stream().min(Integer::compare).orElse(0);
         return new Survivors(
                 List.copyOf(lateMillis.keySet()),
-                lateMillis.keySet().stream()
-                        .filter(node -> lateMillis.get(node) <= 2 * leastMillis + SLOW_MARGIN_MILLIS)
+                lateMillis.entrySet().stream()
+                        .filter(node -> node.getValue() <= 2 * leastMillis + SLOW_MARGIN_MILLIS)
+                        .map(Map.Entry::getKey)
                         .toList());
     }
 
