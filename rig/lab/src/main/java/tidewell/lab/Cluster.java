@@ -16,6 +16,7 @@ import tidewell.catalog.directory.ShardTree;
 import tidewell.catalog.placement.ShardHandover;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.dispatch.PoolReplica;
+import tidewell.dispatch.overload.TickLength;
 import tidewell.dispatch.status.PoolStatus;
 import tidewell.planner.Planner;
 import tidewell.protocol.Layout;
@@ -67,7 +68,10 @@ final class Cluster {
         var empty = new ShardTree(PoolRow.newBuilder().setSettings(settings).build());
         PoolRow founded = empty.split(sharding.splitAtSeconds() < 0 ? sharding.shards() : 0)
                 .pool();
-        tree = new ShardTree(founded.toBuilder().setSlots(roster.size()).build());
+        tree = new ShardTree(founded.toBuilder()
+                .setSlots(roster.size())
+                .setOneBucket(founded.getOneBucket() || sharding.crowded())
+                .build());
         redefine(tree);
     }
 
@@ -142,6 +146,9 @@ final class Cluster {
 
     private void start(Group group, int machine) {
         var node = new Node(machine, group.shard, ++processes, newPlanner, this);
+        if (sharding.crowded()) {
+            node.replica.tickBy(new TickLength(1));
+        }
         group.nodeByMachine.put(machine, node);
         inform(group, node);
         group.log.start(node);

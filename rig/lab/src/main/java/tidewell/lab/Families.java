@@ -19,6 +19,9 @@ record Families(int units, int pools, @Nullable Path signal) {
                     FILE, TextFiles.utf8(Objects.requireNonNull(Families.class.getResourceAsStream(FILE))))
             .entries();
 
+    /** The families whose names begin so run on {@link Sharding#CROWDED} nodes. */
+    private static final String CROWDED = "crowded-";
+
     /** A fault can strike at any moment of a target's period, and each pool draws its own. */
     private static final double EVENT_SPREAD_SECONDS = 2;
 
@@ -57,7 +60,9 @@ record Families(int units, int pools, @Nullable Path signal) {
     List<PoolCase> cases(String name, long seed) {
         Yaml family = BUILT_IN.get(name);
         if (family != null) {
-            return PoolCase.of(generate(family, seed), EVENT_SPREAD_SECONDS);
+            return PoolCase.of(generate(family, seed), EVENT_SPREAD_SECONDS).stream()
+                    .map(pool -> name.startsWith(CROWDED) ? pool.with(Sharding.CROWDED) : pool)
+                    .toList();
         }
         Path file = Path.of(name);
         if (!Files.exists(file)) {

@@ -425,6 +425,18 @@ real-everyday:
     - {at_s: 125.2, do: delay, units: {maker: m3}, delay_s: 0.8, for_s: 15}
     - {at_s: 150.9, do: kill, node: 0, for_s: 10}
 
+# Small pools as a cluster of a thousand has them: ticks of 400 ms, distant sites, and a steep ramp to a high target.
+crowded-outage:
+  hardware: real
+  units: 2000
+  pools: 20
+  largest_pool: 300
+  duration_s: 56
+  activations: [{from_s: 30, to_s: 56, level: 0.9}]
+  events:
+    - {at_s: 0, do: lag, node: [0, 1, 2], delay_ms: 20, for_s: 90}
+    - {at_s: 39.3, do: silence, units: {maker: m1}, for_s: 20}
+
 # Units that are read a minute or more apart, take up to a minute to follow, and allow few writes.
 slow-units-alone:
   units: 200

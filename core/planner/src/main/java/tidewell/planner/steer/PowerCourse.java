@@ -2,6 +2,8 @@ package tidewell.planner.steer;
 
 import static tidewell.planner.survey.Forecast.STEPS;
 import static tidewell.planner.survey.Forecast.STEP_SECONDS;
+import static tidewell.planner.tuning.BoundTuning.MISTIMED_SHARE;
+import static tidewell.planner.tuning.BoundTuning.MISTIMED_STEPS;
 import static tidewell.planner.tuning.SteeringTuning.ABANDONED_BANDS;
 import static tidewell.planner.tuning.SteeringTuning.ABANDONED_SECONDS;
 import static tidewell.planner.tuning.SteeringTuning.ABANDONED_WEIGHT;
@@ -25,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import tidewell.planner.survey.RecentTargets;
 import tidewell.planner.survey.Survey;
+import tidewell.planner.tuning.PoolSizes;
 import tidewell.planner.tuning.SteeringRule;
 
 /**
@@ -113,14 +116,10 @@ public final class PowerCourse {
                         : MOVE_SECONDS;
         moveSeconds = new double[planned.length];
         // One revision is in flight at a time, and a new target may have to wait for one.
-        Arrays.setAll(
-                moveSeconds,
-                move -> commitSeconds
-                        + Math.max(
-                                planned[move],
-                                Math.max(
-                                        move * COMMITS_PER_MOVE * commitSeconds,
-                                        move * survey.commitTime.leastGapSeconds)));
+        double gapSeconds = Math.max(
+                COMMITS_PER_MOVE * commitSeconds,
+                Math.max(survey.commitTime.leastGapSeconds, survey.longTickSeconds()));
+        Arrays.setAll(moveSeconds, move -> commitSeconds + Math.max(planned[move], move * gapSeconds));
         for (RecentTargets.Target open : targets.open(survey.nowSeconds())) {
             if (targets.isSought(open)) {
                 addReach(open, open.deadlineSeconds - EARLY_SECONDS - survey.nowSeconds(), REACH_WEIGHT);
@@ -150,8 +149,17 @@ public final class PowerCourse {
         for (int step = 0; step <= STEPS; step++) {
             double fallWatts = direction * (survey.watts()[Math.max(0, step - 1)] - survey.watts()[step]);
             double roomWatts = Math.clamp(harmlessWatts - fallWatts, 0, harmlessWatts);
-            unasked[step] = bands(direction * (latelyWatts + roomWatts) + correctionWatts);
+            unasked[step] =
+                    bands(direction * (latelyWatts + roomWatts - mistimedWatts(survey, step)) + correctionWatts);
         }
+    }
+
+    /** What may come twice at a step, if silent units stop later than is forecast or their substitutes start sooner. */
+    private double mistimedWatts(Survey survey, int step) {
+        double endingWatts = survey.unreachableWatts(Math.max(0, step - MISTIMED_STEPS))
+                - survey.unreachableWatts(Math.min(STEPS, step + MISTIMED_STEPS));
+        double share = MISTIMED_SHARE * Math.min(1, (double) PoolSizes.SMALL / survey.table.rows());
+        return share * Math.max(0, direction * endingWatts);
     }
 
     /** Units take longer to start than is left until the next target, so they can set out for it before it has come. */

@@ -5,6 +5,7 @@ final class RenewalRhythm {
     /** Usual ticks are never this far apart three times running. */
     private static final double LONG_SECONDS = 0.25;
 
+    private static final double LONG_TICK_SECONDS = 0.4;
     private static final double LATER_SECONDS = 0.3;
     private static final int GAPS_TO_BELIEVE = 3;
 
@@ -16,6 +17,10 @@ final class RenewalRhythm {
         boolean isLong = nowSeconds - askedSeconds - commitSeconds > LONG_SECONDS;
         longGaps = isLong ? Math.min(longGaps + 1, GAPS_TO_BELIEVE) : 0;
         askedSeconds = nowSeconds;
+    }
+
+    double longTickSeconds() {
+        return longGaps == GAPS_TO_BELIEVE ? LONG_TICK_SECONDS : 0;
     }
 
     double laterSeconds() {

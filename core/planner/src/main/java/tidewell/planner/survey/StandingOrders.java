@@ -2,6 +2,7 @@ package tidewell.planner.survey;
 
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.Trajectory;
+import tidewell.planner.tuning.BoundTuning;
 import tidewell.planner.tuning.SteeringTuning;
 
 /**
@@ -11,10 +12,7 @@ import tidewell.planner.tuning.SteeringTuning;
  */
 final class StandingOrders {
 
-    /** A silent unit's stop can come so many steps of the forecast later than its substitutes' start. */
-    private static final int LATE_STEPS = 4;
-
-    /** The same for a unit that is told to stop, whose time is known but for its inverter's cycle. */
+    /** A unit that is told to stop may do so this many steps of the forecast late, by its inverter's cycle. */
     private static final int TOLD_LATE_STEPS = 2;
 
     /** Many such units stop at once, so this share of a large load counts. */
@@ -22,10 +20,7 @@ final class StandingOrders {
 
     private final Forecast beyond = new Forecast();
 
-    /** The power of silent units with a large load. Errors in timing small ones cancel. */
-    private final Forecast large = new Forecast();
-
-    /** The same of retired and suspended units. */
+    /** The power of retired and suspended units with a large load. Errors in timing small ones cancel. */
     private final Forecast dismissed = new Forecast();
 
     private final Trajectory trajectory = new Trajectory();
@@ -37,7 +32,6 @@ final class StandingOrders {
         this.sign = sign;
         this.nowSeconds = nowSeconds;
         beyond.clear(nowSeconds);
-        large.clear(nowSeconds);
         dismissed.clear(nowSeconds);
     }
 
@@ -60,20 +54,27 @@ final class StandingOrders {
         addFollowed(unit);
     }
 
-    /** A move that left as the silence began may have got through, and then most likely to all who fell silent together. */
+    /**
+     * A command that left as the silence began may have got through, and then most likely to all who fell silent
+     * together. Only the renewals of small loads that were dated one by one err both ways, and so cancel.
+     */
     void addSilent(TrackedUnit unit, double largeWatts) {
-        double latestSeconds = Math.max(unit.cutSeconds, unit.link.latestCutSeconds());
-        double believedWatts = sign * unit.commands.watts(unit.commands.lastAppliedBefore(unit.cutSeconds));
-        double latestWatts = sign * unit.commands.watts(unit.commands.lastAppliedBefore(latestSeconds));
-        if (latestWatts > believedWatts + SteeringTuning.STRIDE * unit.nameplateWatts) {
+        boolean together = unit.maker.fellSilentWith(unit.link);
+        double latestSeconds = Math.max(
+                unit.cutSeconds,
+                together
+                        ? unit.link.cutSeconds(unit.maker.silentBySeconds() + BoundTuning.EARLY_COMMAND_SECONDS)
+                        : unit.link.latestCutSeconds());
+        int believed = unit.commands.lastAppliedBefore(unit.cutSeconds);
+        int latest = unit.commands.lastAppliedBefore(latestSeconds);
+        double latestWatts = sign * unit.commands.watts(latest);
+        boolean moved =
+                latestWatts > sign * unit.commands.watts(believed) + SteeringTuning.STRIDE * unit.nameplateWatts;
+        if (latest != believed && (moved || together || latestWatts > largeWatts)) {
             unit.commands.write(trajectory.schedule, unit.cutSeconds, Double.POSITIVE_INFINITY);
             addBelieved(unit);
             unit.commands.write(trajectory.schedule, latestSeconds, Double.POSITIVE_INFINITY);
             addFollowed(unit);
-        } else if (believedWatts > largeWatts) {
-            unit.commands.write(trajectory.schedule, unit.cutSeconds, Double.POSITIVE_INFINITY);
-            unit.limit(trajectory);
-            large.add(unit.response, trajectory, unit.watts(), unit.link.reportSeconds());
         }
     }
 
@@ -112,17 +113,11 @@ final class StandingOrders {
     /** At each step of the forecast. */
     double[] watts() {
         double[] watts = beyond.watts();
-        double[] largeWatts = large.watts();
         double[] dismissedWatts = dismissed.watts();
         for (int step = 0; step < watts.length; step++) {
-            double lateWatts =
-                    lateWatts(largeWatts, step, LATE_STEPS) + lateWatts(dismissedWatts, step, TOLD_LATE_STEPS);
+            double lateWatts = dismissedWatts[Math.max(0, step - TOLD_LATE_STEPS)] - dismissedWatts[step];
             watts[step] = sign * (Math.max(0, sign * watts[step]) + Math.max(0, sign * lateWatts));
         }
         return watts;
-    }
-
-    private static double lateWatts(double[] watts, int step, int lateSteps) {
-        return watts[Math.max(0, step - lateSteps)] - watts[step];
     }
 }

@@ -61,6 +61,7 @@ public final class Survey {
     private double nowSeconds = Double.NEGATIVE_INFINITY;
     private double[] watts = {};
     private double[] doubtfulWatts = {};
+    private double[] certainWatts = {};
     private StrayPower stray = StrayPower.NONE;
     private int aimSign;
     private double allocatedWatts;
@@ -122,7 +123,7 @@ public final class Survey {
         takeTiers();
         watts = totals.paths.watts(nowSeconds);
         doubtfulWatts = doubtful.watts();
-        double[] certainWatts = certain.watts();
+        certainWatts = certain.watts();
         rest.take(totals, nowSeconds);
         stray = new StrayPower(
                 Math.round(totals.watts(Totals.UP_STRAY) + kept.strayWatts(1)),
@@ -317,6 +318,11 @@ public final class Survey {
         return table.renewals.areRare() ? Holds.RARE_ROUND_SECONDS : Holds.ROUND_SECONDS + rhythm.laterSeconds();
     }
 
+    /** How long a tick is, if a crowded node has stretched it. Otherwise it is too short to matter, and this is 0. */
+    public double longTickSeconds() {
+        return rhythm.longTickSeconds();
+    }
+
     public void spaceRevisions(double seconds) {
         commitTime.leastGapSeconds = seconds;
     }
@@ -388,6 +394,11 @@ public final class Survey {
     /** The part of that which comes from units whose silence is unexplained, and so may be a trip. */
     public double[] doubtfulWatts() {
         return doubtfulWatts;
+    }
+
+    /** The part at one step that comes from all units out of reach, whatever the cause. */
+    public double unreachableWatts(int step) {
+        return certainWatts[step] + doubtfulWatts[step];
     }
 
     /** The sum of the setpoints in force on answering units, and on those that are steered blind. */

@@ -183,15 +183,11 @@ public final class UnreachableUnits {
         }
     }
 
-    /** A maker that has gone quiet dates the silence of its slow reporters better than their own last reports do. */
+    /** A maker that has fallen silent as a whole dates that better than any one unit's last report does. */
     private double beganSeconds(TrackedUnit unit) {
-        LinkEstimate link = unit.link;
-        boolean withItsMaker = unit.maker.isQuiet()
-                && link.periodSeconds() > LinkEstimate.REPORT_PERIOD_SECONDS
-                && unit.maker.heardSeconds() < link.heardSeconds() + link.periodSeconds();
-        return withItsMaker
-                ? unit.maker.heardSeconds()
-                : silences.beganSeconds(link.heardSeconds(), link.periodSeconds());
+        return unit.maker.fellSilentWith(unit.link)
+                ? unit.maker.silentSeconds()
+                : silences.beganSeconds(unit.link.heardSeconds(), unit.link.periodSeconds());
     }
 
     private void hold(int slot, double setpointWatts) {

@@ -4,7 +4,6 @@ import static tidewell.planner.tuning.BoundTuning.LATE_SECONDS;
 import static tidewell.planner.tuning.BoundTuning.LINGERING_SHARE;
 import static tidewell.planner.tuning.BoundTuning.READ_SHARE;
 import static tidewell.planner.tuning.BoundTuning.STALLED_SWING_SHARE;
-import static tidewell.planner.tuning.BoundTuning.SUBSTITUTE_SECONDS;
 import static tidewell.planner.tuning.BoundTuning.SWING_SHARE;
 import static tidewell.planner.tuning.BoundTuning.UNCORRECTED_SHARE;
 
@@ -112,11 +111,13 @@ public final class UnreadPower {
                 || (table.is(unit.slot, UnitTable.FELL_SHORT) && table.is(unit.slot, UnitTable.SELDOM_HEARD));
     }
 
+    /** Many units peak at different times, so their sum swings only as their mean does. Prompt meters learn that too low. */
     private double swingShare(TrackedUnit unit) {
-        boolean unseen = table.is(unit.slot, UnitTable.SELDOM_HEARD) || table.rows() <= PoolSizes.TINY;
+        boolean late = table.is(unit.slot, UnitTable.SELDOM_HEARD);
+        boolean few = table.rows() <= PoolSizes.TINY;
         return Math.max(
-                unseen ? SWING_SHARE * Math.max(leastUnmeasuredShare, unit.kind.unmeasuredShare()) : 0,
-                SteeringTuning.OVERSHOOT_MARGIN * table.value(unit.slot, UnitTable.OVERSHOOT));
+                late || few ? SWING_SHARE * Math.max(leastUnmeasuredShare, unit.kind.unmeasuredShare()) : 0,
+                (late && !few ? 1 : SteeringTuning.OVERSHOOT_MARGIN) * table.value(unit.slot, UnitTable.OVERSHOOT));
     }
 
     /** A load the other way that cannot be changed now comes off all at once, and sooner than others can make room. */
@@ -126,11 +127,11 @@ public final class UnreadPower {
         }
     }
 
+    /** A unit that is only silent stops at a known time, which the forecast has. One whose link comes and goes does not. */
     private void addAbsent(int slot, double nowSeconds) {
-        if (!table.is(slot, UnitTable.SPENT)) {
+        if (table.is(slot, UnitTable.DEAF | UnitTable.ON_PROBATION) && !table.is(slot, UnitTable.SPENT)) {
             TrackedUnit unit = table.unit(slot);
-            double aheadSeconds = table.is(slot, UnitTable.DEAF | UnitTable.ON_PROBATION) ? 0 : SUBSTITUTE_SECONDS;
-            addOutlasting(unit.commands.furthestWatts(sign, nowSeconds + aheadSeconds - lateSeconds(unit)));
+            addOutlasting(unit.commands.furthestWatts(sign, nowSeconds - lateSeconds(unit)));
         }
     }
 

@@ -8,6 +8,15 @@ public final class BoundTuning {
     /** Plans go this share of the sold power beyond the band at most. The rest of the promised 3% is for their errors. */
     public static final double PLANNED_UNASKED_SHARE = 0.005;
 
+    /** This share of the power that silent units lose around a time may come twice then. Beyond a small log it is less. */
+    public static final double MISTIMED_SHARE = 0.3;
+
+    /** That is within so many steps either way. A large unit may ramp down slowly, and slow substitutes rise early. */
+    public static final int MISTIMED_STEPS = 10;
+
+    /** A command may reach its unit this much sooner than is expected, and so just before a silence begins. */
+    public static final double EARLY_COMMAND_SECONDS = 0.1;
+
     // ---- The sum of the setpoints ----
 
     /** This share of the sold power beyond the band is harmless even if all of it comes. */
@@ -47,9 +56,6 @@ public final class BoundTuning {
 
     /** An order may show this much later than its unit's dead time says, and a fence window later still if its link has failed. */
     public static final double LATE_SECONDS = 0.5;
-
-    /** A substitute needs this long to deliver, so it may set out that much before a silent unit's latest possible end. */
-    public static final double SUBSTITUTE_SECONDS = 1.2;
 
     /** A unit whose reading is within this share of nameplate of its goal has nothing unread. */
     public static final double READ_SHARE = 0.02;

@@ -1,0 +1,51 @@
+package tidewell.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import tidewell.planner.Planner;
+import tidewell.scenario.Recipe;
+
+/** A maker falls silent in many small pools at once. See journal/decisions/worst-case-of-a-move.md. */
+@Tag("slow")
+class CrowdedOutageTest {
+    /** Substitutes that wait until each silent load has surely ended lose about one target in each pool. */
+    @Test
+    void substitutesArriveAsTheHoldsEnd() {
+        var families = new Families(0, 0, null);
+        var tally = new ScoreTally();
+        for (int seed = 1; seed <= 5; seed++) {
+            run(families.cases("crowded-outage", seed), tally);
+        }
+
+        assertThat(tally.misses()).as("misses in 100 pools").isLessThan(90);
+        assertThat(tally.unaskedPercent()).isLessThan(3);
+    }
+
+    /** One battery may carry a third of such a pool, and its last renewal may or may not have come. */
+    @Test
+    void aRenewalThatCameAsTheSilenceBeganIsNotDeliveredTwice() {
+        var recipe = Recipe.parse("""
+                {seed: 25, units: 6000, pools: 100, largest_pool: 150, hardware: real, direct_share: 0.02,
+                duration_s: 42, activations: [{from_s: 20, to_s: 42, level: -0.7}],
+                events: [{at_s: 0, do: lag, node: [0, 1, 2], delay_ms: 20, for_s: 90},
+                {at_s: 30.3, do: silence, units: {maker: m2}, for_s: 12}]}""");
+        var tally = new ScoreTally();
+
+        run(PoolCase.of(recipe.generate(), 2), tally);
+
+        assertThat(tally.unaskedPercent()).isLessThan(3);
+    }
+
+    private static void run(List<PoolCase> pools, ScoreTally tally) {
+        var known = EarlierPools.ofTheRealFleet();
+        pools.parallelStream().map(pool -> pool.with(Sharding.CROWDED)).forEach(pool -> {
+            Recording recording =
+                    Trial.run(pool, () -> Planner.create(EarlierPools.exchangeWith(known)), Optional.empty());
+            tally.add(pool, recording, pool.judge(recording));
+        });
+    }
+}
