@@ -109,9 +109,10 @@ class WalkthroughTest {
 
         String desk = terminal.follow("docs/operating/a-day-at-the-desk.md", quickly);
 
-        assertThat(desk.lines().filter(line -> line.matches("p01,.*,[1-9]\\d*\\.0,[1-9]\\d*\\.0,\\w+,\\w+")))
+        assertThat(desk.lines().filter(line -> line.matches("p01,.*,\\d+\\.0,\\d+\\.0,\\w+,\\w+")))
                 .as(desk)
-                .hasSize(6);
+                .hasSize(6)
+                .anyMatch(row -> !row.contains(",0.0,"));
         assertThat(desk).contains(",outage,outage", "note: awards of p01 could not be compared");
         assertThat(terminal.follow("docs/operating/closing-a-month.md", quickly))
                 .contains("p01: 1010.00 EUR of revenue");

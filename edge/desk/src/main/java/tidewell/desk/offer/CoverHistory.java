@@ -3,10 +3,13 @@ package tidewell.desk.offer;
 import java.io.Reader;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tidewell.common.Moments;
 import tidewell.common.Table;
 import tidewell.common.Words;
@@ -42,6 +45,11 @@ public final class CoverHistory {
 
     private final NavigableMap<Long, Quarter> quarters;
 
+    // Of all rows that were read.
+    private final Map<Way, Power> leastHeld = new EnumMap<>(Way.class);
+    private final Map<Way, Power> newestInTime = new EnumMap<>(Way.class);
+    private long newestSecond = Long.MIN_VALUE;
+
     public CoverHistory() {
         this(new TreeMap<>());
     }
@@ -60,18 +68,34 @@ public final class CoverHistory {
                         second - within,
                         new Quarter(covered(row, Way.UP), covered(row, Way.DOWN), 1 << (within / 60)),
                         Quarter::with);
+                for (Way way : Way.values()) {
+                    leastHeld.merge(way, held(row, way), Power::atMost);
+                    if (second >= newestSecond) {
+                        newestInTime.put(way, inTime(row, way));
+                    }
+                }
+                newestSecond = Math.max(newestSecond, second);
             }
         });
     }
 
     private static Power covered(Table row, Way way) {
-        String suffix = "_" + Words.of(way) + "_kw";
-        double firmKw = row.number("firm" + suffix);
-        double lastingKw = row.number("lasting" + suffix);
+        return held(row, way).atMost(inTime(row, way));
+    }
+
+    private static Power held(Table row, Way way) {
+        double firmKw = kw(row, "firm", way);
+        double lastingKw = kw(row, "lasting", way);
         return new Power(
-                        Math.min(firmKw, lastingKw),
-                        lastingKw < SAME_SHARE * firmKw ? Power.Cause.CHARGE : Power.Cause.POWER)
-                .atMost(new Power(row.number("in_time" + suffix), Power.Cause.SPEED));
+                Math.min(firmKw, lastingKw), lastingKw < SAME_SHARE * firmKw ? Power.Cause.CHARGE : Power.Cause.POWER);
+    }
+
+    private static Power inTime(Table row, Way way) {
+        return new Power(kw(row, "in_time", way), Power.Cause.SPEED);
+    }
+
+    private static double kw(Table row, String figure, Way way) {
+        return row.number(figure + "_" + Words.of(way) + "_kw");
     }
 
     /** The quarter-hours that lie wholly in this time, which has at least one. */
@@ -96,9 +120,11 @@ public final class CoverHistory {
         return Optional.ofNullable(quarters.lastEntry()).map(last -> Instant.ofEpochSecond(last.getKey()));
     }
 
-    /** The least in any of its figures. */
+    /** The least at any time. Speed is taken as it is now, since a new pool has yet to show its own. */
     Optional<Power> lowest(Way way) {
-        return quarters.values().stream().map(quarter -> quarter.toward(way)).reduce(Power::atMost);
+        return Stream.of(leastHeld, newestInTime)
+                .flatMap(byWay -> Stream.ofNullable(byWay.get(way)))
+                .reduce(Power::atMost);
     }
 
     /** Empty unless all of the block is known. */

@@ -123,8 +123,8 @@ class OfferCommandTest extends DeskFixture {
     @Test
     void aShareOfTheFirstMinutesIsABidForTheWholeDayAndItsAwardsAreSaidNotToBeCompared() throws IOException {
         Instant end = now.truncatedTo(ChronoUnit.MINUTES);
-        series = SERIES_HEADER + end.minusSeconds(90) + ",800.5,900.5,700.5,950.5,800.5,600.5\n" + end.minusSeconds(30)
-                + ",800.5,900.5,950.5,950.5,800.5,400.5\n";
+        series = SERIES_HEADER + end.minusSeconds(90) + ",800.5,900.5,30.5,30.5,800.5,400.5\n" + end.minusSeconds(30)
+                + ",800.5,900.5,700.5,950.5,800.5,600.5\n";
 
         List<String> lines = offer("--share", "50");
 
