@@ -62,6 +62,7 @@ final class EnergyTally {
     private final Warnings warnings = new Warnings();
     private final LateCounter late = new LateCounter();
     private final Arrears arrears = new Arrears();
+    private final RestCheck restCheck = new RestCheck();
     private final Fading fadingUp = new Fading();
     private final Fading fadingDown = new Fading();
     private int setpointWatts;
@@ -146,6 +147,7 @@ final class EnergyTally {
             reversedWatts += Math.min(Math.abs((double) setpointWatts), Math.abs((double) nextWatts));
         }
         late.steered(setpointWatts, nextWatts, watts, nowMillis);
+        restCheck.steered(setpointWatts, nextWatts, nowMillis);
         setpointWatts = nextWatts;
         steeredSpanWatts = Math.max(steeredSpanWatts, 2 * Math.abs((double) nextWatts));
     }
@@ -247,11 +249,15 @@ final class EnergyTally {
         if (mayBeCoarse && !byReadings) {
             doubtReadings(1);
         }
+        restCheck.stated(doubtJoules);
         double totalJoules = (byReadings ? joules + readJoules : joules) - arrears.joules();
         if (byReadings || readingsUsed) {
             doubtTakenBack(totalJoules - passedJoules);
         }
         records.count(totalJoules, byReadings || readingsUsed, doubtJoules, nowMillis);
+        records.doubtLate(
+                restCheck.takeUnstatedJoules(aheadJoules + (byReadings ? readJoules : 0), digitJoules, nowMillis),
+                nowMillis);
         passedJoules = totalJoules;
         unpassedReadJoules = 0;
         readingsUsed = false;

@@ -65,6 +65,8 @@ final class UnitDoubt {
     private long lastEndMillis;
     private long lastPulseWattMillis;
     private long lastAskedWattMillis;
+    private int lastInForceMillis;
+    private int earlierSetpointWatts;
 
     UnitDoubt(UnitPower.Sink sink, LaterDoubts later) {
         this.later = later;
@@ -77,9 +79,12 @@ final class UnitDoubt {
      * @param paidInFull false if the record is paid less than it says, or by a mean that its counters deny
      */
     void recorded(Command command, long fromMillis, long startMillis, long endMillis, boolean paidInFull) {
-        long pulseWattMillis = sampledPulseWattMillis(command, startMillis);
+        long pulseWattMillis =
+                Math.max(sampledPulseWattMillis(command, startMillis), sampledPeakWattMillis(command, startMillis));
         unaskedAround(command, startMillis);
+        earlierSetpointWatts = startMillis - lastEndMillis > FALL_MILLIS ? 0 : lastSetpointWatts;
         lastSetpointWatts = command.setpointWatts();
+        lastInForceMillis = command.inForceMillis();
         lastEndMillis = endMillis;
         sink.noise(fromMillis, endMillis, METER_NOISE_SHARE * command.spanWatts());
         leftOver.recorded(command, startMillis, endMillis, sink);
@@ -122,6 +127,25 @@ final class UnitDoubt {
                 ? Math.abs((long) command.setpointWatts()) * Math.max(0, REFRESH_MILLIS - command.inForceMillis())
                 : 0;
         return wattMillis;
+    }
+
+    /**
+     * The same for a brief setpoint that lay beyond both its neighbours, which the meter may also miss. Where readings only
+     * stand in for a counter, the agent finds that error.
+     */
+    private long sampledPeakWattMillis(Command command, long startMillis) {
+        boolean onlyReadings =
+                command.counted().lateMillis() > 0 && !command.counted().isBridged();
+        if (!onlyReadings || lastInForceMillis >= REFRESH_MILLIS || startMillis - lastEndMillis > REFRESH_MILLIS) {
+            return 0;
+        }
+        int watts = command.setpointWatts();
+        long beyondWatts = (long) lastSetpointWatts
+                - Math.clamp(
+                        lastSetpointWatts,
+                        Math.min(earlierSetpointWatts, watts),
+                        Math.max(earlierSetpointWatts, watts));
+        return Math.abs(beyondWatts) * Math.max(lastInForceMillis, REFRESH_MILLIS - lastInForceMillis);
     }
 
     private static long ownDoubtWattMillis(Command command, boolean paidInFull) {
