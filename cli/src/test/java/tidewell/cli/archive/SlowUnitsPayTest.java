@@ -59,6 +59,17 @@ class SlowUnitsPayTest {
         assertThat(unfollowedShare(scenario, VirtualPool::doubtingEveryLoad)).isGreaterThan(least);
     }
 
+    /** The target needs every unit from the start, so none is left untried. */
+    @ParameterizedTest
+    @CsvSource({"300000, 60000", "1000, 0"})
+    void whereAllAreLoadedAtOnceNoneOfThemEarnsAny(int readingMillis, int delayMillis) throws IOException {
+        Scenario scenario = scenario(readingMillis, delayMillis, """
+                nameplate_ratio: 1, activations: [{from_s: 0, to_s: 880, level: 1}],
+                events: [{at_s: 0, for_s: 900, do: ignore, units: {share: 1}}]""");
+
+        assertThat(unfollowedShare(scenario, VirtualPool::doubtingEveryLoad)).isGreaterThan(0.99);
+    }
+
     /** Some loads end or turn before a reading can show them. */
     @ParameterizedTest
     @CsvSource({"60000, 60000", "300000, 60000"})

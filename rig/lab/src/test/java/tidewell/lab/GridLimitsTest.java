@@ -20,7 +20,7 @@ import tidewell.protocol.log.Steps;
 import tidewell.scenario.Recipe;
 import tidewell.scenario.Scenario;
 
-/** No area's true power passes its limit by over 3% for longer than a deadline. */
+/** No area's true power passes its limit by over 3%, unless that came late or its units give more than they are told. */
 @Tag("slow")
 class GridLimitsTest {
     private static final int DEADLINE_MILLIS = 4_000;
@@ -110,7 +110,7 @@ class GridLimitsTest {
 
         Run run = limited.run();
 
-        assertThat(limited.longestExcessMillis()).isLessThanOrEqualTo(DEADLINE_MILLIS);
+        assertThat(limited.longestExcessMillis()).isZero();
         assertThat(run.tally().silentMisses()).isZero();
     }
 
@@ -201,7 +201,7 @@ class GridLimitsTest {
 
         limited.run();
 
-        assertThat(limited.longestExcessMillis()).isLessThanOrEqualTo(DEADLINE_MILLIS);
+        assertThat(limited.longestExcessMillis()).isZero();
     }
 
     @Test
@@ -210,7 +210,7 @@ class GridLimitsTest {
 
         limited.run();
 
-        assertThat(limited.longestExcessMillis()).isLessThanOrEqualTo(DEADLINE_MILLIS);
+        assertThat(limited.longestExcessMillis()).isZero();
     }
 
     @Test
@@ -220,7 +220,7 @@ class GridLimitsTest {
 
         limited.run();
 
-        assertThat(limited.longestExcessMillis()).isLessThanOrEqualTo(DEADLINE_MILLIS);
+        assertThat(limited.longestExcessMillis()).isZero();
     }
 
     /** What is left is the inverters' own tail. */
