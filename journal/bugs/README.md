@@ -749,3 +749,4 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N250: A slow clock made the notice of a long deadline late](N250-a-slow-clock-and-a-long-deadline.md)
 - [P210: A successor gave out load that was still in force](P210-unseen-load.md)
 - [M210: An owner's true energy lay outside its bounds, behind a late meter](M210-two-gaps-in-an-owners-bounds.md)
+- [M230: A dead unit's noise was taken for following, and earned it capacity pay](M230-noise-taken-for-following.md)

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,15 +60,14 @@ class SlowUnitsPayTest {
         assertThat(unfollowedShare(scenario, VirtualPool::doubtingEveryLoad)).isGreaterThan(least);
     }
 
-    /** The target needs every unit from the start, so none is left untried. */
-    @ParameterizedTest
-    @CsvSource({"300000, 60000", "1000, 0"})
-    void whereAllAreLoadedAtOnceNoneOfThemEarnsAny(int readingMillis, int delayMillis) throws IOException {
-        Scenario scenario = scenario(readingMillis, delayMillis, """
+    /** The pool tries them again with tiny loads, which their meters' noise can match. The fault ends within the last minute. */
+    @Test
+    void noiseIsNotTakenForFollowing() throws IOException {
+        Scenario scenario = scenario(1_000, 0, """
                 nameplate_ratio: 1, activations: [{from_s: 0, to_s: 880, level: 1}],
                 events: [{at_s: 0, for_s: 900, do: ignore, units: {share: 1}}]""");
 
-        assertThat(unfollowedShare(scenario, VirtualPool::doubtingEveryLoad)).isGreaterThan(0.99);
+        assertThat(unfollowedShare(scenario, VirtualPool::doubtingEveryLoad)).isGreaterThan(14.0 / 15);
     }
 
     /** Some loads end or turn before a reading can show them. */

@@ -22,7 +22,7 @@ final class Following {
     /** A unit that only slept, rested or lost its link has shown that by then. */
     private static final int FORGIVEN_MILLIS = 180_000;
 
-    static final double FOLLOWED_SHARE = 0.25;
+    private static final double FOLLOWED_SHARE = 0.25;
 
     /** Of its two ratings together. A mean under this, over so long, may be its meter's noise. */
     static final double NOISE_SHARE = 0.0025;
@@ -128,10 +128,15 @@ final class Following {
 
     /** A late meter shows a load under the commands after it. */
     private boolean follows(Command command) {
-        double leastWatts = Math.max(FOLLOWED_SHARE * Math.abs((double) loadWatts), NOISE_SHARE * command.spanWatts());
+        double leastWatts = Math.max(leastFollowingWatts(loadWatts), NOISE_SHARE * command.spanWatts());
         return command.proposedMillis() <= loadEndsMillis + Commanding.LONGEST_METER_LAG_MILLIS
                 && Integer.signum(loadWatts) * (double) command.shown().netWattMillis()
                         > leastWatts * Math.max(NOISE_MILLIS, command.inForceMillis());
+    }
+
+    /** A share of a tiny load is no more than a dead unit's meter shows. */
+    static double leastFollowingWatts(int loadWatts) {
+        return FOLLOWED_SHARE * Math.max(TELLING_WATTS, Math.abs((double) loadWatts));
     }
 
     /** If nothing shows that it ever followed, nothing shows that it would have before it failed. */

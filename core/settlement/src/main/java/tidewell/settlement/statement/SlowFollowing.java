@@ -65,7 +65,7 @@ final class SlowFollowing {
     }
 
     private boolean shows(int watts, int readWithinMillis) {
-        double leastWatts = Following.FOLLOWED_SHARE * Math.max(Following.TELLING_WATTS, Math.abs((double) watts));
+        double leastWatts = Following.leastFollowingWatts(watts);
         return watts != 0
                 && (watts > 0 ? upWattMillis : downWattMillis)
                         > leastWatts * Math.max(Following.NOISE_MILLIS, SUMMED_SHARE * readWithinMillis);
