@@ -171,6 +171,25 @@ class SelfRepairTest {
     }
 
     @Test
+    void aFounderThatStartsJustAsTheWordArrivesJoinsThem() {
+        var cluster = new Cluster(root, 3, 1);
+        List.of(0, 1).forEach(cluster::kill);
+        cluster.run(5_000);
+        cluster.node(2).catalog.refound();
+        cluster.run(500);
+
+        cluster.start(0);
+        cluster.node(0).catalog.refound();
+        cluster.start(1);
+        cluster.insist(0, Edits.pools(1000));
+        cluster.run(5_000);
+
+        assertThat(groups(cluster))
+                .isNotEmpty()
+                .allSatisfy(group -> assertThat(group).containsExactlyInAnyOrder(0, 1, 2));
+    }
+
+    @Test
     void nothingIsFoundedAnewWhileANodeThatRunsHasData() {
         var cluster = cluster(3, List.of());
         List.of(0, 1).forEach(cluster::kill);
