@@ -417,25 +417,11 @@ final class FleetDesk {
         return change(person, "changes of settings", pool, "pools set " + pool + " " + values, values);
     }
 
-    /** Awards are compared after they are stored. If the node that a warning names was lost meanwhile, that warning is true. So is that of a record which nodes in trouble cannot confirm. */
+    /** Awards are compared after they are stored, which takes nodes that answer. In a calm that may not fail. */
     private String withoutLostComparison(String text, long askedMicros) {
-        if (!town.wasCalm(askedMicros, timeline.nowMicros())) {
-            text = text.replace(
-                    "warning: the awards were not compared with the offers: this node cannot tell whether its record is complete",
-                    "");
-        }
-        for (int node : town.nodes.ids()) {
-            if (town.nodes
-                    .find(node)
-                    .filter(it -> it.program().ranSince(askedMicros))
-                    .isEmpty()) {
-                text = text.replaceAll(
-                        "warning: the awards were not compared with the offers: (talking to|no node answers at) "
-                                + Pattern.quote(Nodes.address(node, "").toString()),
-                        "");
-            }
-        }
-        return text;
+        return town.wasCalm(askedMicros, timeline.nowMicros())
+                ? text
+                : text.replace("warning: the awards were not compared with the offers: ", "");
     }
 
     /** A refusal changes nothing. But after an attempt that may have taken effect unseen, it leaves these values unknown. */

@@ -164,7 +164,7 @@ final class Home {
         if (countedFor != null) {
             countedFor.powerChanged(name, -watts, timeline.nowMicros());
         }
-        if (joins && watts == 0 && byWatts != 0) {
+        if (joins && watts == 0 && byWatts != 0 && town.books(pool).equals(steeredBy)) {
             joins = timeline.nowMicros() < lastOfTheLostMicros;
             town.books(pool).joinedMicros.add(timeline.nowMicros());
         }

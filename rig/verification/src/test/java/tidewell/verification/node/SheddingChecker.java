@@ -93,10 +93,20 @@ record SheddingChecker(Town town) {
         return node.program().tickLength().replicas() > 0;
     }
 
-    /** A node that was added since has no backlog, and so a fresh picture. */
-    private List<Long> tokensOfNewNodes(Books books, List<Integer> starved) {
+    /** On a node that has set other pools aside, this one's ticks go before the backlog. */
+    private boolean servesFirst(int node, Books books) {
+        return town.nodes
+                .find(node)
+                .map(running -> running.program().tickLength().triage())
+                .filter(triage -> !triage.refuses(books.name)
+                        && town.pools.keySet().stream().anyMatch(triage::refuses))
+                .isPresent();
+    }
+
+    /** A node that was added since has no backlog, and so a fresh picture. So has one that serves the pool first. */
+    private List<Long> freshTokens(Books books, List<Integer> starved) {
         return town.nodes.ids().stream()
-                .filter(node -> !starved.contains(node))
+                .filter(node -> !starved.contains(node) || servesFirst(node, books))
                 .flatMap(node -> town.nodes.find(node).stream()
                         .flatMap(running -> running.core().pools().all().stream())
                         .filter(log -> Shards.poolOf(log.placement().pool()).equals(books.name))
@@ -107,7 +117,7 @@ record SheddingChecker(Town town) {
     }
 
     private void checkNothingIsLoaded(Books books, List<Integer> starved) {
-        List<Long> fresh = tokensOfNewNodes(books, starved);
+        List<Long> fresh = freshTokens(books, starved);
         long sinceMicros = town.timeline.nowMicros() - LOOK_MILLIS * 1_000;
         books.commands.forEach((command, sent) -> town.timeline.require(
                 sent.watts == 0 || sent.sentMicros < sinceMicros || fresh.contains(sent.token),
