@@ -127,7 +127,11 @@ final class Drill {
                 costs.write(folder);
             }
             progress.say("Exporting the settlement record");
-            new Export(rig.remote(), 0, progress::warn).all(folder);
+            var export = new Export(rig.remote(), 0, progress::warn);
+            export.all(folder);
+            if (extras.contains(Extra.KEEP_DATA)) {
+                export.seal(folder);
+            }
             second.breach().ifPresent(breach -> {
                 throw new DrillFailure("promise 1 is broken: " + breach + ". See conflicts.csv");
             });

@@ -105,6 +105,20 @@ public final class Export {
         }
     }
 
+    /** Has each pool seal all of its record, so that the nodes' archives can be read once they have stopped. */
+    public void seal(Path folder) throws IOException, InterruptedException {
+        Path checkpoints = Files.createTempDirectory(folder, "checkpoints");
+        try {
+            fetchEach(
+                    cluster.pools().stream()
+                            .map(pool -> new Table(pool, pool, "checkpoint.txt?seal=true"))
+                            .toList(),
+                    checkpoints);
+        } finally {
+            Folders.delete(checkpoints);
+        }
+    }
+
     private void fetchEach(List<Table> tables, Path folder) throws IOException, InterruptedException {
         try (var tasks = Tasks.dedicated("export")) {
             for (Table table : tables) {
