@@ -10,6 +10,8 @@ public final class TriageTurn {
     private static final int SHARED_WORD_HOLDS_MILLIS = 15_000;
     /** Units have reported by then, so that there is something to plan on. */
     private static final int LISTENING_MILLIS = 2_500;
+    /** A replica that has just started reads its log back, in cold code. Setting pools aside would not shorten that. */
+    private static final int LONGEST_START_MILLIS = 10_000;
 
     private static final long NEVER = Long.MIN_VALUE / 2;
     private static final long NO_SEQ = -1;
@@ -23,6 +25,8 @@ public final class TriageTurn {
     private long takenSeq = NO_SEQ;
     private long awaitedSeq = NO_SEQ;
     private long awaitedMillis;
+    /** Targets that came before this were lost to the start, and not to an overload. */
+    private long startedMillis = Long.MAX_VALUE;
 
     public TriageTurn(Supplier<PoolTriage> triage) {
         this.triage = triage;
@@ -31,6 +35,7 @@ public final class TriageTurn {
     /** @param dispensable the pool follows nothing but its operator */
     public void tick(PoolRank rank, int units, boolean leads, boolean dispensable, long plannedMillis, long nowMillis) {
         pool = rank.name();
+        startedMillis = Math.min(startedMillis, nowMillis + LONGEST_START_MILLIS);
         triage.get().rank(rank, ReplicaCost.of(units, leads));
         triage.get().mayBeSetAside(pool, dispensable);
         boolean noRoom = dispensable && !triage.get().hasRoomFor(pool);
@@ -80,7 +85,7 @@ public final class TriageTurn {
         if (takesNoTarget(nowMillis)) {
             awaitedSeq = NO_SEQ;
         } else if (seq > Math.max(takenSeq, awaitedSeq)) {
-            if (awaitedSeq > takenSeq) {
+            if (awaitedSeq > takenSeq && awaitedMillis >= startedMillis) {
                 triage.get().lost(awaitedMillis);
             }
             awaitedSeq = seq;
@@ -91,6 +96,7 @@ public final class TriageTurn {
     public void taken(long seq, long ageMillis, long nowMillis) {
         if (seq > takenSeq && seq >= awaitedSeq) {
             triage.get().taken(ageMillis, nowMillis);
+            startedMillis = awaitedSeq == NO_SEQ ? startedMillis : Math.min(startedMillis, nowMillis);
         } else if (seq > takenSeq) {
             triage.get().took(ageMillis, nowMillis);
         }
