@@ -69,10 +69,10 @@ public final class CheckpointKeeper {
         return Math.abs(now.usableWatts() - before.usableWatts()) > CHANGE_SHARE * (double) before.usableWatts();
     }
 
-    /** Its age, as a share of that at which it is asked for anew. */
-    private double wear(Piece piece, long nowMillis) {
-        return (double) (nowMillis - piece.takenMillis())
-                / (piece.takenMillis() < changedMillis ? RENEWED_SOON_MILLIS : RENEWED_MILLIS);
+    /** A piece's age, as a share of that at which it is asked for anew. */
+    private double wear(long takenMillis, long nowMillis) {
+        return (double) (nowMillis - takenMillis)
+                / (takenMillis < changedMillis ? RENEWED_SOON_MILLIS : RENEWED_MILLIS);
     }
 
     /** Asks for the next piece, if it is time to. */
@@ -80,8 +80,8 @@ public final class CheckpointKeeper {
         if (nowMillis >= askMillis
                 && roster.has(nextSlot)
                 && checkpoint
-                        .pieceFrom(nextSlot)
-                        .filter(kept -> wear(kept, nowMillis) < 1)
+                        .takenMillis(nextSlot)
+                        .filter(takenMillis -> wear(takenMillis, nowMillis) < 1)
                         .isEmpty()) {
             askMillis = wait.asked(nowMillis);
             asking = true;
@@ -98,7 +98,7 @@ public final class CheckpointKeeper {
         int toSlot = Math.min(roster.size(), fromSlot + UNITS_AT_ONCE);
         Piece piece = checkpoint
                 .pieceFrom(fromSlot)
-                .filter(kept -> kept.toSlot() == toSlot && wear(kept, nowMillis) < 0.75)
+                .filter(kept -> kept.toSlot() == toSlot && wear(kept.takenMillis(), nowMillis) < 0.75)
                 .orElseGet(
                         () -> new Piece(fromSlot, toSlot, planner.lessons(fromSlot, toSlot, 1, nowMillis), nowMillis));
         checkpoint.put(piece);

@@ -29,6 +29,7 @@ final class PeerSummaries {
     private final Map<Integer, RelayOffers> offersByPeer = new HashMap<>();
     private final List<Integer> closedSlots = new ArrayList<>();
     private final List<FormerRecords> formerRecords = new ArrayList<>();
+    private final SpareBatches spares = new SpareBatches();
     private ReportBatches batches = new ReportBatches(0, 0);
     private int batchBytes;
 
@@ -93,10 +94,19 @@ final class PeerSummaries {
             complete.accept(offers, summary);
             environment.send(peer, PeerMessage.newBuilder().setSummary(summary));
         }
-        batches = new ReportBatches(batches.count() * 5 / 4, batches.bytes() * 5 / 4);
+        batches = spares.exchange(batches, this::isKept);
         closedSlots.clear();
         formerRecords.clear();
         batchBytes = 0;
+    }
+
+    private boolean isKept(ReportBatches sent) {
+        for (RelayOffers offers : offersByPeer.values()) {
+            if (offers.keeps(sent)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void relayOrKeep(int peer, RelayOffers offers, Summary.Builder summary, long nowMillis) {

@@ -58,6 +58,17 @@ final class RelayOffers {
         }
     }
 
+    /** Whether the peer can still be sent one of these. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean keeps(ReportBatches batches) {
+        for (Kept some : kept) {
+            if (some.batches() == batches) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     void heard(Summary summary, long nowMillis) {
         servedBuckets = summary.getServedBucketsList();
         for (long number : summary.getWantedOffersList()) {

@@ -63,6 +63,17 @@ final class ReportBatches {
         return number < 0 ? 0 : 1L << number;
     }
 
+    /** It voids all that {@link #relayed} has given. */
+    ReportBatches emptied() {
+        clouds.clear();
+        count = 0;
+        return this;
+    }
+
+    int roomBytes() {
+        return bytes.length;
+    }
+
     int count() {
         return count;
     }
