@@ -752,3 +752,4 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P210: A successor gave out load that was still in force](P210-unseen-load.md)
 - [M210: An owner's true energy lay outside its bounds, behind a late meter](M210-two-gaps-in-an-owners-bounds.md)
 - [M230: A dead unit's noise was taken for following, and earned it capacity pay](M230-noise-taken-for-following.md)
+- [M231: One unit's absurd doubt widened a pool's bounds from before the pool existed](M231-a-doubt-from-before-the-pool.md)

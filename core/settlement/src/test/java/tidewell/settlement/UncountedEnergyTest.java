@@ -102,6 +102,21 @@ class UncountedEnergyTest {
         assertThat(books.sum(Document.ENERGY, "up_kwh_high")).isBetween(0.3, 0.31);
     }
 
+    /** As of an agent that puts the largest number for "unknown". */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butNotBeforeThePoolsFirstCommand(boolean flagged) {
+        Books books = loaded(0);
+        Counted doubtful = load(COUNTED).stating(-1);
+        books.report(0, 1, WATTS, 2_000, true, flagged ? doubtful.with(Flag.UNCOUNTED_UP) : doubtful);
+
+        assertThat(books.sum(STATEMENT, "delivered_up_kwh_high")).isLessThan(0.1);
+        assertThat(books.sum(OWNERS, "delivered_up_kwh_high")).isLessThan(0.1);
+        assertThat(books.rows(STATEMENT, new Question(Map.of("day", "2027-01-14"))))
+                .allSatisfy(
+                        row -> assertThat(figure(row, "delivered_up_kwh_high")).isZero());
+    }
+
     @Test
     void andInAnySecondOfTheSeries() {
         Books books = loaded(0);

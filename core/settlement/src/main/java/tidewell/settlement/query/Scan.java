@@ -2,6 +2,7 @@ package tidewell.settlement.query;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.DoubleConsumer;
@@ -170,6 +171,16 @@ public final class Scan {
                                     last.get().getProposedUs(), last.get().getProposedUs() + 1))
                     .poolRevisionsAndSettings(visitor);
         }
+    }
+
+    /** No unit can have been the pool's concern before this time: its first revision, or the period's end. 0 if that was earlier. */
+    public long begunMicros() throws IOException {
+        if (new RevisionFinder(record.own()).lastBefore(selection.fromMicros()).isPresent()) {
+            return 0;
+        }
+        var proposed = new LongSummaryStatistics();
+        poolRevisions(revision -> proposed.accept(revision.getAllocation().getProposedUs()));
+        return Math.min(proposed.getMin(), selection.toMicros());
     }
 
     /** The period, from as far back as the target that stands at its start. It is refused if retention may have taken that. */

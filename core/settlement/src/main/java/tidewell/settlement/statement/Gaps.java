@@ -14,6 +14,7 @@ import tidewell.settlement.wire.OpenLoad;
 final class Gaps {
     private static final double OVER_SETPOINT = 1.1;
 
+    private final long begunMillis;
     private final BiConsumer<String, Uncounted> taker;
     private final Consumer<Uncounted> once;
 
@@ -25,7 +26,9 @@ final class Gaps {
 
     private @Nullable OpenLoad open;
 
-    Gaps(BiConsumer<String, Uncounted> taker, Consumer<Uncounted> once) {
+    /** @param begunMillis no gap reaches back beyond this */
+    Gaps(long begunMillis, BiConsumer<String, Uncounted> taker, Consumer<Uncounted> once) {
+        this.begunMillis = begunMillis;
         this.taker = taker;
         this.once = once;
     }
@@ -91,7 +94,7 @@ final class Gaps {
 
     /** At the earliest. */
     private long lastEndMillis() {
-        return last == null ? 0 : last.proposedMillis() + last.inForceMillis();
+        return last == null ? begunMillis : last.proposedMillis() + last.inForceMillis();
     }
 
     private void pass(Uncounted energy) {
