@@ -8,6 +8,6 @@ Found by: node seed 1410150, whose first verdict came 1.4 s after a deadline. Th
 
 **Rule.** For a deadline after a node has accepted a target, only a replica that knows its epoch assures that node of anything.
 
-**Left.** A word that was given before the target came still counts. It ends within a deadline, so the warning can be late by the time that the acceptance took.
+**A word from before the target** at first still counted, so the warning could be late by the target's age. Fresh seed 9110242 showed that on 317bc529: a target was 1.1 s old when it was accepted, just after a warning of the one before, and then all three replicas were lost. Such a word now holds only until the new target's deadline.
 
-**Test.** `HealingTest`, with `aNodeWarnsOfATargetThatItPassedOn`.
+**Test.** `HealingTest`, with `aNodeWarnsOfATargetThatItPassedOn`, and `RemotePoolWatchdogTest.andByTheDeadlineOfATargetThatWasOldWhenItWasAccepted`.

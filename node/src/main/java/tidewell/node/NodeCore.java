@@ -161,25 +161,24 @@ public final class NodeCore implements AutoCloseable {
                 shell.links()));
         StallWatch stalls = watchForStalls();
         var assurances = new Assurances(pools, calls, clock);
+        var remoteWatchdog = RemotePoolWatchdog.of(
+                services, () -> isRemoved() ? List.of() : catalog.directory().pools(), pools, calls, assurances);
         var targets = new Targets(pools, calls, shell.machine(), clock, stalls, answered -> {
             metrics.answered(answered);
             if (answered.answer() instanceof Answer.Accepted accepted
                     && pools.find(answered.pool()).isEmpty()) {
-                settingsOf(answered.pool())
-                        .forEach(pool -> assurances.accepted(answered.pool(), accepted.epoch(), pool.getDeadlineMs()));
+                settingsOf(answered.pool()).forEach(pool -> {
+                    assurances.accepted(answered.pool(), accepted.epoch(), pool.getDeadlineMs());
+                    remoteWatchdog.accepted(
+                            answered.pool(), pool.getDeadlineMs() - answered.ageMillis() - answered.tookMillis());
+                });
             }
         });
         new TargetRoute(poolFinder, targets).mount(router);
         new OrderRoute(poolFinder, pools, shell.machine()).mount(router);
         var streams = new EventStreams(this::isRemoved);
         new NoticeRoute(services.notices(), this::settingsOf, streams, informed).mount(router);
-        RemotePoolWatchdog.of(
-                        services,
-                        () -> isRemoved() ? List.of() : catalog.directory().pools(),
-                        pools,
-                        calls,
-                        assurances)
-                .keepLooking(loop("looking for unwatched pools"));
+        remoteWatchdog.keepLooking(loop("looking for unwatched pools"));
         new Timers(this::watchdogs, clock, parts.own(shell.machine().worker("timers"))).keepTicking();
         Loop warnings = parts.own(shell.machine().worker("warnings"));
         new WarningKeeper(KeptWarnings.of(services), pools, clock).keepWriting(warnings);

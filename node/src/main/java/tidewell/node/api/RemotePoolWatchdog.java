@@ -52,6 +52,12 @@ public final class RemotePoolWatchdog {
     /** After a pause this long, the node's links may have to be made anew. */
     private static final int PAUSE_MILLIS = 1_000;
 
+    /** A replica's word ends about this long before a target's deadline. */
+    private static final int LEAD_MILLIS = 300;
+
+    /** With less left of a target's deadline, the replicas cannot be asked again in time. */
+    private static final int TIME_TO_ASK_MILLIS = 1_000;
+
     private static final long UNKNOWN = Long.MIN_VALUE;
 
     /**
@@ -69,10 +75,17 @@ public final class RemotePoolWatchdog {
             Function<List<String>, Map<String, Long>> assuredHere,
             BiFunction<Integer, List<String>, CompletableFuture<Map<String, Long>>> assuredThere) {}
 
+    private record Accepted(long atMillis, long owedByMillis) {}
+
     /** The counts of looks for one pool. */
     private static final class Post {
         /** The latest that has been heard since the last look, on any thread. */
         final AtomicLong assuredUntilMillis = new AtomicLong(UNKNOWN);
+
+        /** Of the newest target that this node has accepted, on any thread. */
+        volatile Accepted accepted = new Accepted(UNKNOWN, UNKNOWN);
+
+        Accepted heeded = accepted;
 
         /** Until the deadline by which a replica owes its next proof or warning. */
         long left;
@@ -133,6 +146,14 @@ public final class RemotePoolWatchdog {
         return new RemotePoolWatchdog(view, clock, services.notices()::post);
     }
 
+    /** This node has accepted a target. What a replica assured before it knew of that holds only until its deadline. On any thread. */
+    public void accepted(String pool, long leftMillis) {
+        Post post = posts.get(pool);
+        if (post != null && leftMillis >= TIME_TO_ASK_MILLIS) {
+            post.accepted = new Accepted(clock.nowMillis(), clock.nowMillis() + leftMillis - LEAD_MILLIS);
+        }
+    }
+
     /** Every look is on the loop, the first too, so that no two run at once. */
     public void keepLooking(Loop loop) {
         loop.execute(() -> look(loop));
@@ -153,7 +174,7 @@ public final class RemotePoolWatchdog {
                 : pool.post().left >= 0 && pool.post().left <= nearLooks;
         List<String> asked = watched.stream().filter(isAsked).map(Watched::pool).toList();
         if (!asked.isEmpty()) {
-            assured(view.assuredHere().apply(asked));
+            assured(view.assuredHere().apply(asked), lookedMillis);
         }
         var relied = new HashSet<Integer>();
         var questions = new HashMap<Integer, List<String>>();
@@ -208,6 +229,11 @@ public final class RemotePoolWatchdog {
             // A replica that is behind takes back no other's word.
             post.left = Math.max(post.left, (untilMillis - clock.nowMillis()) / LOOK_EVERY_MILLIS);
         }
+        Accepted accepted = post.accepted;
+        if (!accepted.equals(post.heeded)) {
+            post.heeded = accepted;
+            post.left = Math.min(post.left, (accepted.owedByMillis() - clock.nowMillis()) / LOOK_EVERY_MILLIS);
+        }
         post.sinceAssured = untilMillis == UNKNOWN ? post.sinceAssured + 1 : 0;
         post.silent = heard ? 0 : post.silent + 1;
         // The deadline may have been lowered since.
@@ -219,17 +245,19 @@ public final class RemotePoolWatchdog {
         long askedMillis = clock.nowMillis();
         var _ = view.assuredThere().apply(node, pools).thenAccept(answer -> {
             roundTripMillis.accumulateAndGet(clock.nowMillis() - askedMillis, Math::max);
-            assured(answer);
+            assured(answer, askedMillis);
         });
     }
 
     /** On any thread. */
-    private void assured(Map<String, Long> leftMillisByPool) {
+    private void assured(Map<String, Long> leftMillisByPool, long askedMillis) {
         long nowMillis = clock.nowMillis();
         leftMillisByPool.forEach((pool, millis) -> {
             Post post = posts.get(pool);
             if (post != null) {
-                post.assuredUntilMillis.accumulateAndGet(nowMillis + millis, Math::max);
+                Accepted accepted = post.accepted;
+                long mostMillis = askedMillis < accepted.atMillis() ? accepted.owedByMillis() : Long.MAX_VALUE;
+                post.assuredUntilMillis.accumulateAndGet(Math.min(nowMillis + millis, mostMillis), Math::max);
             }
         });
     }

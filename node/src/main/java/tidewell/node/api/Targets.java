@@ -62,8 +62,8 @@ public final class Targets {
     private static final Calls.Kind<Forwarded, Reply> FORWARD =
             new Calls.Kind<>("target", Forwarded.class, Reply.class);
 
-    /** Told of each answer, and of how long it took. */
-    public record Answered(String pool, Answer answer, long tookMillis) {}
+    /** Told of each answer, and of how long it took. The target had its age when it came. */
+    public record Answered(String pool, Answer answer, long tookMillis, long ageMillis) {}
 
     private final HostedPools pools;
     private final Calls calls;
@@ -123,7 +123,7 @@ public final class Targets {
         } else {
             answer = passOn(placement, offer, arrivedMillis);
         }
-        observer.accept(new Answered(pool, answer, clock.nowMillis() - arrivedMillis));
+        observer.accept(new Answered(pool, answer, clock.nowMillis() - arrivedMillis, offer.ageMillis()));
         return answer;
     }
 

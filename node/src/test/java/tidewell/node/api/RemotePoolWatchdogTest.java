@@ -100,6 +100,32 @@ class RemotePoolWatchdogTest {
         }
     }
 
+    /** The replicas have just warned of an older target, which assures a whole deadline. */
+    @Test
+    void andByTheDeadlineOfATargetThatWasOldWhenItWasAccepted() {
+        atWork = true;
+        RemotePoolWatchdog watchdog = lookFrom(4);
+        time.pass(3 * REPEAT_MILLIS + 600);
+
+        watchdog.accepted("north", 2_000);
+        atWork = false;
+        time.pass(2_000);
+
+        assertThat(told).isNotEmpty();
+    }
+
+    @Test
+    void butNotWhileTheReplicasGoOn() {
+        atWork = true;
+        RemotePoolWatchdog watchdog = lookFrom(4);
+        for (int round = 0; round < 50; round++) {
+            time.pass(2_073);
+            watchdog.accepted("north", 1_000 + round * 60L);
+        }
+
+        assertThat(told).isEmpty();
+    }
+
     /** Each replica that starts has some seconds in which it says nothing. */
     @Test
     void andIfNoneHasSpokenSinceItsOwnStart() {
@@ -205,10 +231,12 @@ class RemotePoolWatchdogTest {
         assertThat(told).extracting(Notice::getRepeat).doesNotHaveDuplicates();
     }
 
-    private void lookFrom(int self) {
+    private RemotePoolWatchdog lookFrom(int self) {
         var view = new RemotePoolWatchdog.View(
                 self, () -> List.of(pool), _ -> runsHere, this::ping, this::assuredHere, this::assured);
-        new RemotePoolWatchdog(view, time, (_, notice) -> told.add(notice)).keepLooking(time);
+        var watchdog = new RemotePoolWatchdog(view, time, (_, notice) -> told.add(notice));
+        watchdog.keepLooking(time);
+        return watchdog;
     }
 
     private CompletableFuture<?> ping(int node) {
