@@ -26,6 +26,9 @@ public final class Charge {
     /** A reading is taken to be behind by no more than the charge has moved in about this long. */
     private static final double LATEST_SECONDS = 900;
 
+    /** A reading may be this old with nothing to show it, since it then falls just as the reckoning does. */
+    private static final double UNSHOWN_SECONDS = 15;
+
     private static final int NO_READING = -1;
 
     private float dischargeWatts;
@@ -44,6 +47,9 @@ public final class Charge {
     private float latePct;
 
     private float latelyMovedPct;
+
+    /** How far the charge has fallen in about the last {@link #UNSHOWN_SECONDS}. */
+    private float unshownPct;
 
     private float dischargeLimitWatts;
     private float chargeLimitWatts;
@@ -98,6 +104,7 @@ public final class Charge {
         pct = Math.clamp(pct - movedPct, 0, 100);
         latelyMovedPct =
                 (float) (latelyMovedPct * Math.max(0, 1 - seconds * (1 / LATEST_SECONDS)) + Math.abs(movedPct));
+        unshownPct = (float) (unshownPct * Math.max(0, 1 - seconds * (1 / UNSHOWN_SECONDS)) + movedPct);
         latePct = Math.clamp(latePct, -latelyMovedPct, latelyMovedPct);
         marginPct = (float)
                 Math.min(50, marginPct + MARGIN_PER_PCT_MOVED * Math.abs(movedPct) + MARGIN_PCT_PER_SECOND * seconds);
@@ -169,7 +176,8 @@ public final class Charge {
         if (hasOldLimits()) {
             watts = Math.min(watts, ratedWatts * Math.max(0, leftPct(sign)) / TAPER_PCT);
         }
-        return Math.max(0, Math.min(watts, joules(sign) * (1 / SUSTAIN_SECONDS)) - sign * baselineWatts);
+        double sureJoules = Math.max(0, joules(sign) - Math.max(0, sign * unshownPct) * joulesPerPct);
+        return Math.max(0, Math.min(watts, sureJoules * (1 / SUSTAIN_SECONDS)) - sign * baselineWatts);
     }
 
     /** Its readings are stale or late, and the limits come with them. */

@@ -3,6 +3,8 @@ package tidewell.planner.estimate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.ArrayDeque;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +44,26 @@ class ChargeTest {
         } while (charge.usableWatts(1) > 0);
 
         assertThat(pct).isBetween(30.0, 32.0);
+    }
+
+    /** Such readings fall just as the reckoning does, so nothing shows that they are late. */
+    @Test
+    void readingsThatAreTenSecondsLateFromTheStartDoNotRunItEmptyUnderLoad() {
+        var small = new Charge(15_000, 15_000, 1_500);
+        var pcts = new ArrayDeque<>(Collections.nCopies(20, 80.0));
+        double pct = 80;
+        for (int report = 0; report < 200; report++) {
+            pct = report == 40 ? 4 : pct;
+            double watts = Math.min(12_000, small.usableWatts(1));
+            if (pct <= 0) {
+                assertThat(watts).as("asked of an empty battery").isLessThan(1_500);
+            }
+            watts = pct > 0 ? watts : 0;
+            pct = Math.max(0, pct - watts * 0.5 / 0.95 / 54_000);
+            pcts.add(pct);
+            var late = reading((int) Math.round(pcts.remove())).setDischargeLimitW(15_000);
+            small.reported(ReportRow.of(late.build()), watts, 0.5);
+        }
     }
 
     @Test
