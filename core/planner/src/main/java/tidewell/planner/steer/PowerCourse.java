@@ -2,8 +2,9 @@ package tidewell.planner.steer;
 
 import static tidewell.planner.survey.Forecast.STEPS;
 import static tidewell.planner.survey.Forecast.STEP_SECONDS;
-import static tidewell.planner.tuning.BoundTuning.MISTIMED_SHARE;
+import static tidewell.planner.tuning.BoundTuning.MISTIMED_FACTOR;
 import static tidewell.planner.tuning.BoundTuning.MISTIMED_STEPS;
+import static tidewell.planner.tuning.BoundTuning.MOST_MISTIMED_SHARE;
 import static tidewell.planner.tuning.SteeringTuning.ABANDONED_BANDS;
 import static tidewell.planner.tuning.SteeringTuning.ABANDONED_SECONDS;
 import static tidewell.planner.tuning.SteeringTuning.ABANDONED_WEIGHT;
@@ -158,8 +159,9 @@ public final class PowerCourse {
     private double mistimedWatts(Survey survey, int step) {
         double endingWatts = survey.unreachableWatts(Math.max(0, step - MISTIMED_STEPS))
                 - survey.unreachableWatts(Math.min(STEPS, step + MISTIMED_STEPS));
-        double share = MISTIMED_SHARE * Math.min(1, (double) PoolSizes.SMALL / survey.table.rows());
-        return share * Math.max(0, direction * endingWatts);
+        double lostWatts = Math.max(0, direction * endingWatts);
+        double share = Math.min(MOST_MISTIMED_SHARE, MISTIMED_FACTOR * lostWatts / survey.soldWatts);
+        return share * lostWatts * Math.min(1, (double) PoolSizes.SMALL / survey.table.rows());
     }
 
     /** Units take longer to start than is left until the next target, so they can set out for it before it has come. */

@@ -8,10 +8,15 @@ public final class BoundTuning {
     /** Plans go this share of the sold power beyond the band at most. The rest of the promised 3% is for their errors. */
     public static final double PLANNED_UNASKED_SHARE = 0.005;
 
-    /** This share of the power that silent units lose around a time may come twice then. Beyond a small log it is less. */
-    public static final double MISTIMED_SHARE = 0.3;
+    /**
+     * Of the power that silent units lose around a time, a share may come twice then. It is so many times that loss's own
+     * share of the sold power, since large steps meet ramp limits that no reading has shown. Beyond a small log it is less.
+     */
+    public static final double MISTIMED_FACTOR = 2;
 
-    /** That is within so many steps either way. A large unit may ramp down slowly, and slow substitutes rise early. */
+    public static final double MOST_MISTIMED_SHARE = 0.6;
+
+    /** "Around" is within so many steps either way. A large unit may ramp down slowly, and slow substitutes rise early. */
     public static final int MISTIMED_STEPS = 10;
 
     /** A command may reach its unit this much sooner than is expected, and so just before a silence begins. */
