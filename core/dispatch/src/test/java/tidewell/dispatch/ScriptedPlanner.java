@@ -162,8 +162,14 @@ public final class ScriptedPlanner implements Planner {
         return new Aggregate(none, none, 0, List.of(), List.of(), 0, 0);
     }
 
+    /** Its units give power, which is wrong only once the pool is at rest. */
+    boolean goesOn;
+
     @Override
     public Optional<Outlook> unrest(long nowMillis) {
+        if (goesOn) {
+            return Optional.of(new Outlook.Unconfirmed(-50_000, "its units go on"));
+        }
         return Optional.ofNullable(lapse).filter(own -> own instanceof Outlook.Unconfirmed doubt && !doubt.onTrack());
     }
 

@@ -48,6 +48,7 @@ final class PowerVerdict {
     private long wholeMillis = -PeerClock.UNBOUNDED_MILLIS;
 
     private long cutMillis = -PeerClock.UNBOUNDED_MILLIS;
+    private long followedMillis = -PeerClock.UNBOUNDED_MILLIS;
     private long lookMillis = Long.MIN_VALUE;
 
     private boolean onTrack = true;
@@ -93,7 +94,9 @@ final class PowerVerdict {
     void judge(Sitting sitting) {
         long nowMillis = sitting.nowMillis();
         int deadlineMillis = open.deadlineMillis();
-        boolean atRest = isAtRest(nowMillis);
+        followedMillis = target.isFollowed(nowMillis) ? nowMillis : followedMillis;
+        // A keep that is lowered makes a target long over at once, and power still needs its time to fall.
+        boolean atRest = nowMillis >= followedMillis + deadlineMillis && isAtRest(nowMillis);
         // A target that ends the rest has its own verdict to come. The schedule's step may be as old as the last tick.
         if (atRest || (wasAtRest && target.isFollowed(nowMillis))) {
             givenUntilMillis = nowMillis + deadlineMillis;
