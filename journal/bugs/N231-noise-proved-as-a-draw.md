@@ -8,6 +8,6 @@ Found by: the lab, in a pool of 60 units that ran empty under 70% of its sold po
 
 **Rule.** A sudden draw under six standard deviations is allowed for, but not proved: its bounds reach to zero. One that lasts is proved as before.
 
-**Cost.** The same runs have no false proof. No command changes.
+**Cost.** The same runs have no false proof. No command changes, and `met` is the same with and without the rule in three families of the gate.
 
 **Test.** `NoiseAtRestTest`.
