@@ -1,4 +1,4 @@
-# P230: a restart of all nodes was taken for an overload
+# P239: a restart of all nodes was taken for an overload
 
 Found by: drills that kill all three nodes under 20,000 and 30,000 real units, on four cores.
 
