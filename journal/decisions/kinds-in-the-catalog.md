@@ -32,4 +32,6 @@ So sharing sooner gains nothing: those misses come from the first move, and the 
 There are none to learn from, since test loads begin only under a target, and are too small for a fit. A pool would have to move batteries by 5% of nameplate for 4.5 s with no epoch to record or pay that under.
 That would save a third of a target for each pool, once in a cluster's life, so it was not built.
 
+Most of that gap was later found to be sleeping inverters, and not the fits. [Presuming idle homes asleep](presumed-asleep.md) closes it with no test load.
+
 **Tests.** `FindingsTest`, the catalog's `KindsTest`, and the lab's `KnownKindsTest`.

@@ -43,6 +43,58 @@ The figures that people see presume nothing, or a sound idle pool would be calle
 | The gate's `real-tiny-pools` | 95.9 | 97.8 |
 
 The gate's other 17 families with late meters moved by less than their noise.
-On seed 6, `real-losses` and `real-losses-told` now give 2.1 and 3.0% of unasked power, when a silent maker's holds end later than expected.
+On seed 6, `real-losses` and `real-losses-told` gave 2.1 and 3.0% of unasked power, when a silent maker's holds end later than expected. That was at 45f9ffe4.
+
+With that rule, knowing the kinds gains next to nothing. These are 124 other pools (seeds 211 and 212) over 100 s, with a high target from 50 s and a maker's outage at 60 s.
+
+| | delivered from 10 to 20 s, % | in all |
+| --- | --- | --- |
+| No presumption | 92.7 | 95.1 |
+| **As shipped** | **96.0** | **96.0** |
+| The catalog's kinds come at 30 s | 96.0 | 95.9 |
+| They are known from the start | 96.6 | 96.0 |
+
+## On real processes
+
+**The aim of 98% from 10 to 14 s is missed.** These drills have a quarter of `crowded-sites`: 7,500 units in 62 pools, on four cores of a busy machine. Each is one run, with 124 targets in each column, so three points are noise.
+"After" is 16e9e175, which has other changes too.
+
+| delivered, % | 2 to 6 s | 6 to 10 s | 10 to 14 s | 14 to 18 s | 10 to 40 s |
+| --- | --- | --- | --- | --- | --- |
+| As the recipe stands, before | | | 81 | 85 | 92.8 |
+| After | | | 77 | 90 | 93.2 |
+| With 40 s of zero targets first, before | 54 | 69 | 90 | 95 | 96.5 |
+| After | 72 | 88 | 91 | 96 | 97.1 |
+
+As the recipe stands, the drill shows no gain, though the lab goes from 92.3 to 96.9% on the very same scenario. A fleet this small does not [rehearse](rehearsal.md), so the nodes meet their first targets with cold code.
+In the run after the change they were so short of processor that pools made one revision in 2 s for the first 12 s.
+
+## Test loads before the first target, which are not built
+
+The drill's first target comes 10 s after the simulators start, and 2 s after their units have answered. A move must be read for 10 s, and a sleep takes 20 to 30 s to end. So in a drill no test load could help.
+
+After a longer rest, the best that they could do is to know everything. In 372 pools (seeds 201 to 206), that gives this.
+
+| delivered, % | 2 to 6 s | 6 to 10 s | 10 to 14 s | 14 to 18 s |
+| --- | --- | --- | --- | --- |
+| As shipped | 35 | 86 | 93.3 | 97.6 |
+| All kinds known | 56 | 88 | 96.4 | 96.9 |
+
+That is half a target for each pool, once in a cluster's life, and still under 98%. For it, batteries would move with no order from the operator, under an epoch that is made for the purpose.
+
+## The margins that stood in for that knowledge
+
+**All stay, and the aims of 90 and 96% are missed.** Each row leaves one out. The pools have a sharp signal for 120 s, and know their kinds (seeds from 501, paired).
+
+| without | 120 pools of 40 units | 40 pools of 120 units | why it stays |
+| --- | --- | --- | --- |
+| Nothing | 76.9% | 86.8% | |
+| `unseen_clearance` | +1.5 ± 0.6 | +0.5 ± 0.5 | Six families of the gate did not move. But with it deleted, seed 81 of `OvershootWithoutFaultTest.noJumpBringsUnaskedPower` gave 3.9% unasked. |
+| `fall_margin` | +0.2 ± 0.4 | +0.8 ± 0.4 | 13 pools of 40 units overshoot by over 10%, where 8 did. |
+| `rise_margin` | 0 | 0 | It acts only once a target is overdue. |
+| `unread_bound` | +4.7 ± 0.9 | +1.6 ± 0.9 | Three pools of 40 units give over 3% unasked, and up to 6.4%. With it one does, by 4.1%. |
+| The knowledge of kinds itself | -0.8 ± 0.9 | +0.3 ± 0.8 | |
+
+The allowance of 20% for the swing of a kind that is not measured costs a cold start 0.3 points. Without it the worst unasked power of 372 pools rose from 0.4 to 0.7%, and it is there for ringing homes, so it stays too.
 
 **Test.** The lab's `PresumedSleepTest`. `--without presumed_sleep` leaves the rule out.

@@ -90,3 +90,33 @@ The JDK's manual says that a cache which does not fit is passed over. Before 25.
 
 Both units pass `systemd-analyze verify` (systemd 252). The node's exposure by `systemd-analyze security` fell from 8.5 to
 1.7, and its filter allows every system call that the rehearsal made under `strace`. Neither unit has run under systemd.
+
+## Where a restart's seconds go
+
+**The aim is missed.** It is 10 s from a restart of all nodes until 60,000 units deliver. Only four cores of a busy machine were at hand, so these drills have 20,000 real units in six pools. All three nodes are killed for 2 s.
+Nodes, simulator and operator share those cores, which is about one for each node.
+
+| step, in one traced restart | seconds |
+| --- | --- |
+| The JVM starts, and the logs are read from disk | about 2.5, and 0.7 more until the last node is up |
+| Roll calls and elections | 0.7 to 1 |
+| Each replica applies the 150 to 210 entries of its log. Only the leader's first commit says that they count. | 1.4 to 2.8 |
+| The fence, counted from the start | 0 to 0.3 more |
+| First reports, figures and plan, until the first new entry is committed | 1.4 to 2.2 |
+| Power comes into the band | 3 to 5 |
+| In four restarts of five: [pools are set aside](../bugs/P239-a-restart-taken-for-an-overload.md) | 6 to 8 |
+
+The last row was the largest, and is gone. The others are cold code on full cores. In the first 8 s the compilers take 38% of the nodes' processor, applying entries 11%, and reading reports about as much.
+
+| each by itself, in seconds after the restart | restarts | the median pool accepts | the last does | the median pool is in its band | the last is |
+| --- | --- | --- | --- | --- | --- |
+| As it was (45f9ffe4) | 3 | 8.4 to 8.8 | 16.4 to 18.0 | 14.8 to 20.6 | 21.7 to 23.5 |
+| **A start is no overload** | 4 | 8.6 to 11.1 | 10.1 to 13.1 | 12.7 to 14.8 | 15.2 to 20.8 |
+| The same at 16e9e175, with the kinds in the catalog | 1 | 9.9 | 11.9 | 13.1 | 14.6 |
+| The optimising compiler's threads at nice 19, from outside | 3 | 6.8 to 7.1 | 6.9 to 8.1 | 11.9 to 12.8 | 13.2 to 21.4 |
+
+The first and the last row took turns in one drill. The others are drills of their own, so the machine's drift is in them. All kept the five promises.
+
+**The nicer compiler is not shipped,** though it gains 1.7 s. A process without privileges cannot raise a thread's priority again, so a node that is full would stay cold for as long. Part of its gain also went to the other processes on those cores.
+
+**Not tried.** A replica could apply its log while it waits for the roll call, if it stored how far that is committed. On full cores that only moves the work, and on a node with cores of its own it would save up to a second.
