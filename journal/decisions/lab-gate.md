@@ -100,7 +100,7 @@ It is needed before that wait is shortened.
 13bdd416 was held against 0.7.0, on the same seeds and with the same timing. `real-three-failures` was compared on 30 of its seeds, and `unasked-power` on 62. No family delivers over 1.5 points less, and
 the mean of the families went from 95.87 to 95.86%. None of the 1,280 runs has a silent miss or a false `met`.
 
-Eight families have less `met`, and the baseline now allows that. In each a maker or the whole pool falls silent, and [N49](../bugs/N49-unasked-power-not-yet-read.md)'s rule withholds `met` meanwhile. That is the likely cause. It was not traced by taking the rule out.
+Eight families have less `met`, and the baseline now allows that. In each a maker or the whole pool falls silent, and [N49](../bugs/N49-unasked-power-not-yet-read.md)'s rule withholds `met` meanwhile. For two of them that was shown by taking out the part on quiet makers, at c9e884a3. `blinks` then goes from 65.0 to 88.9% on four seeds, and `real-three-failures` from 69.6 to 74.4% on ten. Each is its whole fall. The wait for late meters costs neither any `met`.
 
 | family | `met` before and now, % |
 | --- | --- |
@@ -148,7 +148,7 @@ This baseline also allows these falls, against the one before it:
 | what | before, now | cause |
 | --- | --- | --- |
 | `met` in `each-meter-1s` and `each-meter-2s`, % | 100, 94 | Four points are [N184](../bugs/N184-a-lag-shown-by-the-reading-itself.md): a register with no enrolled lag proves nothing beside a surprising reading. The rest is not traced. |
-| `met` in `real-three-failures`, % | 71.8, 68.0 | Not traced |
+| `met` in `real-three-failures`, % | 71.8, 68.0 | Not found. On 24 seeds the fall is 3.6 points, and none of these wins back more than 0.9: no bound on unread orders, no bound on trades, a cold start, or undoing the proof's changes of 1ced2ef5 or 0740748d. N184's rule does not act here. |
 | Unalarmed misses in all runs | 13, 18 | Thirteen, for ten before, are one event of `real-late-counters`: a tenth of the units stop following, and power is off for 4.1 to 6.3 s before the late counters bring it back. The measure counts from 4 s, so small shifts decide. Two more are such lapses with an alarm after 4.1 and 4.6 s. Two are misses by 1.7 and 1.8 bands, of which one was [N220](../bugs/N220-a-path-that-seemed-to-reach.md), and the other had its alarm with its readings. One, in `all-slow-sharp`, is not traced. |
 
-`met` in `real-sharp` is 73.5%, where 0.7.0 had 78.0. That is not traced either.
+`met` in `real-sharp` seemed to have fallen from 0.7.0's 78.0 to 73.5%, and had not. The first figure is of ten seeds and the second of fifty. On the same ten it is 78.9%.
