@@ -117,7 +117,6 @@ final class ResponsePrior {
         return oldVersion < voidingVersion;
     }
 
-    /** It is never changed, so a unit can keep the one that it last followed. */
     double[] shift() {
         return shift;
     }

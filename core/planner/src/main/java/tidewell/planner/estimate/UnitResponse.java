@@ -55,8 +55,9 @@ public final class UnitResponse {
     private float nameplateWatts;
     private final float[] covariance = new float[TERMS * TERMS];
 
-    // The kind's shift as it was last followed, and its version.
-    private double[] followed = {};
+    // The kind's shift as it was last followed, and its version. It is a copy, since a reference to each new shift would
+    // make the collector visit every unit.
+    private final double[] followed = new double[TERMS];
     private int followedVersion;
 
     private float deadSeconds;
@@ -268,7 +269,7 @@ public final class UnitResponse {
     }
 
     private void caughtUpWithKind() {
-        followed = kind.response.shift();
+        System.arraycopy(kind.response.shift(), 0, followed, 0, TERMS);
         followedVersion = kind.response.version();
         derive(true);
     }
