@@ -55,7 +55,8 @@ public final class UnitResponse {
     private float nameplateWatts;
     private final float[] covariance = new float[TERMS * TERMS];
 
-    // The kind's shift as it was last followed, and its version. It is a copy, since a reference to each new shift would
+    // The kind's shift as it was last followed, and its version. It is a copy, since a reference to each new shift
+    // would
     // make the collector visit every unit.
     private final double[] followed = new double[TERMS];
     private int followedVersion;

@@ -44,9 +44,7 @@ public final class Jvms {
 
     ProcessBuilder simulator(List<String> arguments) {
         long youngMib = heaps.simulatorYoungMib();
-        // The fleet lives for good, so it is promoted at once and not copied in 15 collections.
         var young = List.of(
-                "-XX:MaxTenuringThreshold=1",
                 // Every unit is changed many times between two collections, so looking at it after each is wasted.
                 "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:-G1UseConcRefinement",
