@@ -35,6 +35,8 @@ final class Tester {
     private final String command;
     private final CompletableFuture<Person.Result> result = new CompletableFuture<>();
     private long fromMicros;
+    /** It stays so while no node runs that could tell. */
+    private boolean endedByARestore;
 
     Tester(Town town) {
         this.town = town;
@@ -88,9 +90,10 @@ final class Tester {
 
     /** From then on the group's power is the pool's, whose checkers would find a load of the test. */
     private boolean mayBeEndedByARestore() {
-        return !pool.losses.isEmpty()
+        endedByARestore |= !pool.losses.isEmpty()
                 && town.nodes.anyKnowsOfAStoppedTest(pool.name)
                 && pool.losses.getFirst().meets(0, fromMicros + 2 * PHASE_SECONDS * SECOND);
+        return endedByARestore;
     }
 
     private boolean isStopped(Person boss) {
