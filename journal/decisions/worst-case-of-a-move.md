@@ -27,7 +27,7 @@ Three more were traced when the rule was built for the second time.
 | A rise | Twice its kind's overshoot, and 20% while the kind is not measured | up |
 | To a unit that seems to stand | All that was taken off it, and 30% of its step | up |
 | A cut | 40% of it | as squares |
-| To a unit out of reach, or a cut on a failing link, if it is over 1.5% of the sold power | All of it | up |
+| To a unit out of reach ([now only on a failing link](#a-makers-outage-in-small-pools)), or a cut on a failing link, if it is over 1.5% of the sold power | All of it | up |
 | Any smaller one of those, or a load against the target that cannot be changed now | All of it | as squares |
 
 A split that passes the bound is made again with smaller rises. Trades between tiers get a quarter of the room, and a forecast past the bound costs ten times as much as leaving the corridor.
@@ -140,7 +140,8 @@ In `MarkedNoticeTest`, seed 41 has a sound meter whose noise repeats a value thr
 
 **Also paid.** When every link of 120 real units flaps, the energy error is 45% on six seeds, and 28% with nothing unread counted. Four of those six then give 4.1 to 5.6% unasked. Softer terms for units on probation won 5 to 7 points, and one run reached 3.0%.
 
-**Seen once, and not traced.** Seed 5 of `StrayPowerTest.alsoWhenItIsLostEarlyInTheFall` strayed by 5.2%, since slow units were still coming down when the majority was lost. The next change of steering gave that seed 1.0%, which is luck and no fix.
+**Stray power after a lost majority (open).** Seed 5 of `StrayPowerTest.alsoWhenItIsLostEarlyInTheFall` once strayed by 5.2%. On the next 200 seeds the median is 0.8%, and two pass 3%: 4.7 and 7.6%.
+Both are power that is late, and neither is unasked. The majority was lost just after a fall from 90% to 3%, and slow homes were still coming down 4 s later. Only a later revision could have cancelled that tail. No remedy was tried.
 
 | wrong guess | what showed |
 | --- | --- |
@@ -149,6 +150,68 @@ In `MarkedNoticeTest`, seed 41 has a sound meter whose noise repeats a value thr
 | Staying short is enough. | Steering's own trades between tiers kept the worst case high: 24 units delivered 45%, and 62% with few trades. |
 | It is enough to count what is unread at the survey. | The revision in hand makes the excess, when it takes an order off one unit and gives it to another. So the split is judged too. |
 | Thirty readings measure a kind. | They came before its ringing did. It now takes two whole moves. |
+
+## A maker's outage in small pools
+
+At full size a maker's outage cost 1,117 targets in 1,000 pools, and one pool gave 5.1% unasked. The lab's families showed neither, since they have 800 units and ticks of 100 ms.
+With known kinds, ticks of 400 ms, links of 20 ms and the same ramp to 90%, it shows both. `crowded-outage` is that setting. Two sets of pools were used for tuning:
+
+| set | pools | the outage | before: misses in all | worst unasked power, % |
+| --- | --- | --- | --- | --- |
+| A | 200 of 77 to 450 units, as at full size | `m1`, 0.3 s after a target | 228, of which 194 within 10 s of it | 2.4 |
+| B | 600 of 45 to 150 units | `m1`, `m2` or `m3`, at any phase | 1,255 | **5.0 and 4.8** |
+
+Traces gave five causes.
+
+1. **The bound knew no time.** It counted a silent load whole until 1.2 s before its latest end, and took every unconfirmed renewal for delivered. In one pool a battery with 32% of the sold power stopped at 43.0 s, and its substitutes were held back until 44.6.
+2. **The silence was dated badly.** Slow reporters took the maker's last report, which is too early. Quick ones took their own, which is up to 0.5 s off. A renewal that was wrongly taken for lost made its load last 1.75 s longer than was forecast. That is the likely cause of the unasked power.
+3. **Steering planned moves that it could not make.** It counted on the next after 0.3 or 0.5 s. A small pool may be corrected every 0.45 s, which on ticks of 400 ms is every 0.8 s. That is also the sawtooth on ramps: a new target's first revision took overdrive back, and nothing undid the dip in time.
+4. **Substitutes that ring counted twice their overshoot,** so quick units could not fill the gap while those rose.
+5. **One or two commercial batteries carry 20 to 40% of such a pool.** Their stop is a step, and the band allows an error of about 0.05 s in meeting it. This one is not cured.
+
+Each row changes one thing. The counts are of misses, and differences of under about 10 in A and 25 in B are luck.
+
+| change | set | without | with | unasked power with it |
+| --- | --- | --- | --- | --- |
+| The bound leaves out units that are only silent | A | 228 | 177 | 2.8% |
+| And large silent loads are no longer taken to end 0.4 s late | A | 177 | 144 | 3.2% |
+| The maker dates the silence, by the middle between its last word and the first that did not come | A | 117 | 117 | The pool that led to it fell from 2.6% to under 1.1. |
+| A pool that is off course may revise at each long tick | A | 129 | 100 | 1.8%. All misses on the ramp went, and commands rose by 2.5%. |
+| Moves are planned a long tick apart | A | 100 | 87 | 3.2% |
+| Behind late meters, in logs of over 60 units, a rise counts its overshoot once | A; B | 100; 762 | 78; 716 | No change |
+| A margin of 30% of the silent power that ends in the next second | 400 like B | 415 | 458 | From 5.3 to 1.4% |
+| Every command that may have come by 0.1 s after the latest start of the silence is counted on | B | 716 | 769 | **From 19 to 1.6%**, and from nine runs over 3% to none |
+| The margin also looks back by 0.9 s, and not 0.5 | 800 of `crowded-outage` | 546 | 577 | From 4.2 to 1.8% |
+| The margin's share grows with the loss | B | 819 | 839 | From 1.9 to 1.4%, and from 2.9 to 0.4% in `crowded-outage` |
+
+The margin looks 1 s either way in the end. With all of them, on seeds that nothing was tuned on:
+
+| pools | misses within 10 s of the outage, for each pool | delivered, % | worst unasked power, % |
+| --- | --- | --- | --- |
+| 300 like A | 0.48, where A had 0.97 | 97.7, where A had 95.0 | 0.1 |
+| 600 like B | | 92.8, where B had 89.5 | 2.6 |
+| 400 like A, through all 200 s of `whole-target` with its pause and kill | 0.52, where 100 others had 0.72 | 99.2, where those had 98.7 | 0.5 |
+
+| tried and lost | result |
+| --- | --- |
+| No guard at all: nothing unread, no standing orders, no price on unasked power | A has 126 misses. So the guards were only half of the loss. |
+| Ticks of 100 ms | Before the changes, 88 misses in 100 pools for 110. After the first two, 118 for 117. Not worth four times the ticks. |
+| Load drifts to slow units two or four times as fast, and all of it goes there above 30% of the sold power | 168 to 215 misses for 117. The outage cost about as many, and the ramp more. It does not take the large batteries' load off in the 10 s that there are. |
+| The old bound, but only for silent loads beyond 15% of the sold power | Alone it left 3.4% unasked. Beside the margin it was worse than nothing, at 4.8% for 2.6, and why was not traced. |
+| The margin only for loads of over 1.5% | 5.9% unasked |
+| The margin only holds substitutes back, and takes no load off | 7% fewer misses, but eight runs over 1.5% for one |
+| No margin for the first 8 or 12% of the sold power that is lost, and a steeper one beyond | 5% fewer misses, and 5.4% unasked in one run |
+| The same margin in pools of 800 | `heard-blind` lost 1.8 points. So it falls with the number of units. |
+| Close moves for as long as silent power falls, and not only while holds last | 129 for 115 |
+| A first revision on a ramp bears no more risk than any other | 94 for 100, at the price of more notices |
+
+| wrong guess | what showed |
+| --- | --- |
+| The middle of the span dates a silence well enough. | It did for 400 pools. The next 600 had nine runs over 3%. Rare cases need thousands of runs. |
+| Substitutes that leave 1.2 s sooner would do. | The renewals that never arrived kept the bound shut for 1.75 s more. |
+| Shorter holds would shrink the doubt. | Not tried, since the traces show no gain in it: the end of a hold is known to 0.1 s whatever its length, and more renewals would fall into the span of doubt. |
+
+What is left is the step of one large battery. A command that says how its load runs out would turn that into a ramp, and needs a change of the unit protocol.
 
 ## What is offered
 
