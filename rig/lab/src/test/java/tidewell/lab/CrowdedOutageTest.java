@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Planner;
 import tidewell.scenario.Recipe;
 
@@ -18,7 +20,7 @@ class CrowdedOutageTest {
         var families = new Families(0, 0, null);
         var tally = new ScoreTally();
         for (int seed = 1; seed <= 5; seed++) {
-            run(families.cases("crowded-outage", seed), tally);
+            run(families.cases("crowded-outage", seed), Sharding.CROWDED, tally);
         }
 
         assertThat(tally.misses()).as("misses in 100 pools").isLessThan(90);
@@ -35,14 +37,28 @@ class CrowdedOutageTest {
                 {at_s: 30.3, do: silence, units: {maker: m2}, for_s: 12}]}""");
         var tally = new ScoreTally();
 
-        run(PoolCase.of(recipe.generate(), 2), tally);
+        run(PoolCase.of(recipe.generate(), 2), Sharding.CROWDED, tally);
 
         assertThat(tally.unaskedPercent()).isLessThan(3);
     }
 
-    private static void run(List<PoolCase> pools, ScoreTally tally) {
+    /** A cut that is taken to have come may have been lost, and a link that has just failed may be back at any time. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4, 10})
+    void norIsALoadBehindALinkThatComesAndGoes(int seed) {
+        var recipe = Recipe.parse("""
+                {units: 2400, pools: 20, largest_pool: 200, hardware: real, duration_s: 26,
+                events: [{at_s: 5, do: flap, units: {share: 1}, every_s: 6, for_s: 55}]}""");
+        var tally = new ScoreTally();
+
+        run(PoolCase.of(recipe.with("seed", seed).generate(), 2), Sharding.ONE_LOG, tally);
+
+        assertThat(tally.unaskedPercent()).isLessThan(3);
+    }
+
+    private static void run(List<PoolCase> pools, Sharding layout, ScoreTally tally) {
         var known = EarlierPools.ofTheRealFleet();
-        pools.parallelStream().map(pool -> pool.with(Sharding.CROWDED)).forEach(pool -> {
+        pools.parallelStream().map(pool -> pool.with(layout)).forEach(pool -> {
             Recording recording =
                     Trial.run(pool, () -> Planner.create(EarlierPools.exchangeWith(known)), Optional.empty());
             tally.add(pool, recording, pool.judge(recording));

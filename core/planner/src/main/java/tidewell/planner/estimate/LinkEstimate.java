@@ -412,6 +412,11 @@ public final class LinkEstimate {
         return deaf && deafByAFailover && delays.mayBeMoving(nowSeconds);
     }
 
+    /** It is on probation, or another failure would still double that. */
+    public boolean hasFailedLately(double nowSeconds) {
+        return nowSeconds < trustedFromSeconds + FORGIVEN_SECONDS;
+    }
+
     public boolean trusted(double nowSeconds) {
         return nowSeconds >= trustedFromSeconds;
     }

@@ -9,7 +9,7 @@ import tidewell.planner.estimate.Trajectory;
  * unless it has tripped. Scratch space.
  */
 public final class SilentUnitPresumption {
-    private static final double SAME_END_SECONDS = 0.25;
+    static final double SAME_END_SECONDS = 0.25;
     private static final double SPENT_NOISE_SHARE = 0.1;
 
     final Trajectory trajectory = new Trajectory();

@@ -127,12 +127,27 @@ public final class UnreadPower {
         }
     }
 
-    /** A unit that is only silent stops at a known time, which the forecast has. One whose link comes and goes does not. */
     private void addAbsent(int slot, double nowSeconds) {
-        if (table.is(slot, UnitTable.DEAF | UnitTable.ON_PROBATION) && !table.is(slot, UnitTable.SPENT)) {
+        if (!table.is(slot, UnitTable.SPENT)) {
             TrackedUnit unit = table.unit(slot);
-            addOutlasting(unit.commands.furthestWatts(sign, nowSeconds - lateSeconds(unit)));
+            double orderedWatts = unit.commands.furthestWatts(sign, nowSeconds - lateSeconds(unit));
+            addOutlasting(Math.max(0, orderedWatts - timedWatts(unit, nowSeconds)));
         }
+    }
+
+    /**
+     * The load that a silent unit is presumed to have. It ends at a known time, which the forecast has. That is not so on
+     * a link that comes and goes, or once the unit has been asked for more in case it hears.
+     */
+    private double timedWatts(TrackedUnit unit, double nowSeconds) {
+        int order = unit.commands.lastAppliedBefore(unit.cutSeconds);
+        double endSeconds = unit.commands.endSeconds(order);
+        boolean askedAgain = endSeconds < nowSeconds + Survey.TAKES_EFFECT_SECONDS
+                && unit.commands.newestWatts(nowSeconds) != 0
+                && unit.commands.newestEndSeconds() > endSeconds + SilentUnitPresumption.SAME_END_SECONDS;
+        return askedAgain || table.is(unit.slot, UnitTable.DEAF) || unit.link.hasFailedLately(nowSeconds)
+                ? 0
+                : Math.max(0, sign * unit.commands.watts(order));
     }
 
     /** Links fail together, so the loads behind them outlast their presumed ends together. Only many small ones end evenly. */
