@@ -22,3 +22,8 @@ It delivered 91.9%, and all five promises held. Each node had about 13,400 links
 A restarted node spends its first 6 to 10 s starting, and then takes about 900 links a second, with cold code and certificates that it has not seen. One simulator fell 1.7 s behind.
 
 The most that nine machines hold was not measured. Under this limit on open files it is 17,000 links for each process, and `rig/machines` runs one node on a machine.
+
+## Four nodes to a machine
+
+**The question.** Do nine machines of 8 vCPU hold 240,000 direct units, through a dead site and a moment at which all dial again, and how much is left toward 500,000?
+Their 480,000 links take 36 nodes and 32 simulators under the limit on open files, and about 80 cores. The smallest cluster is the nine machines, eight for the simulators, and the operator's.

@@ -1,0 +1,14 @@
+# Four times the fleet of direct-links, for nine machines that each run four nodes.
+name: many-direct-links
+seed: 9861
+units: 240000
+pools: 144
+largest_pool: 6000
+nodes: 36
+sites: 3
+hardware: real
+direct_share: 1
+duration_s: 150
+events:
+  - {at_s: 40.3, do: kill, node: {site: 2}, for_s: 15}
+  - {at_s: 100.3, do: disconnect, units: {share: 1}, for_s: 3}
