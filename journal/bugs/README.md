@@ -750,6 +750,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N250: A slow clock made the notice of a long deadline late](N250-a-slow-clock-and-a-long-deadline.md)
 - [L250: One restore founded the catalog twice](L250-founded-twice-by-one-word.md)
 - [X250: Five checks of the node world failed a product that was right](X250-checks-that-fresh-seeds-refuted.md)
+- [P230: A pool that was set aside kept a dead node's vote](P230-a-dead-vote-in-a-pool-set-aside.md)
 - [P210: A successor gave out load that was still in force](P210-unseen-load.md)
 - [M210: An owner's true energy lay outside its bounds, behind a late meter](M210-two-gaps-in-an-owners-bounds.md)
 - [M230: A dead unit's noise was taken for following, and earned it capacity pay](M230-noise-taken-for-following.md)

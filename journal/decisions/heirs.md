@@ -25,6 +25,22 @@ A takeover costs what several seconds of leading do, so a lost log now counts th
 
 The heir also at first objected only while it was canvassing itself. After a pause it has often run out of patience but not yet of its jitter, and it lost.
 
+## A slow survivor
+
+A node that stays starved gives up leads. It was then the lighter survivor, and inherited two thirds of its neighbour's logs. [At full size](where-the-time-goes.md#one-slow-machine) it took 4 to 5 s for each shard, and handed them on again 10 s later.
+
+Each beat now says how late its node's ticks have been in the last minute. A survivor is slow if that is twice the other's and 5 ms more. Two nodes can differ on that only for a second.
+
+| option | verdict |
+| --- | --- |
+| A mark in the catalog | Not built. It needs a committed change for something that varies by the minute. |
+| Processor time for each unit of weight | Not built. The weights are off by 1.4 times between a node that leads and one that does not, which is as much as the machines differ. |
+| The arithmetic mean of the lateness | Ten seconds of catching up after a pause hid the difference: a quick node stood at 10 ms beside the slow one's 28. By the geometric mean, in a like run, they had 7 and 20 ms. |
+| A slow survivor inherits nothing | The other took 178 logs at once, and half of them needed 3.3 s. The run delivered 22% during that fault. It also had the head start for routine work, with which an even split gave 18%. |
+| **It inherits no log of 10,000 units or more, and no more small ones for leading little** | Chosen. The quick node took nine large logs in 1.4 to 2.1 s, and the ten largest pools missed 2 targets for that kill. |
+
+The last was run only together with [the head start for turns](large-logs.md#turns-go-first-too), so its own gain is not known.
+
 ## Spreading them again
 
 The balancer moved one log every 10 s, only if that took 5% off its node, and only after a minute in which *every* pool was calm. No small pool passes the first test, and a thousand pools never pass the second.

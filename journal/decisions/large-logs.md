@@ -45,6 +45,28 @@ Arrears end where ticks are 150 ms late, which is just when a node takes over a 
 A large log's replay now queues with the targets. In the next run eight such takeovers needed 1.5 to 2.2 s, and the pool missed nothing for the dead site.
 Two others were on a machine whose host kept back half its cores, and needed 13 s: that queue was itself over 100 ms long, so they had a twelfth of a core each. A turn now lasts as long as it has waited, up to 100 ms.
 
+## Turns go first too
+
+One slow machine [cost the large pools a quarter of their targets](where-the-time-goes.md#one-slow-machine). Arrears help only routine slices. A loop's other tasks run in turns of 1 ms, each at the back of the queue.
+On a node whose ticks were 300 ms late, a shard had about ten turns a second, and waited for 80% of the time. Its grants had run out when it came to them, and its reports lay behind them until its units seemed silent.
+
+Each row is one run of a third of the size, for 150 s, with a pause and a kill. Node 0 was held to four cores, which is too few after a takeover. The machines were the same, but not what their hosts kept back.
+
+| | delivered, % | misses of the ten largest pools | a shard's share of time waiting for a turn, with ticks 150 to 300 ms late | its first revision then, ms after the due time | node 0 shed revisions |
+| --- | --- | --- | --- | --- | --- |
+| Arrears alone | **98.8** | 35 | 0.43 | 422 | no |
+| All routine work of large logs counts as a target's. The host kept back up to 2 cores. | 98.1 | 85 | 0.61 | 535 | no |
+| [A head start of 500 ms in both queues](../patches/head-start-for-routine-work.patch), on ca0d6b9c, with no arrears | 81.8 | 9 | 0.06 | 89 | for about 45 s |
+| The same with 150 ms | 95.0 | 48 | 0.21 | 121 | for about 10 s |
+| **A head start of 500 ms for turns only**, with arrears and [the new heirs](heirs.md#a-slow-survivor) | 97.7 | **6** | **0.05** | **86** | for about 5 s |
+
+**It is a trade.** The large logs' starving had been the node's way of shedding load, and it kept the small pools' ticks under 300 ms late. Once large logs have all that they need, those ticks pass 700 ms, and the node sheds revisions in every pool.
+So routine work has no head start. The ten largest pools have 73% of the power, which decides between the first row and the last.
+
+In the last row nine replays went first on one node, and half of its small logs' takeovers needed 1.8 s in place of 1.2. So a log now has no head start for 3 s after it has lost its leader. At full size they then needed 1.3 s.
+
+**What is left.** On a cold node whose host kept back three cores, a shard no longer waited for turns, but its thread had only a quarter of a core. Its pool missed 11 targets.
+
 ## What was left before that
 
 The largest pool still missed 7 targets for a dead site, where the aim is 1. Six replays of 35,000 units took 1.3 s of CPU each, and all ran on one node.

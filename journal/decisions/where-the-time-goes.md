@@ -224,3 +224,6 @@ Half of each node's takeovers were done after 1.3 to 1.6 s, and the last after 4
 
 **The question.** In that run every miss of the large pools has a shard on node 0, whose machine needed 5.2 cores for what others did with 3.3. Why is a large log late there, and do heirs that pass over such a node end the misses?
 That needs nodes of 8 vCPU under the real mix of 345 logs. A third of the size has it, with one node held to five of its cores.
+
+**The next question.** With large logs' turns first, and no large log for a slow heir, do the large pools still miss targets at full size, and what do the small pools pay?
+Only nine machines have both a largest pool of thirteen shards, of which one slow one is enough, and hosts that are slow by themselves.

@@ -24,6 +24,9 @@ public interface Loop extends Executor {
     /** While it gives way, all of its work is routine. */
     default void giveWay(boolean givesWay) {}
 
+    /** While it does, its tasks need many turns, so those go before other loops' turns. Its routine work does not. */
+    default void carriesMuch(boolean carriesMuch) {}
+
     /** As {@link #scheduleRoutine}, with no delay of its own. */
     default void executeRoutine(Runnable task) {
         execute(task);

@@ -45,6 +45,7 @@ public final class SerialLoop implements OwnedLoop {
     private volatile boolean ended;
     private volatile long hurriedUntilNanos = System.nanoTime();
     private volatile boolean givesWay;
+    private volatile boolean large;
     private volatile long waitingSinceNanos = NOT_NOW;
     private volatile long busySinceNanos = NOT_NOW;
 
@@ -71,6 +72,11 @@ public final class SerialLoop implements OwnedLoop {
     }
 
     @Override
+    public void carriesMuch(boolean carriesMuch) {
+        large = carriesMuch;
+    }
+
+    @Override
     public void hurry(long millis) {
         hurriedUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
         if (turnGivesWay.get()) {
@@ -86,6 +92,8 @@ public final class SerialLoop implements OwnedLoop {
         if (isGivingWay()) {
             turnGivesWay.set(true);
             THREADS.scheduleRoutine(this::takeTurnThatGaveWay, 0);
+        } else if (large) {
+            THREADS.scheduleAhead(this::takeTurn);
         } else {
             THREADS.schedule(this::takeTurn, 0);
         }

@@ -122,6 +122,12 @@ final class SharedThreads {
         wakeTheCalled();
     }
 
+    /** It passes the other jobs that are not routine, as {@link JobAgenda} says. */
+    void scheduleAhead(Runnable work) {
+        addAhead(work);
+        wakeTheCalled();
+    }
+
     synchronized void dropTimers(Predicate<Runnable> unwanted) {
         jobs.dropTimers(unwanted);
         routineJobs.dropTimers(unwanted);
@@ -140,7 +146,15 @@ final class SharedThreads {
 
     private synchronized void add(JobAgenda agenda, Runnable work, long delayNanos) {
         long nowNanos = nowNanos();
-        Job job = agenda.add(work, nowNanos, delayNanos);
+        seeTo(agenda.add(work, nowNanos, delayNanos), nowNanos);
+    }
+
+    private synchronized void addAhead(Runnable work) {
+        long nowNanos = nowNanos();
+        seeTo(jobs.addAhead(work, nowNanos), nowNanos);
+    }
+
+    private void seeTo(Job job, long nowNanos) {
         if (awake > 0) {
             reinforceIfLate(nowNanos);
         } else if (lookout == null || job.dueNanos() < lookoutNanos) {

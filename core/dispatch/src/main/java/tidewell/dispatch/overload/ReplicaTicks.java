@@ -19,6 +19,9 @@ public final class ReplicaTicks {
     /** A little later, the other replicas would take on its work, and so fill their machines too. */
     private static final long LATE_MILLIS = 50;
 
+    /** A log of so many needs more turns than a busy node has rounds. See journal/decisions/large-logs.md. */
+    private static final int MANY_UNITS = 5_000;
+
     private static final int SPARSE_TICKS_PER_DEADLINE = 4;
 
     /** A successor has waited out the fence by then, and made its first revisions. */
@@ -85,6 +88,8 @@ public final class ReplicaTicks {
         boolean split = pool.settings().hasShard() || pool.settings().getShardsCount() > 0;
         boolean failingOver = nowMillis < leaderlessMillis + FAILOVER_MILLIS;
         int units = pool.roster().size();
+        // A replay has endless work, and would hold up the takeovers of all small logs.
+        environment.loop().carriesMuch(!failingOver && (split || units >= MANY_UNITS));
         // Small pools fail over by the hundred, just when the node has no processor to spare.
         boolean urgent = units < TickLength.LARGE_POOL_UNITS ? split : failingOver;
         int millis = goesFirst ? TickLength.LONGEST_MILLIS : tickLength.ticked(plannedMillis, nowMillis, units, urgent);
