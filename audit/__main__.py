@@ -56,7 +56,7 @@ def parse() -> argparse.Namespace:
         mode.add_argument("--shards", type=int, default=0, help="how many shards each of the audit's pools has")
         mode.add_argument("--units", type=int, default=120, help="in each of the audit's pools")
         mode.add_argument("--hardware", choices=["ideal", "real"], default="ideal", help="of the audit's own units")
-        mode.add_argument("--agents", choices=["notes", "counters", "plain"], default="notes",
+        mode.add_argument("--agents", choices=["notes", "undated", "counters", "plain"], default="notes",
                           help="whether their records have counters")
     parser.set_defaults(founders=0)
     local.add_argument("--founders", type=int, choices=[5, 6], default=0, help="more nodes than a pool has replicas")

@@ -18,6 +18,8 @@ NOT_SENT, NO_ANSWER = -1, -2
 # The defaults of `keep_target_ms` and `ramp_down_ms`.
 KEEP_S, RAMP_DOWN_S = 10, 4
 OWNER_PREFIX = "owner-"
+# The kinds of `--agents` that save notes.
+WITH_NOTES = {"notes", "undated"}
 # What one record says after a blip of the unit's counter.
 BLIP_W = 200_000_000
 # The columns of availability.csv that a report fills, and how much of each minute's end they are taken from.

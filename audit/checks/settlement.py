@@ -2,7 +2,7 @@
 from collections import defaultdict
 from math import inf
 
-from ..history import BLIP_W, History, Row, owner_of
+from ..history import BLIP_W, WITH_NOTES, History, Row, owner_of
 from .cases import Cases, address, grouped, stored_records
 from .notices import band_kw
 
@@ -43,7 +43,7 @@ def applied_commands_have_their_delivery(history: History) -> Cases:
     """
     closed = {*map(address, history.deliveries)}
     reported = closed | {*map(address, history.open_records)}
-    without_notes = {pool.name for pool in history.pools if pool.agents != "notes"}
+    without_notes = {pool.name for pool in history.pools if pool.agents not in WITH_NOTES}
     rows = {address(row): row for row in history.rows}
     for command in history.commands:
         if command.outcome == "applied" and (row := rows.get(address(command))):

@@ -21,17 +21,17 @@ ROUNDING = 1e-6
 # Of all that a pool was paid, by which its owners may differ from it.
 SUM_SHARE = 0.005
 # How far apart the bounds of energy may be: by a share of all the energy, and by some seconds of each tripped unit's
-# nameplate. Without counters no fall is metered.
-WIDTH_SHARE = {"notes": 0.01, "counters": 0.01, "plain": 0.15}
-WIDTH_OF_A_TRIP_S = {"notes": 1.5, "counters": 5, "plain": 5}
+# nameplate. Without counters no fall is metered. The share of undated counters is the widest of docs/figures.md.
+WIDTH_SHARE = {"notes": 0.01, "undated": 0.16, "counters": 0.01, "plain": 0.15}
+WIDTH_OF_A_TRIP_S = {"notes": 1.5, "undated": 1.5, "counters": 5, "plain": 5}
 # Of the requested time.
-IN_BAND_WIDTH_SHARE = {"notes": 0.5, "counters": 0.7, "plain": 0.8}
+IN_BAND_WIDTH_SHARE = {"notes": 0.5, "undated": 0.5, "counters": 0.7, "plain": 0.8}
 # Trips widen the bounds far more than they move a figure, and it is the figure that is paid. So it may be off by no
 # more than this share of the energy of both directions, of the requested time, and of the requested energy.
-PAID_OFF_SHARE = {"notes": 0.01, "counters": 0.02, "plain": 0.04}
-# The aim for the figure: of its own direction's energy, whatever the agents.
+PAID_OFF_SHARE = {"notes": 0.01, "undated": 0.01, "counters": 0.02, "plain": 0.04}
 # Beyond its true end, a kept setpoint is in doubt for a hold, the slack of its enrolled timer, and a tenth more.
 KEPT_IN_DOUBT_S = 20
+# The aim for the figure: of its own direction's energy, whatever the agents.
 EXACT_SHARE = 0.005
 IN_BAND_OFF_SHARE, SHORTFALL_OFF_SHARE = 0.03, 0.01
 # Due times are the audit's, and the statement counts whole seconds.
@@ -199,6 +199,12 @@ def bounds_are_narrow(history: History) -> Cases:
             yield bounds.width <= widest_kwh, (pool, column, whose is owners and "of owners", bounds, widest_kwh)
         in_band, whole_s = stated_bounds(figures, "in_band_s"), stated_sum(history, pool.name, "requested_s")
         yield in_band.width <= IN_BAND_WIDTH_SHARE[pool.agents] * whole_s, (pool, in_band, "of", whole_s)
+
+
+def undated_bounds_are_as_narrow(history: History) -> Cases:
+    """The manual of 0.7.0 takes a counter with no stated lead to be prompt, as the audit's are."""
+    return bounds_are_narrow(replace(history, pools=[
+        pool._replace(agents="notes") for pool in history.pools if pool.agents == "undated"]))
 
 
 def requests(history: History, pool: str) -> Iterator[tuple[float, float, float]]:

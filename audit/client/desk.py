@@ -21,6 +21,8 @@ class Desk:
         self.leavers = [*fleet.moves, *free[:RETIREES]]
         self.late = free[-int(len(free) * LATE_SHARE):]
         self.early = [unit for unit in fleet.units if unit not in self.late]
+        # The late ones that are enrolled by now, less those that were then suspended.
+        self.joined: list[Unit] = []
 
     def work(self, duration_s: float) -> None:
         start = now()
@@ -28,6 +30,7 @@ class Desk:
             time.sleep(max(0, start + 0.7 * duration_s * (batch + 1) / LATE_BATCHES - now()))
             self.nodes.post("/v1/units", units_table(self.late[batch::LATE_BATCHES]))
             suspended = self.late[batch].name
+            self.joined += [unit for unit in self.late[batch::LATE_BATCHES] if unit.name != suspended]
             self.nodes.post("/v1/units", f"unit,standing\n{suspended},suspended\n")
             self.history.suspensions.append(Suspension(suspended, now()))
             for address in self.nodes.http.values():

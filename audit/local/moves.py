@@ -24,9 +24,14 @@ STAGES = "copying|units are leaving|releasing"
 def play(seed: int, harm: Harm) -> None:
     time.sleep(SOON_S)
     moves = Moves(harm, seed)
+    before = len(harm.run.desk.joined)
     moves.split()
+    joined = harm.run.desk.joined[before:]
     moves.drain()
     moves.lose_for_long()
+    loaded = {each.unit for each in harm.run.history.commands[:] if each.shard >= 0 and each.setpoint_w}
+    for unit in joined:
+        harm.run.history.probe("joined", f"a shard gives {unit.name} a load", True, unit.name in loaded)
 
 
 class Moves:

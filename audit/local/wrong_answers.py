@@ -21,8 +21,8 @@ WRONG_CLOCK_S = 8
 # The docs give no time for a status to follow the fleet.
 STATUS_S = 20
 NOTICE_OF_HANDOVER_S = 15
-# A unit fails by standing still for this long under a test's load. A status may then be some seconds old.
-STANDSTILL_S, TEST_LOAD_W, SHOWN_S = 6, 750, 4.5
+# A unit fails by standing still for this long under this load.
+STANDSTILL_S, LEAST_LOAD_W = 6, 600
 
 
 def provoke(clocks: WallClocks, seed: int, harm: Harm) -> None:
@@ -77,31 +77,30 @@ def _judge_fleet(run: Run, standing: Standing) -> None:
             if max(gateway.up[name].delay_s, gateway.down[name].delay_s) > 0.1}
     sound = [unit for unit in run.desk.early if unit.pool == pool and unit not in run.desk.leavers
              and unit.name not in slow]
-    silent, idle = sound[:25], sound[25:30]
+    silent, others = sound[:25], sound[25:]
     with standing.target(0.5):
         expect_cover("half charged", [True, True, True])
+        # A unit with no load cannot be seen to fail until its next test, which may be an hour away.
+        idle = sorted(others, key=lambda each: each.setpoint_w < 2 * LEAST_LOAD_W)[:5]
         for unit in silent:
             unit.reboot(now(), STATUS_S + 5)
         for unit in idle:
             unit.weaken(0, admitted=False)
         failed = now()
         time.sleep(STATUS_S)
-        listed = troubles()
+        asked, listed = now(), troubles()
         probe("silent units that are not listed so", [],
               [each.name for each in silent if listed.get(each.name) != "silent"])
+        probe("units that stood still under a load, and are not listed", {},
+              {each.name: round(loaded_s, 1) for each in idle if each.name not in listed
+               and (loaded_s := _longest_load_s(run, each, failed, asked)) >= STANDSTILL_S})
+        probe("some unit that does not follow is listed", True, any(each.name in listed for each in idle))
         probe("sound units that are listed", {},
-              {each.name: listed[each.name] for each in sound[30:] if each.name in listed})
+              {each.name: listed[each.name] for each in others if each.name in listed and each not in idle})
         true_kw = sum(each.battery.able_w for each in standing.units
                       if each.slot is not None and each not in silent) / 1000
         usable_kw = _view(run, pool)["up"]["usable_kw"]
         probe(f"usable power of {usable_kw} kW is within the true {true_kw} kW", True, usable_kw <= true_kw)
-        time.sleep(STATUS_S)
-        asked, listed = now(), troubles()
-        for unit in idle:
-            loaded_s = _longest_load_s(run, unit, failed, asked)
-            if unit.name in listed or loaded_s > STANDSTILL_S + unit.data_sheet.oldest_reading_s + SHOWN_S:
-                probe(f"{unit.name}, which stood still for {loaded_s:.1f} s under a load, is listed", True,
-                      unit.name in listed)
         for unit in idle:
             unit.weaken(1, admitted=True)
         time.sleep(8)
@@ -111,9 +110,11 @@ def _judge_fleet(run: Run, standing: Standing) -> None:
         expect_cover(f"at {charge_pct}% of charge", expected)
 
 
-def _longest_load_s(run: Run, unit: Unit, start: float, end: float) -> float:
-    steps = [(each.handled, each.setpoint_w >= TEST_LOAD_W) for each in run.history.commands
-             if (each.unit, each.outcome, each.keeps_epoch) == (unit.name, "applied", 0) and start < each.handled < end]
+def _longest_load_s(run: Run, unit: Unit, failed: float, asked: float) -> float:
+    """From when its power had fallen, to the last moment that a reading can have shown."""
+    start, end = failed + 3 * unit.data_sheet.settling_s, asked - unit.data_sheet.oldest_reading_s
+    steps = [(max(start, each.handled), each.setpoint_w >= LEAST_LOAD_W) for each in run.history.commands
+             if (each.unit, each.outcome, each.keeps_epoch) == (unit.name, "applied", 0) and each.handled < end]
     turns = [next(same) for _, same in groupby(steps, lambda step: step[1])]
     return max((later - at for (at, loaded), (later, _) in pairwise([*turns, (end, False)]) if loaded), default=0)
 
