@@ -136,6 +136,7 @@ class Notice(NamedTuple):
     as_of: float | None = None
     # When its stream began, if that was asked for with no Last-Event-ID.
     fresh_since: float | None = None
+    epoch_unconfirmed: bool = False
 
 
 class Alarm(NamedTuple):

@@ -159,7 +159,8 @@ def _run_out(history: History, taken: list[Attempt]) -> Iterator[Attempt]:
 
 
 def epochs_are_those_of_their_seq(history: History) -> Cases:
-    """Only a node that has been kept from the log may warn under an epoch that goes to another target."""
+    """Only a node that has been kept from the log may warn under an epoch that goes to another, and it says so."""
+    upgraded = max((span.end for span in history.spans if span.fault == "earlier_release"), default=0)
     seqs = {(each.pool, each.epoch): each.seq for each in history.revisions}
     run_out = {(each.pool, each.epoch) for taken in targets_by_pool(history).values()
                for each in _run_out(history, taken)}
@@ -170,7 +171,8 @@ def epochs_are_those_of_their_seq(history: History) -> Cases:
             lonely = any(span.fault in KILLS | CUTS | {"pause"} and (verdict.node in span.nodes or len(span.nodes) > 1)
                          for span in near)
             yield (seqs.get((verdict.pool, verdict.epoch)) == verdict.seq
-                   or lonely and verdict.kind == "unconfirmed" and verdict.seq is not None), (verdict, near)
+                   or lonely and verdict.kind == "unconfirmed" and verdict.seq is not None
+                   and (verdict.epoch_unconfirmed or verdict.received < upgraded)), (verdict, near)
 
 
 def dropping_repeats_loses_no_warning(history: History) -> Cases:

@@ -162,7 +162,8 @@ class Operators:
                         heard.append(Notice(listener, node, event_id, said["pool"], said["epoch"], said["kind"], raised,
                                             now(), said.get("seq"), said["kw"], said.get("repeat", 0),
                                             said.get("awaiting_meters", False), said.get("cause", ""),
-                                            said.get("least_kw"), said.get("most_kw"), as_of, began if fresh else None))
+                                            said.get("least_kw"), said.get("most_kw"), as_of, began if fresh else None,
+                                            said.get("epoch_unconfirmed", False)))
             except TimeoutError:
                 self._end_silence(node, beat)
             except WEB_ERRORS:
