@@ -231,7 +231,7 @@ def streams_agree(history: History) -> Cases:
     """
     def said(each: Notice) -> tuple[object, ...]:
         which = each.node, each.pool, each.raised
-        return which if which in bare else (each.node, *each[3:7], *each[8:-1])
+        return which if which in bare else (each.node, *each[3:7], *each._replace(fresh_since=None)[8:])
 
     notices = [each for each in history.notices if each.listener == "steady"]
     warnings = [each for each in history.verdicts if each.kind not in ("met", "restored", "unproved")]
