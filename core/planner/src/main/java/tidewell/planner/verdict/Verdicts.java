@@ -43,6 +43,9 @@ public final class Verdicts {
     /** With more nameplate silent than so many bands, the middle of the bounds says nothing. */
     private static final double MOST_UNHEARD_BANDS = 10;
 
+    /** With more than so many, silent units that still deliver can by themselves put the middle a band off. */
+    private static final double FEW_UNHEARD_BANDS = 2;
+
     /** An estimate that comes nearer than this many bands may be wrong, so the target is only unconfirmed. */
     private static final double SURELY_SHORT_BANDS = 2;
 
@@ -267,15 +270,14 @@ public final class Verdicts {
 
         /**
          * A miss that only a silent unit, or the meters' error, could have made up for. The middle of the bounds counts once all
-         * that answer are read, or sooner if the counters have a plain miss too. It is 0 if neither holds.
+         * that answer are read and few are silent, or else if the counters have a plain miss too. It is 0 if neither holds.
          */
         private double likelyGapWatts() {
             long dueMillis = approach.dueMillis;
             long deadlineMillis = approach.deadlineMillis;
             double watts = proof.middleGapWatts(target.watts, dueMillis, deadlineMillis);
-            if (Math.abs(watts) < LIKELY_MISS_BANDS * target.bandWatts
-                    || !(proof.unheardWatts(dueMillis, deadlineMillis + Proof.BLUR_MILLIS)
-                            < MOST_UNHEARD_BANDS * target.bandWatts)) {
+            double unheardBands = proof.unheardWatts(dueMillis, deadlineMillis + Proof.BLUR_MILLIS) / target.bandWatts;
+            if (Math.abs(watts) < LIKELY_MISS_BANDS * target.bandWatts || !(unheardBands < MOST_UNHEARD_BANDS)) {
                 return 0;
             }
             Proof.Extremes counted = proof.counted(dueMillis, deadlineMillis);
@@ -283,7 +285,8 @@ public final class Verdicts {
             boolean countedOff = nowMillis >= deadlineMillis + HindsightEstimate.REPORTED_MILLIS
                     && Double.isFinite(countedWatts)
                     && Math.signum(watts) * countedWatts > PLAIN_MISS_BANDS * target.bandWatts;
-            return countedOff ? countedWatts : proof.readMillis() >= deadlineMillis - Proof.TICK_MILLIS ? watts : 0;
+            boolean read = proof.readMillis() >= deadlineMillis - Proof.TICK_MILLIS && unheardBands < FEW_UNHEARD_BANDS;
+            return countedOff ? countedWatts : read ? watts : 0;
         }
 
         /** A small pool's estimate can be sure for a moment, and be refuted by the next reports. */
