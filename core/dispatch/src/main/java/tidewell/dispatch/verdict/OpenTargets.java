@@ -66,8 +66,11 @@ public final class OpenTargets {
         Allocation cut;
 
         Allocation newest;
-        /** No later proof would be of it: the pool has left it, as in a ramp down, or units have changed their log. */
+        /** No later proof would be of it: the pool has left it before its deadline, or units have changed their log. */
         boolean left;
+
+        /** If that was after its deadline, the readings of its time still count while most are awaited. */
+        boolean ranOut;
 
         /** This process has had its last call, as coordinator. */
         boolean judged;
@@ -102,14 +105,16 @@ public final class OpenTargets {
         }
 
         long closesMillis() {
-            return Math.max(due.latestMillis() + OPEN_MILLIS, latestDeadlineMillis() + METERS_AWAITED_MILLIS);
+            long readMillis = latestDeadlineMillis() + METERS_AWAITED_MILLIS;
+            return ranOut ? readMillis : Math.max(due.latestMillis() + OPEN_MILLIS, readMillis);
         }
 
         void revised(Allocation revision, long nowMillis) {
             newest = revision.toBuilder().clearSetpoints().build();
             // A cut after the deadline says nothing of whether it was reached.
             boolean late = nowMillis >= latestDeadlineMillis();
-            left |= TargetState.of(revision).hasRunOut() || (late && !wasCut() && revision.getBeyondAwardW() != 0);
+            ranOut |= TargetState.of(revision).hasRunOut();
+            left |= (ranOut && (!late || wasCut())) || (late && !wasCut() && revision.getBeyondAwardW() != 0);
             cut = wasCut() || left ? cut : newest;
         }
     }

@@ -277,7 +277,9 @@ final class PowerVerdict {
     /** Readings have just proved this target. */
     void met(Open proved) {
         long dueMillis = proved.due.earliestMillis();
-        if (onTrack && restoration.isOwedByMet(proved.epoch(), dueMillis + proved.first.getDeadlineMs())) {
+        if (onTrack
+                && !proved.ranOut
+                && restoration.isOwedByMet(proved.epoch(), dueMillis + proved.first.getDeadlineMs())) {
             restored(proved.epoch(), dueMillis);
         }
     }
