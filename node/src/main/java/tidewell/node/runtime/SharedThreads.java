@@ -200,7 +200,9 @@ final class SharedThreads {
 
     private void reinforceIfLate(long nowNanos) {
         Job first = first(nowNanos);
-        boolean late = first != null && nowNanos - Math.max(first.dueNanos(), reinforcedNanos) > PATIENCE_NANOS;
+        // Routine work can wait to see whether the last thread that joined is enough. A burst of targets cannot.
+        boolean late = jobs.isDue(nowNanos - PATIENCE_NANOS)
+                || (first != null && nowNanos - Math.max(first.dueNanos(), reinforcedNanos) > PATIENCE_NANOS);
         if (late && atWork.get() == awake && hasRoomFor(awake + 1, nowNanos)) {
             reinforcedNanos = nowNanos;
             wakeOne();

@@ -68,6 +68,27 @@ class SharedThreadsTest {
         gate.complete(null);
     }
 
+    @Test
+    void aLateBurstGetsAThreadForEachCoreWithNoFurtherWait() throws InterruptedException {
+        var nanos = new AtomicLong();
+        var shared = new SharedThreads("test", Thread.ofPlatform().daemon().factory(), 4, nanos::get);
+        var gate = new CompletableFuture<Void>();
+        var started = new CountDownLatch(4);
+        for (int i = 0; i < 10; i++) {
+            shared.schedule(
+                    () -> {
+                        started.countDown();
+                        gate.join();
+                    },
+                    0);
+        }
+
+        nanos.set(MILLISECONDS.toNanos(4));
+
+        assertThat(started.await(30, TimeUnit.SECONDS)).isTrue();
+        gate.complete(null);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, PPPrrr", "300, PrPPrr"})
     void routineJobsGiveWayUntilTheyAreOverdue(long lateMillis, String order) throws InterruptedException {
