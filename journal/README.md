@@ -131,6 +131,7 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [One bucket for a small pool, and what a starved node spends](decisions/one-bucket.md)
 - [Under overload, some pools are served in full](decisions/triage.md)
 - [What a node spends on a unit](decisions/cost-of-a-unit.md)
+- [What a node stands still for](decisions/collecting.md)
 - [When a replica works](decisions/when-a-replica-works.md)
 
 ## The record and money

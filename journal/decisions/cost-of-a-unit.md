@@ -14,7 +14,7 @@ The two builds took turns on 32 vCPU of an AMD EPYC. The bench had 14 of them, a
 
 Like against like, that is about 30% more units. It includes others' changes between those commits.
 
-Nothing has been gained since. In turn on 8 vCPU of a quiet machine, three times each:
+No processor time has been gained since, though [pauses and memory fell](collecting.md). In turn on 8 vCPU of a quiet machine, three times each:
 
 | thousand units for each warm core | 32abf83a | 6df65011 |
 | --- | --- | --- |
@@ -74,7 +74,24 @@ Streams are 9% of a small pool's cost, at over 40 places. The three largest beca
 Only fewer events would halve the cost. Nearly all units carry some load at all times, and each loaded unit is renewed, recorded and sealed. Putting a low target on fewer units would change wear and readiness, and was not tried.
 
 **Memory.** Up to 320 MB are live at 60,000 units. Half is bytes, which by estimate are mostly followers' recent reports and the unsealed record. The young generation has 128 MB, and 280 lie outside the heap. That makes 0.73 GB with no room for garbage.
-In calm a node now stays at 0.81 to 0.85 GB.
+In calm a node that has not rehearsed stays at 0.81 to 0.85 GB.
+
+A paused node peaks 0.14 GB above the others. When it wakes, the reports of its whole pause come within seconds, and its followers keep each for 8 s from then. In a starved drill of 36,000 units, their rings were up to 13% of what it allocated, against 4% before.
+It also keeps its planners for 12 s. A smaller ring would change what a successor can prove, and was not tried. [A smaller heap](collecting.md#what-each-change-gained) does not lower that peak.
+
+## A search for structural gains
+
+The next attempt looked only for work that could be removed whole, at 18c182dd. It found [the collector's](collecting.md), and no more. Shares are of the nodes' samples without the compilers, in one drill each.
+
+| lead | what the profile showed | verdict |
+| --- | --- | --- |
+| The kernel and wake-ups | In 110 small pools, sends are 2.9%, futexes 4.1%, polls 1.8%, reads 1.2% and syncs 1.2%. | Writes, reads and syncs already share rounds. Halving all would gain 6%. |
+| HTTP | 4% there, and 3% on a node of the full size with TLS. Most is the drill's own questions, and the stream of notices. | Nothing to remove. |
+| Ticks in which nothing has changed | The judge's outlook is 9.5% in small pools, but two thirds of that is the estimator, which reads the tick's reports then. No poll of a pool is over 2.3%, and no other work that repeats is over 1.6%. | Not built. |
+| Streams | 7% in small pools, at over 50 places. The largest has 0.5%. | Not built: all would by estimate save 4%, which is within the noise. |
+| The compilers | 13% of everything from 30 to 66 s at 500,000 units. JDK 25's cache holds classes, which are in use, and profiles, which [lose](cold-start.md). It holds no compiled code. | It needs a later JDK. |
+| Compiled code that is thrown away for lack of use | The JVM's log showed no ageing of code in 150 s. | A wrong guess. |
+| The checkpoint | It is 209 bytes a unit, and about 45% of the bytes between nodes, against 35% for reports and 17% for the log. Taking it is 1.7% at full size. | zstd packs it to 56% for 1 µs a unit, which is more than sending it costs on a real network. Renewing it less often would change takeovers, and was not tried. It is the first thing to try where traffic between sites is dear. |
 
 ## Cold starts
 

@@ -67,7 +67,7 @@ where 65% was wanted, every time. No fixed pair of settings suits both ends: a b
 | option | verdict |
 | --- | --- |
 | A heap of fixed size | Not built. The launcher does not know how many units a node will hold. |
-| Another collector | Not tried, for want of time. |
+| Another collector | [Tried later](collecting.md): it costs more processor, and more memory. |
 | **Apply the free share only while markings come within a minute of each other** | Built (`HeapGrowth`, ab50d87). The JVM lets a running program change that one setting. |
 
 In the first 40 minutes of the same drill, that node stayed at 0.75 to 0.79 GB from the tenth minute on, and marked about every five minutes. At 500,000 units a node

@@ -35,3 +35,16 @@ one thread starts the others outside the lock. One run each:
 ## The price
 
 A task may wait 3 ms behind another pool's, or 20 ms if that one blocks and nothing else happens on the node. A thread dump no longer names the pool.
+
+## A burst of targets
+
+A further thread joined only 3 ms after the last, so a node of eight cores needed 21 ms to use them all. Now, once work that is not routine has waited 3 ms, each thread that joins calls the next.
+Routine work keeps the old pace. 350 pools of 200 real units ran on three nodes, each of which was told that it had eight cores. Old and new ran side by side on 16 vCPU each of an AMD EPYC, three times.
+In the second round the host withheld 420 CPU-seconds.
+
+| | median dispatch, ms | p99, ms | thousand units a warm core | delivered, % |
+| --- | --- | --- | --- | --- |
+| one thread every 3 ms | 47, 55, 48 | 80, 190, 94 | 23.2, 19.5, 25.0 | 99.6, 99.5, 99.4 |
+| **one after another** | 45, 47, 42 | 83, 122, 75 | 24.1, 20.0, 25.9 | 99.6, 99.5, 99.6 |
+
+The new side also had [units that copy their kind's shift](collecting.md), which changed its pauses by under a tenth here. Where the nodes share eight cores with their simulators, nothing was gained.

@@ -107,6 +107,9 @@ Tuning will not do either. Outside the planner, only three methods are above 1.5
 **A small pool at work is no cheaper than it was.** The last two rows had no run of the old code beside them, and their machine was not quiet, so they cannot be compared with the 10.7 cores and 98.9% of d09c1768.
 In the first row the restart of the killed node made all pools shed revisions for 12 s, and in the second it did not. The partition cost 12% of the pools a target at its worst moment, and then 4%.
 
+The median dispatch of `thousand-pools` is bound by the processor too. By its profile a target costs about 2 ms on its way through HTTP, the planner, three replicas and the units' sockets.
+A thousand at once are then 2 s of work, or over 60 ms of all 32 vCPU. The aim of 25 ms needs a target that costs under 0.8 ms, or machines that the simulators do not share. [Quicker threads](shared-threads.md#a-burst-of-targets) gained 2 to 7 ms where cores were free.
+
 ## Long deadlines
 
 A pool with a deadline of a minute or more is renewed every 5.5 s, asks for reports every 2 s, and ticks once a second on a crowded node. The estimate was that this would take most of its cost. **It takes a tenth to a fifth.**
