@@ -27,7 +27,7 @@ Three more were traced when the rule was built for the second time.
 | A rise | Twice its kind's overshoot, and 20% while the kind is not measured | up |
 | To a unit that seems to stand | All that was taken off it, and 30% of its step | up |
 | A cut | 40% of it | as squares |
-| To a unit out of reach ([now only on a failing link](#a-makers-outage-in-small-pools)), or a cut on a failing link, if it is over 1.5% of the sold power | All of it | up |
+| To a unit out of reach ([now less its presumed load](#a-makers-outage-in-small-pools)), or a cut on a failing link, if it is over 1.5% of the sold power | All of it | up |
 | Any smaller one of those, or a load against the target that cannot be changed now | All of it | as squares |
 
 A split that passes the bound is made again with smaller rises. Trades between tiers get a quarter of the room, and a forecast past the bound costs ten times as much as leaving the corridor.
@@ -184,13 +184,28 @@ Each row changes one thing. The counts are of misses, and differences of under a
 | The margin also looks back by 0.9 s, and not 0.5 | 800 of `crowded-outage` | 546 | 577 | From 4.2 to 1.8% |
 | The margin's share grows with the loss | B | 819 | 839 | From 1.9 to 1.4%, and from 2.9 to 0.4% in `crowded-outage` |
 
-The margin looks 1 s either way in the end. With all of them, on seeds that nothing was tuned on:
+The margin looks 1 s either way in the end. With all of them, on seeds that nothing was tuned on, and before the change for flapping links below:
 
 | pools | misses within 10 s of the outage, for each pool | delivered, % | worst unasked power, % |
 | --- | --- | --- | --- |
 | 300 like A | 0.48, where A had 0.97 | 97.7, where A had 95.0 | 0.1 |
 | 600 like B | | 92.8, where B had 89.5 | 2.6 |
 | 400 like A, through all 200 s of `whole-target` with its pause and kill | 0.52, where 100 others had 0.72 | 99.2, where those had 98.7 | 0.5 |
+
+**Leaving silent units out of the bound went too far at first.** It was found with every link of 100 to 200 real units down for 3 s in each 6. The bound now leaves out only the load that a unit is presumed to have, and only on a link that has not failed lately.
+
+| what the bound counts of a silent unit | runs | over 3% unasked, and the worst | energy error, % |
+| --- | --- | --- | --- |
+| All, as before this work | 160 | none, 0.2 | 34.5 |
+| Only if it is on probation | 160 | 2, 4.0 | 30.3 |
+| Also if it was so in the last minute | 320 | 1, **16.3** | 31.7 |
+| Only if it is on probation, or asked for more in case it hears | 480 | 2, 16.3 | 30.0 |
+| Only if it is on probation, and otherwise what is beyond its presumed load | 400 | 1, 5.2 | 30.3 |
+| **All three** | 400 | none, 1.2 | 33.4 |
+| Nothing, even on probation | 40 | 1, 5.7 | 21.3, where the second row has 29.2 |
+
+In the run of 16.3%, a battery with a quarter of the sold power was told to stop just as it fell silent. A silence is dated late, which is the safe side for a renewal and the wrong one for a cut. The outage costs the same with all three, at 97.7% delivered.
+The energy that flapping links cost is thus not won back.
 
 | tried and lost | result |
 | --- | --- |
