@@ -56,7 +56,8 @@ final class StandingOrders {
 
     /**
      * A command that left as the silence began may have got through, and then most likely to all who fell silent
-     * together. Only the renewals of small loads that were dated one by one err both ways, and so cancel.
+     * together. Only the renewals of small loads that were dated one by one err both ways, and so cancel. A large cut that
+     * is taken to have come may just as well have been lost.
      */
     void addSilent(TrackedUnit unit, double largeWatts) {
         boolean together = unit.maker.fellSilentWith(unit.link);
@@ -70,10 +71,14 @@ final class StandingOrders {
         double latestWatts = sign * unit.commands.watts(latest);
         boolean moved =
                 latestWatts > sign * unit.commands.watts(believed) + SteeringTuning.STRIDE * unit.nameplateWatts;
-        if (latest != believed && (moved || together || latestWatts > largeWatts)) {
+        double earliestSeconds = unit.link.cutSeconds(unit.link.heardSeconds());
+        double uncutWatts = sign * unit.commands.watts(unit.commands.lastAppliedBefore(earliestSeconds));
+        boolean mayBeUncut = uncutWatts > Math.max(latestWatts, sign * unit.commands.watts(believed)) + largeWatts;
+        if (mayBeUncut || (latest != believed && (moved || together || latestWatts > largeWatts))) {
             unit.commands.write(trajectory.schedule, unit.cutSeconds, Double.POSITIVE_INFINITY);
             addBelieved(unit);
-            unit.commands.write(trajectory.schedule, latestSeconds, Double.POSITIVE_INFINITY);
+            unit.commands.write(
+                    trajectory.schedule, mayBeUncut ? earliestSeconds : latestSeconds, Double.POSITIVE_INFINITY);
             addFollowed(unit);
         }
     }
