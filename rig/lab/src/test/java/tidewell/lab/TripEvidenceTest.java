@@ -6,7 +6,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.checker.PoolScore;
 import tidewell.scenario.Recipe;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** A unit that says that its inverter has stopped is taken at its word, and again when it says that it is back. */
@@ -29,7 +28,6 @@ class TripEvidenceTest {
     }
 
     @Test
-    @ExpectedToFail("P220")
     void powerDoesNotSagAsSlowSubstitutesTakeOver() {
         Run run = Run.of(trip(20).with("hardware", "real").with("seed", 3), Contender.TIDEWELL);
 
