@@ -11,6 +11,7 @@ import tidewell.planner.steer.OverdriveLimit;
 import tidewell.planner.survey.AreaLimiter;
 import tidewell.planner.survey.Headcount;
 import tidewell.planner.survey.SetpointLeeway;
+import tidewell.planner.survey.UnreadPower;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 
@@ -46,6 +47,10 @@ public final class PoolCensus {
     private final double listenedSeconds;
     private final double deadlineSeconds;
     private final double bandShare;
+
+    /** Steering keeps this share of a rise in hand, which is as much less room for overdrive. */
+    private final double swingShare;
+
     private final int shardsInPool;
     private final boolean declaresBaseline;
     private int steerable;
@@ -101,7 +106,8 @@ public final class PoolCensus {
                     || unit.mayRestUnseen(sign, nowSeconds)
                     || (sleeps && !unit.delivery.hasCarriedLoad());
             double reachedWatts = untested ? 0 : awakeWatts;
-            double times = 1 / Math.max(LEAST_SETTLED_SHARE, unit.response.settledShare(STEERED_SHARE * movingSeconds));
+            double times = 1 / Math.max(LEAST_SETTLED_SHARE, unit.response.settledShare(STEERED_SHARE * movingSeconds))
+                    + swingShare;
             hoped.add(awakeWatts, times);
             shown.add(reachedWatts, times);
             sleepersSquares += sleeps ? reachedWatts * reachedWatts : 0;
@@ -171,6 +177,7 @@ public final class PoolCensus {
         bandShare = settings.getBandPct() / 100;
         shardsInPool = Shards.slotsOf(settings).getModulus();
         declaresBaseline = settings.getBaselineLeadS() > 0;
+        swingShare = UnreadPower.leastSwingShare(units);
         this.makers = makers;
         this.nowSeconds = nowSeconds;
         this.listenedSeconds = listenedSeconds;

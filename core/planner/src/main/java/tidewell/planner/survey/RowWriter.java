@@ -91,10 +91,14 @@ final class RowWriter {
     }
 
     /** Those that any report may change. */
+    static boolean isSeldomHeard(TrackedUnit unit) {
+        return unit.staleSeconds() > SELDOM_HEARD_SECONDS;
+    }
+
     private static int linkFlags(TrackedUnit unit) {
         return (unit.link.isDeaf() ? UnitTable.DEAF : 0)
                 | (unit.link.isClosed() ? UnitTable.CLOSED : 0)
-                | (unit.staleSeconds() > SELDOM_HEARD_SECONDS ? UnitTable.SELDOM_HEARD : 0)
+                | (isSeldomHeard(unit) ? UnitTable.SELDOM_HEARD : 0)
                 | (unit.statedDoubt != null && unit.statedDoubt.isLargeUnderLoad() ? UnitTable.UNPROVABLE : 0);
     }
 

@@ -7,6 +7,7 @@ import static tidewell.planner.tuning.BoundTuning.STALLED_SWING_SHARE;
 import static tidewell.planner.tuning.BoundTuning.SWING_SHARE;
 import static tidewell.planner.tuning.BoundTuning.UNCORRECTED_SHARE;
 
+import java.util.List;
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.tuning.PoolSizes;
 import tidewell.planner.tuning.SteeringTuning;
@@ -45,6 +46,12 @@ public final class UnreadPower {
                 addOpposed(slot);
             }
         }
+    }
+
+    /** The share of every rise that counts in a log of these units, however well they have been measured. */
+    public static double leastSwingShare(List<TrackedUnit> units) {
+        boolean uncorrected = units.size() <= PoolSizes.TINY && units.stream().allMatch(RowWriter::isSeldomHeard);
+        return uncorrected ? UNCORRECTED_SHARE * SWING_SHARE : 0;
     }
 
     private static int strideOf(UnitTable table) {
