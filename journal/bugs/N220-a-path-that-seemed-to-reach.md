@@ -27,6 +27,9 @@ A new coordinator bounds unheard units by their nameplates, and the middle of th
 
 The fifth row landed first. Those runs had no tight fleet, where silent units that still deliver put the middle up to 4 bands off. It doubled the false alarms of `real-tight-outage` (2.2 to 4.5%) and `loss-in-a-tight-fleet` (0.9 to 2.2%). With the sixth they are 1.9 and 0.9%.
 
+Those runs had no weak units either. These pass for meters that read low, which widens only the bound that is further from zero, so the middle lay a band past each target. The gate's `weak` went from no false alarms to 41%.
+So the readings alone count only where the middle falls short of the target (`FalseAlarmsOfFamiliesTest`). The table was not replayed with that.
+
 **A second cause.** A last target that missed by 1.6 bands was closed as `unproved` when its ramp began, 0.3 s before its readings came. A target whose deadline has passed now stays open through the start of its ramp, until 8 s past that deadline. Seed 1 of `alsoBehindLateCountersInFailoversAndOnCrowdedNodes` showed it.
 
 **Cost.** The table has it by itself. With N184, N201 and N230, false alarms in 260 runs of the gate rose from 1.12 to 1.15%. No command changes.

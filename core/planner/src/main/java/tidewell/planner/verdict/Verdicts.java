@@ -286,7 +286,10 @@ public final class Verdicts {
                     && Double.isFinite(countedWatts)
                     && Math.signum(watts) * countedWatts > PLAIN_MISS_BANDS * target.bandWatts;
             boolean read = proof.readMillis() >= deadlineMillis - Proof.TICK_MILLIS && unheardBands < FEW_UNHEARD_BANDS;
-            return countedOff ? countedWatts : read ? watts : 0;
+            // Weak units pass for meters that read low. That widens only the far bound, and moves the middle past the
+            // target.
+            boolean fallsShort = watts * target.watts > 0;
+            return countedOff ? countedWatts : read && fallsShort ? watts : 0;
         }
 
         /** A small pool's estimate can be sure for a moment, and be refuted by the next reports. */
