@@ -749,6 +749,8 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P220: Two cases are later than their tests allow (open)](P220-late-within-the-bound.md)
 - [N250: A slow clock made the notice of a long deadline late](N250-a-slow-clock-and-a-long-deadline.md)
 - [L250: One restore founded the catalog twice](L250-founded-twice-by-one-word.md)
+- [R250: A backup through a node with an old disk left a pool out](R250-a-backup-from-an-old-disk.md)
+- [R251: A restore onto two nodes never ended](R251-a-restore-beside-an-only-member.md)
 - [X250: Five checks of the node world failed a product that was right](X250-checks-that-fresh-seeds-refuted.md)
 - [P230: A pool that was set aside kept a dead node's vote](P230-a-dead-vote-in-a-pool-set-aside.md)
 - [P210: A successor gave out load that was still in force](P210-unseen-load.md)

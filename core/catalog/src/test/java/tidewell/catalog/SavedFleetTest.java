@@ -292,6 +292,23 @@ class SavedFleetTest {
                 .containsExactly(last);
     }
 
+    /** The pool's log takes no change until it has its record, which is sent once this is confirmed. */
+    @Test
+    void aCatalogOfOneMemberConfirmsARestoreBesideASecondNode() throws InterruptedException {
+        var fleet = save(() -> {}).toBuilder();
+        fleet.getPoolsBuilderList()
+                .forEach(pool -> pool.clearSlots().getSettingsBuilder().addRecordedLogs(Shards.NONE));
+        var two = new Cluster(root.resolve("two"), 1, 1);
+        two.start(1);
+        two.insist(0, Edits.add(1));
+        two.stalled.addAll(List.of("p0", "p1"));
+        two.lost.addAll(List.of("p0", "p1"));
+
+        assertThat(two.ask(0, CatalogRequest.newBuilder().setRestore(fleet)))
+                .returns("", Outcome::getProblem)
+                .returns(Outcome.Status.DONE, Outcome::getStatus);
+    }
+
     /** A folder keeps a pool that the cluster no longer has. */
     @Test
     void twoSpellingsInOneBackupStopNoOtherPool() throws InterruptedException {

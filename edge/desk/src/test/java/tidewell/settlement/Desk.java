@@ -54,6 +54,9 @@ final class Desk implements Logs, AutoCloseable {
     private final HttpClient client = NodeClient.httpClient(null);
     private final WebServer server;
     volatile boolean catalogIsUp = true;
+    /** Its copy of the catalog is from before the pool, until a confirmed read brings it up to date. */
+    volatile boolean hasAnOldCopy;
+
     volatile String release = "0.8.0";
     volatile boolean poolIsUp = true;
     volatile Runnable beforeAnswer = () -> {};
@@ -85,9 +88,12 @@ final class Desk implements Logs, AutoCloseable {
                 "/v1/pools",
                 Access.READ,
                 List.of("stale"),
-                _ -> Response.json(Map.of("pools", List.of(Map.of("pool", Replicas.POOL)))));
+                _ -> Response.json(Map.of("pools", List.of(Map.of("pool", hasAnOldCopy ? "older" : Replicas.POOL)))));
         router.get("/v1/status", Access.READ, _ -> Response.json(Map.of("version", release)));
-        router.get("/v1/fleet", Access.READ, _ -> Response.bytes("application/octet-stream", fleet().toByteArray()));
+        router.get("/v1/fleet", Access.READ, _ -> {
+            hasAnOldCopy = false;
+            return Response.bytes("application/octet-stream", fleet().toByteArray());
+        });
         router.get("/v1/revocations", Access.READ, _ -> Response.json(Map.of("serials", List.of())));
         server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), node)
                 .serve(router);

@@ -259,6 +259,18 @@ class WholeBackupTest {
     }
 
     @Test
+    void aPoolThatTheNodesOldDiskLacksIsNotLeftAsItWas() throws IOException {
+        var segments = new SegmentFolder(backup.resolve("p01"));
+        long held = segments.highest();
+        pool.run(5);
+        desk.hasAnOldCopy = true;
+
+        expect(0, desk.run("backup", backup), "pool p01");
+
+        assertThat(segments.highest()).isGreaterThan(held);
+    }
+
+    @Test
     void aPoolThatFailsAfterItsSegmentsWereCopiedLeavesTheBackupSound() throws IOException {
         desk.unlogged = List.of(
                 Unit.newBuilder().setSlot(20).setName("new").setMaker("acme").build());

@@ -14,6 +14,7 @@ import tidewell.catalog.wire.Founding;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.catalog.wire.Poll;
 import tidewell.catalog.wire.PoolRow;
+import tidewell.catalog.wire.ReplicaReport;
 import tidewell.protocol.LogIds;
 import tidewell.protocol.Shards;
 
@@ -42,7 +43,9 @@ public record ChangeUptake(
         long slots = 0;
         var names = new TreeSet<>(draft.concerned());
         if (!copies.isEmpty()) {
-            names.addAll(draft.changedPools());
+            draft.changedPools().stream()
+                    .filter(name -> !awaitsItsRecord(next.poolRow(name).orElseThrow(), census))
+                    .forEach(names::add);
         }
         for (String name : names) {
             PoolRow pool = next.poolRow(name).orElseThrow();
@@ -59,6 +62,12 @@ public record ChangeUptake(
                 copies.isEmpty() ? version : next.version(),
                 draft.versionForWitnesses(),
                 PATIENCE_MILLIS + slots / SLOTS_PER_MILLI);
+    }
+
+    /** A log that is being restored takes no change until it has its record, which comes after the change. */
+    private static boolean awaitsItsRecord(PoolRow pool, NodeCensus census) {
+        return census.latest(pool).anyMatch(ReplicaReport::getLost)
+                || (pool.getFounding() != Founding.FOUNDED && pool.getSettings().getRecordedLogsCount() > 0);
     }
 
     /** A catalog with one member is on one disk. Should that be lost, it is rebuilt from the other nodes' copies and logs. A change of nodes has its witnesses. */

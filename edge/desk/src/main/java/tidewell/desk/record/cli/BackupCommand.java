@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -90,7 +91,7 @@ public final class BackupCommand extends ClusterCommand {
             BackupFolder backup = BackupFolder.open(folder);
             // They would not list what they add, so a folder in that file's place keeps them out.
             Durable.createFolder(folder.resolve("lock"));
-            update(client, pools, backup);
+            update(client, pools, backup, true);
         } catch (AuditFailure problem) {
             throw new InputException(folder + ": " + problem.getMessage() + ", so name a new folder", problem);
         }
@@ -125,7 +126,9 @@ public final class BackupCommand extends ClusterCommand {
                         () -> new InputException("another backup is writing to " + folder + ": wait for it to end"));
     }
 
-    private void update(NodeClient client, List<JsonNode> pools, BackupFolder backup) throws IOException {
+    /** @param mayBeOld the pools are listed from a copy of the catalog that nothing has confirmed, as one on an old disk */
+    private void update(NodeClient client, List<JsonNode> pools, BackupFolder backup, boolean mayBeOld)
+            throws IOException {
         backup.pools().stream()
                 .filter(pool -> !backup.pool(pool).entry().logs().isEmpty())
                 .forEach(hadARecord::add);
@@ -135,6 +138,10 @@ public final class BackupCommand extends ClusterCommand {
                 Parallel.map(pools, pool -> seals.of(name(pool), () -> new RemotePool(client, name(pool)).seal()));
         var catalog = new Attempts();
         Optional<SavedFleet> first = catalog.of("", () -> fleet(client));
+        if (mayBeOld && first.filter(fleet -> hasMore(fleet, pools)).isPresent()) {
+            update(client, pools(client), backup, false);
+            return;
+        }
         seals.problems().forEach((pool, problem) -> {
             if (!hadARecord.contains(pool)
                     && first.flatMap(all -> poolIn(all, pool))
@@ -182,6 +189,12 @@ public final class BackupCommand extends ClusterCommand {
             }
         });
         backup.commit(attempts);
+    }
+
+    private static boolean hasMore(SavedFleet fleet, List<JsonNode> pools) {
+        Set<String> listed = pools.stream().map(BackupCommand::name).collect(Collectors.toSet());
+        return fleet.getPoolsList().stream()
+                .anyMatch(pool -> !listed.contains(pool.getSettings().getName()));
     }
 
     /** A new log takes no target until the catalog has its id. One that is being restored has a record all the same. */
