@@ -17,6 +17,9 @@ public record LiveDelivery(double readWatts, double watts, double gapWatts, doub
 
     private static final double SLACK_BANDS = 0.25;
 
+    /** The estimate closes the gap, and is wrong about this share of it at most. */
+    private static final double DOUBTED_SHARE = 0.6;
+
     /** That sum, brought to the nearest power that the pool has lately had, as far as the readings' ages explain the gap. */
     public static LiveDelivery of(Headcount count, Prover prover, double nowSeconds, double bandWatts) {
         double readWatts = count.readWatts();
@@ -40,6 +43,6 @@ public record LiveDelivery(double readWatts, double watts, double gapWatts, doub
     }
 
     public double doubtWatts() {
-        return Math.max(gapWatts, lateWatts);
+        return Math.max(DOUBTED_SHARE * gapWatts, lateWatts);
     }
 }
