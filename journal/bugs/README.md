@@ -746,6 +746,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N231: The noise of resting units passed for proved power](N231-noise-proved-as-a-draw.md)
 - [N232: A target was `short`, and was reached as a unit's own power ended](N232-own-power-that-ended.md)
 - [N233: Lowering `keep_target_ms` raised an alarm at once](N233-an-alarm-as-a-keep-was-lowered.md)
+- [N234: A target was `met` by commands that never arrived](N234-commands-that-no-report-confirmed.md)
 - [P220: Two cases are later than their tests allow (open)](P220-late-within-the-bound.md)
 - [N250: A slow clock made the notice of a long deadline late](N250-a-slow-clock-and-a-long-deadline.md)
 - [L250: One restore founded the catalog twice](L250-founded-twice-by-one-word.md)

@@ -1,0 +1,61 @@
+package tidewell.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidewell.protocol.Pools;
+import tidewell.protocol.ReportRow;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Report;
+
+/** A paced unit gets no command for 2 s, and stays where it was. Its next report confirms only the newest. */
+class UnconfirmedCommandsTest {
+    private static final int UNIT_WATTS = 10_000;
+    private static final int BEFORE_WATTS = 2_000;
+    private static final int AFTER_WATTS = 8_000;
+    private static final int QUIET_MILLIS = 20_000;
+    private static final int BACK_MILLIS = 22_500;
+
+    @Test
+    void theProofDoesNotHaveItFollowThoseBetween() {
+        Planner planner = Planner.create();
+        var unit = Unit.newBuilder().setMaker("m").setCapacityWh(40_000);
+        planner.enrol(
+                Pools.defaults("p", UNIT_WATTS),
+                List.of(unit.setDischargeW(UNIT_WATTS).setChargeW(UNIT_WATTS).build()));
+        for (int millis = 500; millis <= 25_000; millis += 500) {
+            if (millis <= QUIET_MILLIS || millis >= BACK_MILLIS) {
+                planner.heard(ReportRow.of(report(millis)), millis);
+            }
+            var setpoints = Setpoints.newBuilder().addSlots(0).addHoldMs(4_000);
+            setpoints.addWatts(millis < QUIET_MILLIS ? BEFORE_WATTS : AFTER_WATTS + millis / 100);
+            planner.commanded(Stamp.of(1, millis / 500), setpoints.build(), millis);
+        }
+
+        assertThat(planner.proof(25_000)
+                        .extremes(QUIET_MILLIS - 2_000, BACK_MILLIS - 500)
+                        .highWatts())
+                .isBetween(0.9 * BEFORE_WATTS, 1.1 * BEFORE_WATTS);
+    }
+
+    private static Report report(int millis) {
+        int watts = millis <= QUIET_MILLIS ? BEFORE_WATTS : AFTER_WATTS + (millis - 500) / 100;
+        return Report.newBuilder()
+                .setBootId(1)
+                .setPeriodMs(millis == QUIET_MILLIS ? 3_000 : 500)
+                .setClockMs(millis)
+                .setEpoch(1)
+                .setRevision(millis / 500 - 1)
+                .setAppliedAgeMs(480)
+                .setHoldLeftMs(3_520)
+                .setSetpointW(watts)
+                .setDeliveredW(watts + millis / 500 % 2)
+                .setChargePct(50)
+                .setDischargeLimitW(UNIT_WATTS)
+                .setChargeLimitW(UNIT_WATTS)
+                .build();
+    }
+}
