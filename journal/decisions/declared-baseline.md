@@ -43,8 +43,24 @@ Seeds 811 to 813, one pool of 5,000 units, scored on true total power. Nothing w
 | `maker-outage` | 100, 100 | 89, 70 | 0, 4.3 | 1.00, 1.01 |
 | `share-trip` | 94.6, 94.6 | 100, 75 | 0, 0 | 1.00, 1.01 |
 
-No run had a false `met` or a silent miss. The last column has the corrections' own energy, also of the 95 s before the first target. The false alarms around failovers are the worst cost, and were not traced.
-The likely cause is that a new leader has not heard its slowest units for some seconds, and their baselines then count as doubt.
+No run had a false `met` or a silent miss. The last column has the corrections' own energy, also of the 95 s before the first target. The table is from before the two mends below.
+
+## False alarms around failovers
+
+The first guess was that a new leader has not heard its slowest units. That adds only 10 to 20 kW of doubt. A trace of each replica's doubt showed another cause.
+A leader that is cut off sees a third of its units fall silent, and has 700 kW in doubt. Back as a follower, it read that its successor had never heard five units, and kept all 700 kW for those five. It raised alarms for 20 s once it led again.
+Now only the share of the silent units that the successor lacks passes on.
+
+The trace also showed a forecast error of 1,800 kW after a start, which came off firm power for a quarter-hour. It was the units connecting. The forecast now begins afresh while new ones do, in its first 20 s, and the error is 57 kW.
+
+| `real-failovers`, 5,000 units | false alarms, seeds 811 to 813, % | fresh seeds 821 to 823, % | called `met` there, % | delivered there, % |
+| --- | --- | --- | --- | --- |
+| before | 20.4 | 29.7 | 30 | 98.0 |
+| the first mend alone | 7.2 | | | |
+| both | 8.2 | 9.2 | 37 | 97.3 |
+| no lead | | 1.9 | 50 | 97.3 |
+
+What is left is scattered. Most of it is around targets near zero, where the houses' own movement fills half of the band. A pool with no lead never reads this forecast.
 
 With 500 units, `real-calm` on the same seeds delivered 92.7% in place of 100. The houses' movement grows with the root of the count, and the band with the count itself.
 

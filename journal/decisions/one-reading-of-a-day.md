@@ -65,7 +65,8 @@ On 8 cores of a quiet AMD EPYC, before that last step. The pools were twelve cop
 | a day of 5,000, three runs | 40 to 45 | 191 to 219 |
 | the day of 60,000 again, two runs | 1.1 | 3 |
 
-That missed the aim by a tenth, with a fifth of the cores idle. After the last step, four such pools took 191 s on the three cores, and 540 s of processor. With the same units for each core, 60,000 on 8 would take 215 s. That was not run.
+That missed the aim by a tenth, with a fifth of the cores idle. After the last step the same day, now of 832 million rows, took **233 and 254 s** on the same 8 cores, and 1,810 and 1,960 s of processor. The cores were 97% busy, at 2.2 to 2.4 µs a row.
+From four pools on three cores, 215 s had been expected.
 
 A month of twelve such pools, whose 31 days were issued and 17 of them had a quarter-hour of rows, took 4.0 s on the three cores.
 

@@ -77,7 +77,12 @@ final class Gaps {
                         && !command.counted().doubtsGap()
                         && !command.counted().has(Flag.DOUBTS_EARLIER)
                         && (last == null || Integer.signum(last.setpointWatts()) == sign)
-                        && command.proposedMillis() > lastEndMillis());
+                        && command.proposedMillis() > lastEndMillis()
+                        && !beganAsTheLastEnded(command));
+    }
+
+    private boolean beganAsTheLastEnded(Command command) {
+        return last != null && command.gapAfter(last).orElse(1) == 0;
     }
 
     private void passOpenUntil(long millis) {
