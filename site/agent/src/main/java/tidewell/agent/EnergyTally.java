@@ -324,6 +324,9 @@ final class EnergyTally {
             double mostJoules = mostCorrectionJoules(nowMillis);
             double beyondJoules = offJoules - Math.clamp(offJoules, -leastStepJoules, leastStepJoules);
             newJoules = readJoules - Math.clamp(beyondJoules, -mostJoules, mostJoules);
+            // A correction beyond what the readings can be off by mends an earlier error, and is wrong for its own
+            // time.
+            doubtJoules += Math.max(0, Math.abs(newJoules - readJoules) - AGREEMENT * Math.abs(readJoules));
             doubtJoules += late.doubtOf(beyondJoules, newJoules - readJoules, steeredSpanWatts / 2);
         }
         joules += newJoules;

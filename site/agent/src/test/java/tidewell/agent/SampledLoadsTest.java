@@ -3,10 +3,13 @@ package tidewell.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Random;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.protocol.Stamp;
@@ -41,7 +44,7 @@ class SampledLoadsTest implements Inverter {
         counterLateSteps = counterLate;
         digitJoules = digit;
         for (int seed = 0; seed < 150; seed++) {
-            List<Counters> records = run(new Random(seed));
+            List<Counters> records = run(loadsByStep(new Random(seed)));
 
             double doubtJoules = records.stream().mapToInt(Counters::getDoubtJ).sum();
             assertThat(records.stream()
@@ -52,23 +55,47 @@ class SampledLoadsTest implements Inverter {
         }
     }
 
-    private List<Counters> run(Random random) {
+    /** The sample makes a prompt counter seem late, and later records are corrected for it. A buyer of the unit has only those. */
+    @Test
+    void whatIsMendedLaterIsInDoubtWhereItIsCounted() {
+        refreshSteps = 100;
+        digitJoules = 1;
+        var loads = Map.of(2_970, 571, 2_985, 0, 3_400, -86, 3_800, -42, 4_200, -356, 4_600, 0);
+
+        List<Counters> bought = run(loads).stream()
+                .filter(each -> each.getStartClockMs() >= 38_000)
+                .toList();
+
+        double doubtJoules = bought.stream().mapToInt(Counters::getDoubtJ).sum();
+        assertThat(bought.stream().mapToDouble(Counters::getDownJ).sum())
+                .isCloseTo(joulesBefore[3_800] - joulesBefore[STEPS], within(doubtJoules + ROUNDING_JOULES));
+    }
+
+    private static Map<Integer, Integer> loadsByStep(Random random) {
+        var loads = new HashMap<Integer, Integer>();
+        boolean brief = false;
+        for (int at = 200 + random.nextInt(500); at < STEPS; ) {
+            brief = !brief && random.nextInt(3) == 0;
+            loads.put(at, at > LOADED_STEPS ? 0 : load(brief, random));
+            at += at > LOADED_STEPS ? 1_000 : brief ? random.nextInt(5, 60) : random.nextInt(100, 700);
+        }
+        return loads;
+    }
+
+    private List<Counters> run(Map<Integer, Integer> loadsByStep) {
         var journal = new MemoryJournal(1_000);
         var agent = new Agent(1, this, journal);
-        int nextStep = 200 + random.nextInt(500);
-        boolean brief = false;
         for (step = 0; step < STEPS; step++) {
             long nowMillis = step * 10L;
             agent.expire(nowMillis);
-            if (step == nextStep) {
-                brief = !brief && random.nextInt(3) == 0;
+            Integer loadWatts = loadsByStep.get(step);
+            if (loadWatts != null) {
                 var command = Command.newBuilder()
                         .setBootId(1)
                         .setApplyByMs(nowMillis + 1)
-                        .setSetpointW(step > LOADED_STEPS ? 0 : load(brief, random))
+                        .setSetpointW(loadWatts)
                         .setHoldMs(10_000);
                 agent.handle(1, Stamp.of(step, 0), command.build(), nowMillis);
-                nextStep += step > LOADED_STEPS ? 1_000 : brief ? random.nextInt(5, 60) : random.nextInt(100, 700);
             }
             if (step % 10 == 0) {
                 agent.look(nowMillis);

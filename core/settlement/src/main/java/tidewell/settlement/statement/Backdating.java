@@ -2,6 +2,9 @@ package tidewell.settlement.statement;
 
 /** Takes one unit's power at the times that its records show it, and passes it on at those when it was given. */
 final class Backdating implements UnitPower.Sink {
+    /** A meter that samples makes a prompt counter seem late by up to so much. */
+    private static final int MOST_MISDATED_MILLIS = 1_000;
+
     private final UnitPower.Sink sink;
     private int lateMillis;
 
@@ -22,6 +25,15 @@ final class Backdating implements UnitPower.Sink {
     void misdated(long atMillis, double watts) {
         if (lateMillis > 0) {
             sink.miss(atMillis - lateMillis / 2, atMillis + lateMillis / 2, watts);
+        }
+    }
+
+    /** Holds run out together, so the errors of their dates do not cancel. This power may have lasted that much longer. */
+    void misdatedFall(long atMillis, double watts) {
+        if (lateMillis > 0) {
+            long milliwatts = Math.round(watts * 1_000);
+            long untilMillis = atMillis + Math.min(lateMillis, MOST_MISDATED_MILLIS);
+            doubt(atMillis, untilMillis, Math.max(0, -milliwatts), Math.max(0, milliwatts));
         }
     }
 
