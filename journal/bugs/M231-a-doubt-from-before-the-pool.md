@@ -4,6 +4,6 @@ Found by the audit, with an agent that puts the largest number into `doubt_j`. A
 
 **Cause.** A doubt that is larger than its record may be of the time since the unit's last record. With no last record in sight, that time had no start.
 
-**Fix.** It starts no earlier than the pool's first revision. `UncountedEnergyTest.butNotBeforeThePoolsFirstCommand` holds that.
+**Fix.** It starts no earlier than the pool's first revision, and a record that began as the last one ended has no such time. `UncountedEnergyTest.butNotBeforeThePoolsFirstCommand` holds that.
 
 **Left.** A unit that joins an older pool, and states such a doubt in its first record, widens that day's bounds by its ratings until then. The record does not tell it from a unit that had its last load in another log or on an earlier day.

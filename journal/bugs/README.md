@@ -758,3 +758,4 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M210: An owner's true energy lay outside its bounds, behind a late meter](M210-two-gaps-in-an-owners-bounds.md)
 - [M230: A dead unit's noise was taken for following, and earned it capacity pay](M230-noise-taken-for-following.md)
 - [M231: One unit's absurd doubt widened a pool's bounds from before the pool existed](M231-a-doubt-from-before-the-pool.md)
+- [M232: Two false bounds where a meter that samples made a prompt counter seem late](M232-a-prompt-counter-taken-for-late.md)
