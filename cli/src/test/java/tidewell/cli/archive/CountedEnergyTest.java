@@ -66,9 +66,6 @@ class CountedEnergyTest {
     /** The runs of M200 miss their widths, which marked tests hold. All else is still asked of them, within these. */
     private static final double WIDEST_SHARE_OF_M200 = 0.013;
 
-    private static final double WIDEST_LATE_SHARE_OF_M200 = 0.26;
-    private static final String COUNTER_OF_M200 = "sim_counter_ms: 2000, sim_counter_lag_ms: 5000";
-
     private static final int UNITS_OF_AN_OWNER = 10;
 
     /** One unit's energy, up and down together, by which its owner's share is found. */
@@ -234,22 +231,12 @@ class CountedEnergyTest {
     @ParameterizedTest
     @ValueSource(strings = {"sim_counter_lag_ms: 8000", "sim_counter_ms: 2000, sim_counter_lag_ms: 5000"})
     void unitsWithLateReadingsDoNotSeemToPullAgainstTheRest(String counter) throws IOException {
-        Run run = expectBoundedBehind(
-                counter, counter.equals(COUNTER_OF_M200) ? WIDEST_LATE_SHARE_OF_M200 : WIDEST_LATE_SHARE);
+        Run run =
+                expectBounded("hardware: real, seed: 102, columns: {" + counter + "}", pool -> pool, WIDEST_LATE_SHARE);
         Truth paid = run.stated().delivered();
 
         assertThat(paid.upKwh()).isCloseTo(run.pool().byMeters().upKwh(), withinPercentage(2.5));
         assertThat(paid.downKwh()).isCloseTo(run.pool().byMeters().downKwh(), withinPercentage(2.5));
-    }
-
-    @Test
-    @ExpectedToFail("M200")
-    void theBoundsAreAsNarrowBehindEitherCounter() throws IOException {
-        expectBoundedBehind(COUNTER_OF_M200, WIDEST_LATE_SHARE);
-    }
-
-    private Run expectBoundedBehind(String counter, double widestShare) throws IOException {
-        return expectBounded("hardware: real, seed: 102, columns: {" + counter + "}", pool -> pool, widestShare);
     }
 
     @Test

@@ -324,9 +324,9 @@ final class EnergyTally {
             double mostJoules = mostCorrectionJoules(nowMillis);
             double beyondJoules = offJoules - Math.clamp(offJoules, -leastStepJoules, leastStepJoules);
             newJoules = readJoules - Math.clamp(beyondJoules, -mostJoules, mostJoules);
-            // A correction beyond what the readings can be off by mends an earlier error, and is wrong for its own
-            // time.
-            doubtJoules += Math.max(0, Math.abs(newJoules - readJoules) - AGREEMENT * Math.abs(readJoules));
+            // What a correction adds beyond the readings' error mends an earlier one, and was not given in this time.
+            double errorShare = digitJoules > MARGIN * STEP_JOULES ? SHAPE_DOUBT : AGREEMENT;
+            doubtJoules += Math.max(0, Math.signum(readJoules) * (newJoules - readJoules * (1 + errorShare)));
             doubtJoules += late.doubtOf(beyondJoules, newJoules - readJoules, steeredSpanWatts / 2);
         }
         joules += newJoules;

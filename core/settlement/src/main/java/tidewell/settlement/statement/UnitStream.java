@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import tidewell.protocol.Counted;
+import tidewell.protocol.unit.Counters.Flag;
 import tidewell.settlement.segment.Revisions;
 
 /**
@@ -14,6 +15,8 @@ final class UnitStream {
     private static final long WINDOW_MILLIS = 60_000;
     /** A window waits for the commands that tell how its last ones ended, and how late they were. */
     private static final long LOOK_AHEAD_MILLIS = 60_000;
+    /** One with an undated counter waits longer, since a unit that is seldom loaded takes minutes to find its lead. */
+    private static final long UNDATED_LOOK_AHEAD_MILLIS = 180_000;
     /**
      * So long a fall waits for the record whose counters have it. With a window and its look-ahead that is under the
      * quarter-hour for which an owner's account stays open.
@@ -51,7 +54,7 @@ final class UnitStream {
 
     /** No command that is still to come was proposed before this time. */
     void advanceTo(long millis) {
-        while (!waiting.isEmpty() && windowEndMillis() + LOOK_AHEAD_MILLIS <= millis) {
+        while (!waiting.isEmpty() && isWindowDue(millis)) {
             drawWindow();
         }
         if (newest.proposedMillis() + AT_REST_MILLIS <= millis) {
@@ -61,6 +64,21 @@ final class UnitStream {
 
     void finish() {
         advanceTo(Long.MAX_VALUE);
+    }
+
+    private boolean isWindowDue(long millis) {
+        long endMillis = windowEndMillis();
+        return endMillis + LOOK_AHEAD_MILLIS <= millis
+                && (endMillis + UNDATED_LOOK_AHEAD_MILLIS <= millis || !isUndatedBefore(endMillis));
+    }
+
+    private boolean isUndatedBefore(long millis) {
+        for (int i = 0; i < waiting.size() && waiting.get(i).proposedMillis() < millis; i++) {
+            if (waiting.get(i).counted().has(Flag.UNDATED)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private long windowEndMillis() {
