@@ -119,7 +119,7 @@ public final class OverdriveLimit {
             return Double.POSITIVE_INFINITY;
         }
         double latelyWatts = targets.latelyWatts(sign, survey.nowSeconds());
-        double unreadWatts = new UnreadPower(survey, sign, commands).watts();
+        double unreadWatts = new UnreadPower(survey, sign, targets.newestAim().atLimit(), commands).watts();
         if (latelyWatts < SMALL_TARGET_SHARE * survey.soldWatts) {
             // Loads this small do little but cancel a tail, and what they may bring only shortens it.
             unreadWatts = Math.max(0, unreadWatts - Math.max(0, -sign * survey.watts()[TAIL_STEP]));

@@ -26,13 +26,19 @@ public final class UnreadPower {
 
     private final UnitTable table;
     private final int sign;
+    private final boolean atLimit;
     private final int stride;
     private final double leastUnmeasuredShare;
     private double sharedWatts;
     private double squareWatts;
 
-    /** As it is once these commands have left. */
-    public UnreadPower(Survey survey, int sign, Commands commands) {
+    /**
+     * As it is once these commands have left.
+     *
+     * @param atLimit the target was cut to an award, which leaves no room for errors that mostly cancel
+     */
+    public UnreadPower(Survey survey, int sign, boolean atLimit, Commands commands) {
+        this.atLimit = atLimit;
         table = survey.table;
         this.sign = sign;
         leastUnmeasuredShare = table.rows() <= PoolSizes.TINY && survey.quickUnits() == 0 ? UNCORRECTED_SHARE : 0;
@@ -124,7 +130,8 @@ public final class UnreadPower {
         boolean few = table.rows() <= PoolSizes.TINY;
         return Math.max(
                 late || few ? SWING_SHARE * Math.max(leastUnmeasuredShare, unit.kind.unmeasuredShare()) : 0,
-                (late && !few ? 1 : SteeringTuning.OVERSHOOT_MARGIN) * table.value(unit.slot, UnitTable.OVERSHOOT));
+                (late && !few && !atLimit ? 1 : SteeringTuning.OVERSHOOT_MARGIN)
+                        * table.value(unit.slot, UnitTable.OVERSHOOT));
     }
 
     /** A load the other way that cannot be changed now comes off all at once, and sooner than others can make room. */
@@ -138,7 +145,7 @@ public final class UnreadPower {
         if (!table.is(slot, UnitTable.SPENT)) {
             TrackedUnit unit = table.unit(slot);
             double orderedWatts = unit.commands.furthestWatts(sign, nowSeconds - lateSeconds(unit));
-            addOutlasting(Math.max(0, orderedWatts - timedWatts(unit, nowSeconds)));
+            addOutlasting(Math.max(0, orderedWatts - (atLimit ? 0 : timedWatts(unit, nowSeconds))));
         }
     }
 
