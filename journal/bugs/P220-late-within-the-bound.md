@@ -9,4 +9,6 @@ Found by: the lab's tests, once the planner [bounded the worst case of its order
 
 **Tried.** Forcing no cut for units that seem to stand, and counting less for prompt meters, won three runs of the first at most. A lean of 0.4 bands for 3 s after a loss left one seed of the second.
 
-**Tests.** One in `TwinFleetsTest` and one in `TripEvidenceTest` are expected to fail. Beside them, the twins are compared at a deadline of 6 s, and twelve trips are held to a mean of 1.9 s and a worst of 3.
+The second case passes since [a rise behind a late meter counts its overshoot once](../decisions/worst-case-of-a-move.md#a-makers-outage-in-small-pools), among other changes. Whether that is cause or luck was not traced.
+
+**Tests.** One in `TwinFleetsTest` is expected to fail. Beside it, the twins are compared at a deadline of 6 s, and twelve trips are held to a mean of 1.9 s and a worst of 3.

@@ -759,3 +759,5 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M230: A dead unit's noise was taken for following, and earned it capacity pay](M230-noise-taken-for-following.md)
 - [M231: One unit's absurd doubt widened a pool's bounds from before the pool existed](M231-a-doubt-from-before-the-pool.md)
 - [M232: Two false bounds where a meter that samples made a prompt counter seem late](M232-a-prompt-counter-taken-for-late.md)
+- [P240: A renewal that came just as a silence began was delivered twice](P240-a-renewal-as-the-silence-began.md)
+- [P241: Batteries kept their load until after they were empty](P241-late-charge-near-empty.md)

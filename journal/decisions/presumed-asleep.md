@@ -97,4 +97,13 @@ That is half a target for each pool, once in a cluster's life, and still under 9
 
 The allowance of 20% for the swing of a kind that is not measured costs a cold start 0.3 points. Without it the worst unasked power of 372 pools rose from 0.4 to 0.7%, and it is there for ringing homes, so it stays too.
 
+**Two kinds of pool do without it,** since the lab's tests failed with it.
+
+| pool | with the presumption | without |
+| --- | --- | --- |
+| With a long deadline | A later target beyond all units lacked 101 kW, and its first `short` said 80. Units had most likely been left asleep. | 85 kW, and 79 |
+| With shards, or being split | Two splits overshot by 3.2 and 7.1%. After a reversal at the award, 200 sharded pools gave 92.38% of it. | None, and 92.62% together with [a stricter bound](worst-case-of-a-move.md#a-makers-outage-in-small-pools) |
+
+The overshoots were not traced, so their end may be luck. What a sharded pool's first target loses by this was not measured.
+
 **Test.** The lab's `PresumedSleepTest`. `--without presumed_sleep` leaves the rule out.

@@ -207,6 +207,16 @@ The margin looks 1 s either way in the end. With all of them, on seeds that noth
 In the run of 16.3%, a battery with a quarter of the sold power was told to stop just as it fell silent. A silence is dated late, which is the safe side for a renewal and the wrong one for a cut. The outage costs the same with all three, at 97.7% delivered.
 The energy that flapping links cost is thus not won back.
 
+The lab's tests then found these. Each is one seed, and none was followed by a new search for unasked power.
+
+| found | cause | change |
+| --- | --- | --- |
+| The same pool gave 8.3% with a shorter signal | The sum's bound had the lost cut, but also room from the loads that it leaves out. | The forecast counts on a load whose cut of over 1.5% of the sold power may have been lost. That run now gives none. |
+| 500 units passed their award by 1.6% | Overshoot counted once, and silent loads not at all. Undoing only the first left 0.6%. | At an award both count as before. |
+| 24 units offered 16% of their sold power, and gave 12 | With no quick unit the bound keeps a tenth of each rise, and the offer left that out. | The offer allows for it, so such a pool now offers next to nothing in time. |
+
+**At full size** one run of the first form, with other changes of that day, lost 541 targets in the outage where 1,117 had been lost. Its worst pool gave 0.56% unasked where one had given 5.1.
+
 | tried and lost | result |
 | --- | --- |
 | No guard at all: nothing unread, no standing orders, no price on unasked power | A has 126 misses. So the guards were only half of the loss. |
@@ -226,7 +236,10 @@ The energy that flapping links cost is thus not won back.
 | Substitutes that leave 1.2 s sooner would do. | The renewals that never arrived kept the bound shut for 1.75 s more. |
 | Shorter holds would shrink the doubt. | Not tried, since the traces show no gain in it: the end of a hold is known to 0.1 s whatever its length, and more renewals would fall into the span of doubt. |
 
-What is left is the step of one large battery. A command that says how its load runs out would turn that into a ramp, and needs a change of the unit protocol.
+**Aims that this did not reach.** `each-setpoint-step` (93.5% for 97), `real-tiny-pools` (97.8 for 99, and both overshoot by up to 29% for 10), `real-losses` (84.9 for 86) and `loss-of-makers` (83.3 for 84), and those two with reported trips (92.5 and 93.3 for 94).
+Nothing was tried for them alone. On five seeds the changes above moved those that were run by half a point at most.
+
+What is left of the outage is the step of one large battery. A command that says how its load runs out would turn that into a ramp, and needs a change of the unit protocol.
 
 ## What is offered
 
