@@ -35,6 +35,7 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [A second link that is nearly quiet](decisions/standby-link.md)
 - [The agent, and how a maker's is tested](decisions/agent.md)
 - [A stock inverter](decisions/sunspec.md)
+- [Idle homes are presumed asleep](decisions/presumed-asleep.md)
 - [Inverters that ring](decisions/ringing.md)
 - [Fitting a kind's response](decisions/fitting-a-kind.md)
 - [A loss that late meters have yet to show](decisions/hidden-losses.md)

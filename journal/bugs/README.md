@@ -752,6 +752,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [L250: One restore founded the catalog twice](L250-founded-twice-by-one-word.md)
 - [R250: A backup through a node with an old disk left a pool out](R250-a-backup-from-an-old-disk.md)
 - [R251: A restore onto two nodes never ended](R251-a-restore-beside-an-only-member.md)
+- [P239: A restart was taken for an overload](P239-a-restart-taken-for-an-overload.md)
 - [X250: Five checks of the node world failed a product that was right](X250-checks-that-fresh-seeds-refuted.md)
 - [P230: A pool that was set aside kept a dead node's vote](P230-a-dead-vote-in-a-pool-set-aside.md)
 - [P210: A successor gave out load that was still in force](P210-unseen-load.md)
