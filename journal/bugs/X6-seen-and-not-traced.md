@@ -98,6 +98,18 @@ The last searches of 0.8.0 mixed the node world's kinds of seeds.
 | 84d78b74 | 643 | | two of [N179](N179-a-spent-alarm-id.md), one of [N176](N176-fresh-seeds-with-false-bounds.md), and seeds 1005070105 and 1005070194 |
 | 32abf83a | 324 | | seed 8100208, whose fall and doubt went to different accounts, as in 1005070194 |
 | fbd7440b | | 500 | none |
+| 18c182dd | 1,132 | 250 | [N104](N104-bounds-of-a-fleeting-target.md), [L250](L250-founded-twice-by-one-word.md), [N250](N250-a-slow-clock-and-a-long-deadline.md), and five of [X250](X250-checks-that-fresh-seeds-refuted.md), of which one then showed N250 too |
+| 317bc529 | 546 | 123 | [N183](N183-a-replica-that-lacked-the-target-assured-it.md), and four of X250 |
+| 757f1cec | 722 | 165 | seed 1009120067 of M232, and one of X250 |
+| f703f631 | 1,824 | 454 | [R250](R250-a-backup-from-an-old-disk.md), two of [R251](R251-a-restore-beside-an-only-member.md), the false `met` of seed 1009130093, and the three below |
+
+These three are open. Each replays on f703f631.
+
+| seed | what showed | what is known |
+| --- | --- | --- |
+| 9130401 | After one shard was restored, two records of a unit were in `unmatched.csv`, and also in the settlement beside their commands. | The unit had been enrolled twice, and had heard no receipt since before the backup. Unmatched energy is stated apart from delivery. Which log stored the second copy was not traced. |
+| 1009130366 | A restored pool had 2 replicas, where 3 had been confirmed. | One node was down during the restore, which warned of just that. The check does not know that warning. |
+| market 9230289 | MicroRaft logged the error "no leadership transfer state" while a node was being replaced and another crashed. | Nothing else was wrong in that run. |
 
 Seed 1005070105 was [a target that was given up and forgotten](N200-a-given-up-target-forgotten.md), and 1005070194 [a doubt that went to the wrong owner](M19-reversals-with-no-ramp.md#a-modelled-fall-that-went-past-zero).
 
