@@ -1,18 +1,29 @@
-# M200: Three runs have wider bounds than their test allows (open)
+# M200: Two runs have wider bounds than their test allows (open)
 
-Found by: `CountedEnergyTest`, after the planner came to bound the worst case of its orders. No rule of the bounds changed, and the truth lies within them in each run.
+Found by: `CountedEnergyTest`, after the planner came to bound the worst case of its orders. The truth lies within the bounds in each run.
 
-| 120 real units | limit, % | before | now |
-| --- | --- | --- | --- |
-| Every link is down half of the time | 1 | 0.83 | 1.28 |
-| Commits take up to 2 s | 1 | 0.95 | 1.03 |
-| Late counters, seed 102 | 25 | under 25 | 25.4 |
+| 120 real units | limit, % | before that | after it | now |
+| --- | --- | --- | --- | --- |
+| Every link is down half of the time | 1 | 0.83 | 1.28 | 1.38 |
+| Commits take up to 2 s | 1 | 0.95 | 1.03 | about 1.05 |
+| Late counters, seed 102 | 25 | under 25 | 25.4 | about 22 |
 
-**Cause.** In the first, the bounds are 80 Wh apart, as against 83 before. But the pool now gives 6.3 kWh downward where it gave 10.1. By its trace, it counts each absent unit at all that it was told, and so holds substitutes back.
-On six seeds of the lab that raises the energy error from 28 to 45%. Without it, four of the six gave over 4% unasked, so the rule stays.
+Each change of steering draws these anew. With no change of the bounds, the first was 1.28, 1.59, 1.38 and 1.43 on four commits. Five other seeds of it had 0.6 to 1.3%. The third came back within its limit in the same way.
 
-The second took another course, with 13% more doubt at its turns. The third was not traced.
+**Cause.** In the first, the pool gives 6.6 kWh downward where it gave 10.1. It counts each absent unit at all that it was told, and so holds substitutes back.
+On six seeds of the lab that raises the energy error from 28 to 45%. Without it, four of the six gave over 4% unasked, so the rule stays. The bounds are 91 Wh apart:
 
-**Not done.** Narrowing a calibrated margin to meet these three, which could make other bounds false.
+| part | Wh | why it stays |
+| --- | --- | --- |
+| The shape of the pool's turns | 48 | It is calibrated, and a turn has just been found outside it ([M232](M232-a-prompt-counter-taken-for-late.md)). |
+| Unheard commands before one unit's first record | 27 | An earlier boot may have applied them. The record has no boot's id, and a unit's clock may start anywhere. |
+| Rounding and noise | 13 | |
+| Counters that nothing dates yet | 2 | See below. |
 
-**Tests.** Three that are marked hold those widths to their limits. The same runs must still pass every other check, with widths of up to 1.3 and 26%.
+**Done.** A window with an undated counter waits three minutes for its lead, in place of one. By itself that took two courses from 1.38 to 1.25%, and from 1.43 to 1.38.
+
+**Tried.** Counting a turn's scatter from the doubted power, in place of the drawn one, gained 0.001 points.
+
+**Not done.** Narrowing a calibrated margin, which could make other bounds false. A flag by which an agent says that its clock counts from its boot would remove the second part.
+
+**Tests.** Two that are marked hold those widths to their limits. The same runs must still pass every other check, under a ceiling of their own.
