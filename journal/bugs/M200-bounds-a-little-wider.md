@@ -26,4 +26,5 @@ On six seeds of the lab that raises the energy error from 28 to 45%. Without it,
 
 **Not done.** Narrowing a calibrated margin, which could make other bounds false. A flag by which an agent says that its clock counts from its boot would remove the second part.
 
-**Tests.** Two that are marked hold those widths to their limits. The same runs must still pass every other check, under a ceiling of their own.
+**Tests.** Two that are marked hold those widths to their limits. The same runs must still pass every other check, under a ceiling of 1.3%.
+The first run now misses that ceiling too, downward. That is an open regression, and a third marked test holds it.
