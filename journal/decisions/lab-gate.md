@@ -152,3 +152,14 @@ This baseline also allows these falls, against the one before it:
 | Unalarmed misses in all runs | 13, 18 | Thirteen, for ten before, are one event of `real-late-counters`: a tenth of the units stop following, and power is off for 4.1 to 6.3 s before the late counters bring it back. The measure counts from 4 s, so small shifts decide. Two more are such lapses with an alarm after 4.1 and 4.6 s. Two are misses by 1.7 and 1.8 bands, of which one was [N220](../bugs/N220-a-path-that-seemed-to-reach.md), and the other had its alarm with its readings. One, in `all-slow-sharp`, is not traced. |
 
 `met` in `real-sharp` seemed to have fallen from 0.7.0's 78.0 to 73.5%, and had not. The first figure is of ten seeds and the second of fifty. On the same ten it is 78.9%.
+
+## Two falls that only the whole gate showed
+
+[N220](../bugs/N220-a-path-that-seemed-to-reach.md)'s rule had been judged on 800 recorded runs and on 260 of the gate's, and seemed to cost 0.03 points of false alarms. The other families showed two large falls, and switching the rule off showed each to be its own.
+
+| false alarms, % | baseline | with the rule | mended by |
+| --- | --- | --- | --- |
+| `real-tight-outage` | 2.2 | 5.1 | c74beaed |
+| `weak`, which has no fault | 0 | 41 | 5838511a |
+
+So a change to the verdicts needs every family, if only on two seeds. No lower baseline was stored.
