@@ -1,4 +1,4 @@
-# P220: Two cases are later than their tests allow (open)
+# P220: A first reversal is later than its test allows (open)
 
 Found by: the lab's tests, once the planner [bounded the worst case of its orders](../decisions/worst-case-of-a-move.md).
 

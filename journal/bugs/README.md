@@ -739,7 +739,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N184: A target was `met` by a load that had already ended](N184-a-lag-shown-by-the-reading-itself.md)
 - [N200: A target that was given up was forgotten while it stood](N200-a-given-up-target-forgotten.md)
 - [N201: A new coordinator took an alarm back with no readings](N201-an-alarm-taken-back-with-no-readings.md)
-- [M200: Three runs have wider bounds than their test allows (open)](M200-bounds-a-little-wider.md)
+- [M200: Two runs have wider bounds than their test allows (open)](M200-bounds-a-little-wider.md)
 - [M201: Sound units were called silent in a pool that was set aside](M201-silent-in-a-pool-that-was-set-aside.md)
 - [N220: A plain miss had no alarm of its own](N220-a-path-that-seemed-to-reach.md)
 - [N230: A coordinator kept an alarm's id that its followers had ended](N230-an-id-that-followers-had-ended.md)
@@ -747,7 +747,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N232: A target was `short`, and was reached as a unit's own power ended](N232-own-power-that-ended.md)
 - [N233: Lowering `keep_target_ms` raised an alarm at once](N233-an-alarm-as-a-keep-was-lowered.md)
 - [N234: A target was `met` by commands that never arrived](N234-commands-that-no-report-confirmed.md)
-- [P220: Two cases are later than their tests allow (open)](P220-late-within-the-bound.md)
+- [P220: A first reversal is later than its test allows (open)](P220-late-within-the-bound.md)
 - [N250: A slow clock made the notice of a long deadline late](N250-a-slow-clock-and-a-long-deadline.md)
 - [L250: One restore founded the catalog twice](L250-founded-twice-by-one-word.md)
 - [R250: A backup through a node with an old disk left a pool out](R250-a-backup-from-an-old-disk.md)

@@ -231,8 +231,8 @@ The protobuf messages `Trial` and `TrialEdit` became `Prequalification` and `Pre
 | `planner.control.Targets` | `planner.survey.RecentTargets` |
 | `planner.proof.Ticks` | `planner.proof.ProofTicks` |
 | `planner.control.Trim` | `planner.steer.ForecastTrim` |
-| `planner.control.Tuning` | `planner.survey.SteeringTuning` |
-| `planner.estimate.Tuning` | `planner.estimate.EstimateTuning` |
+| `planner.control.Tuning` | `planner.tuning.SteeringTuning` |
+| `planner.estimate.Tuning` | `planner.tuning.EstimateTuning` |
 | `planner.estimate.Unasked` | `planner.estimate.UnaskedPower` |
 | `planner.estimate.UnitLink` | `planner.estimate.LinkEstimate` |
 | `planner.Unrest` | `planner.verdict.UnrestJudge` |

@@ -66,8 +66,8 @@ class CountedEnergyTest {
     /** The runs of M200 miss their widths, which marked tests hold. All else is still asked of them, within these. */
     private static final double WIDEST_SHARE_OF_M200 = 0.013;
 
-    /** The flapping run misses even that downward, so tests of their own hold each of its widths. */
-    private static final double WIDTH_HELD_APART = Double.POSITIVE_INFINITY;
+    /** The flapping run misses even that downward, which a marked test holds. This keeps it from getting worse. */
+    private static final double WIDEST_SHARE_FLAPPING = 0.014;
 
     private static final int UNITS_OF_AN_OWNER = 10;
 
@@ -109,7 +109,7 @@ class CountedEnergyTest {
                 expectPaid(
                         "hardware: " + hardware + ", " + LINKS_DOWN_HALF_THE_TIME,
                         pool -> pool.sealedEvery(6_000),
-                        hardware.equals("real") ? WIDTH_HELD_APART : WIDEST_SHARE));
+                        hardware.equals("real") ? WIDEST_SHARE_FLAPPING : WIDEST_SHARE));
     }
 
     @Test
@@ -125,10 +125,13 @@ class CountedEnergyTest {
                 "hardware: real, " + LINKS_DOWN_HALF_THE_TIME, pool -> pool.sealedEvery(6_000), WIDEST_SHARE_OF_M200);
     }
 
-    @Test
-    void upwardAndForItsOwnersTheyAre() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void upwardAndForItsOwnersTheyAre(boolean oftenSealed) throws IOException {
         Run run = expectBounded(
-                "hardware: real, " + LINKS_DOWN_HALF_THE_TIME, pool -> pool.sealedEvery(6_000), WIDTH_HELD_APART);
+                "hardware: real, " + (oftenSealed ? "" : "seed: 2, ") + LINKS_DOWN_HALF_THE_TIME,
+                pool -> oftenSealed ? pool.sealedEvery(6_000) : pool,
+                WIDEST_SHARE_FLAPPING);
 
         assertThat(run.stated().up().width())
                 .isLessThanOrEqualTo(
@@ -229,7 +232,7 @@ class CountedEnergyTest {
             for (int seed = 2; seed <= (keys.equals(LINKS_DOWN_HALF_THE_TIME) ? 4 : 5); seed++) {
                 archive = Files.createTempDirectory(folder, "run");
                 double widestShare =
-                        keys.equals(LINKS_DOWN_HALF_THE_TIME) && seed == 2 ? WIDTH_HELD_APART : WIDEST_SHARE;
+                        keys.equals(LINKS_DOWN_HALF_THE_TIME) && seed == 2 ? WIDEST_SHARE_FLAPPING : WIDEST_SHARE;
                 expectEachPaid(expectPaid("hardware: real, seed: " + seed + ", " + keys, pool -> pool, widestShare));
             }
         }
