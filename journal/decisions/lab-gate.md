@@ -163,3 +163,6 @@ This baseline also allows these falls, against the one before it:
 | `weak`, which has no fault | 0 | 41 | 5838511a |
 
 So a change to the verdicts needs every family, if only on two seeds. No lower baseline was stored.
+
+At faee0f06 the 380 runs of `real-*`, `loss-*` and `crowded-outage` pass it. Of the other families, 390 runs were made, with at least two seeds of each but `slow-units-*`, and none had a silent miss or a false `met`.
+The largest fall is in `outage-in-steps`, and is under the limit: 1.1 ± 0.6 points on the first ten of its twenty, where all twenty lost 0.55 at 709c19a9. It was not traced.
