@@ -418,3 +418,36 @@ Three fixes came after those runs: two to restoring, and [one to the inference o
 | 931 | 540a25cf | `local` | 23 | `1f`, in 8 of 848 answers, on three cores |
 | 932 | bce34e11 | `local`, real hardware | 30 | `1f` once; `stray`, 2.3% of the sold power |
 | 933 | bce34e11 | `steps`, real hardware | 24 | `paid`, 1.0% high downward |
+
+## Release 0.8.0
+
+### Runs on starved nodes
+
+The first sixteen runs (seeds 16001 to 16030, on 32abf83a to 99fb2a9d) were made three or four at once on five cores. Nodes took 15 s to start, lost their coordinators with no fault, and set pools aside. Those runs broke 26 promises.
+They count for no verdict now, and their list is in `audit/promises.md` of 3d90f0b2. Each breach was sorted by its saved history, and each mode was run again on three or four cores of its own.
+
+| promises | checks | kind | what the histories show |
+| --- | --- | --- | --- |
+| E2, B10, C14, C17 | `1j`, `iec-taken`, `1f`, `heartbeat` | starved | Nearly all lie in the first 30 s of a cold cluster, or within 35 s of a restart or a pause. Many refusals name the lack of processor. Of the refused IEC 104 setpoints, three after a hung disk (16010) and one 43 s after a kill (16014) have no such cause that was traced. |
+| A16, E3 | `rejoin` | a fault that only starving showed; mended | A pool that was set aside did not take a dead node's vote away, and stood for 37 s. |
+| D15 | `available` | the same, but for two runs that were the audit's fault | [M201](../bugs/M201-silent-in-a-pool-that-was-set-aside.md). The audit had judged a minute that ended after its own history. |
+| D22 | `minutes` | starved | The pool was set aside in that minute's last 12 s. The manual now says that such a minute is missing. |
+| C24, C50, A123 | `3q`, `episodes`, `alarm-log` | faults that only starving showed; mended | An alarm was taken back with no readings, and one episode had two ids. The audit had also expected a node's own `no_coordinator` in the record. |
+| C15, C29 | `3m` | starved | A node lost its office, and warned under an epoch that went to another target. Such a warning now has `epoch_unconfirmed`. |
+| R1, C20, D13 | `reached`, `traded` | one miss each, on starved nodes | Both were warned of. |
+| C19 | `stray` | real | Power passed the last target by 1.4 and 1.8% of what was sold. It does so on sound nodes too. The third case followed 20 s with no coordinator. |
+| D2, D6, D18 | `exact`, `narrow`, `pjm` | real | The truth always lay within the bounds. The best figure is low by what a reboot loses after its last note, and some bounds are wide. |
+| D14 | `awards` | real; mended | The pool steered 3.75% under its award. |
+| C22, F6, E1 | `mistakes`, `logs` | the audit's | It sent a key that had become valid, and did not know a message about damage that it had caused. |
+| F1, F2 | `status` | the audit's | Four of its five failed units had no load for 16 s or more, so nothing could show that they had failed. The fifth had 6.6 s of load, a part of it while its power still fell. |
+
+### Checks that were made strict again
+
+- **`status`** had been changed to judge a failed unit only if it happened to get 750 W for 11 s or more, and only after 40 s. A run could pass with no case. It now fails five units that have a load, asks after 20 s, and uses the manual's 600 W and 6 s. One of them must be listed.
+- **`narrow`** had stopped covering agents with no `counter_lead_ms`. `--agents undated` brings them back. `narrow` holds them to the widest figure of today's manual, and `undated` to the 1% of 0.7.0.
+- **`3m`** allowed a wrong epoch near a fault. It now demands `epoch_unconfirmed` as well. The first version of that change shifted a slice in `streams`, which then failed in two runs. Their saved histories were judged again.
+- **`joined`** is new. It asks that a shard steers each unit that was enrolled during a split.
+
+### What the old reproductions found
+
+The scripts that reproduce earlier bugs found one that had come back: one unit's doubt again widened its pool's bounds to a hundred times the energy ([M231](../bugs/M231-a-doubt-from-before-the-pool.md)). No test held that case with a pool younger than its day.
