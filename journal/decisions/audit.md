@@ -450,4 +450,7 @@ They count for no verdict now, and their list is in `audit/promises.md` of 3d90f
 
 ### What the old reproductions found
 
-The scripts that reproduce earlier bugs found one that had come back: one unit's doubt again widened its pool's bounds to a hundred times the energy ([M231](../bugs/M231-a-doubt-from-before-the-pool.md)). No test held that case with a pool younger than its day.
+The scripts that reproduce earlier bugs found one that had come back: one unit's doubt again widened its pool's bounds to a hundred times the energy ([M231](../bugs/M231-a-doubt-from-before-the-pool.md)). It was mended, and its script passes.
+
+116 of the 212 scripts passed, on builds from 18c182dd to 04ca4e2f. Nearly all others were not run. Four kinds of script had gone stale by changes that the changelog names:
+a battery class with no `revert_ms`, a cluster of two nodes, a label that is changed for the past, and a model of an inverter whose clock stands still during the trial of its revert timer. All but the one with the label passed once they were adapted. Three more set up no case on busy cores, and were not traced.
