@@ -1,7 +1,7 @@
 # What a small pool costs
 
 **Problem.** `thousand-pools` (1,000 pools of 200 real units, six nodes) took 16 cores, delivered 92% and had a warm p99 of 365 ms. The aims were 4, 97% and 150 ms.
-[Today's figures](../../docs/figures.md#a-thousand-pools) meet the last two, and **miss the first by more than twice**. This page has all but the planner's and the compiler's part.
+[Today's figures](../../docs/figures.md#a-thousand-pools) meet the last two, and **miss the first by more than twice**. At faee0f06 it took 11.7 cores with a median dispatch of 76 ms, against 10.7 and 74 at d09c1768 on another day. This page has all but the planner's and the compiler's part.
 Most of the gain in delivery is the [rehearsal's](rehearsal.md): 680 of 736 misses in a calm drill were in its first 12 scored seconds.
 
 | whole recipe, one run each on a quiet machine, with all others' changes | cores | warm ns a unit-second | delivered | warm p99 | pools spared by the kill, and by the cut |

@@ -44,8 +44,9 @@ The same for 56 s, an hour later. In the second round the host withheld 730 CPU-
 | **units copy the shift** | 2.8, 2.8, 2.6 | 1.9, 1.5, 1.4 | 43.8, 41.8, 41.9 | 1.56, 1.69, 1.69 | 55, 69, 59 | 99.7, 99.1, 99.6 |
 | and `MaxGCPauseMillis=20` | 3.6, 2.8, 2.7 | 2.9, 1.8, 1.5 | 38.7, 40.3, 41.4 | 1.59, 1.72, 1.57 | 62, 65, 61 | 99.5, 99.4, 99.7 |
 | or generational Shenandoah | | 0.3, 0.8, 0.4 | 32.8, 33.1, 33.8 | 2.83, 2.83, 2.83 | 75, 89, 74 | 97.5, 98.7, 99.0 |
+| or ZGC, in three later rounds at a887b111 | | 0.3, 0.05, 0.05 | 33.8, 44.0, 44.5 | 2.54, 2.66, 2.69 | 82, 57, 57 | 98.3, 99.6, 99.8 |
 
-The last three rows also have [quicker threads](shared-threads.md#a-burst-of-targets), which have no spare core to use here.
+ZGC had no G1 beside it. Its log named stalls for memory in each run, and in the first, one pool gave 13% of unasked power. That was not traced. The last four rows also have [quicker threads](shared-threads.md#a-burst-of-targets), which have no spare core to use here.
 
 `./tidewell bench`, which delivered 98.2% in all runs but one of the last row, with 98.0%:
 
@@ -60,7 +61,8 @@ The last three rows also have [quicker threads](shared-threads.md#a-burst-of-tar
 
 G1 stays, with the three changes. They take a fifth to a third off the time for which a node stands still, and a tenth off its memory. **They save no processor time that can be measured.**
 
-- A concurrent collector removes the pauses, but dispatch gets slower. Its barriers and threads cost a fifth of the units for a core, and a burst of targets needs just those cores.
+- Shenandoah removes the pauses, but dispatch gets slower. It costs a fifth of the units for a core, and a burst of targets needs just those cores.
+- ZGC was as cheap as G1 in two runs of three, with a p99 of 115 and 136 ms against 140 and 177. But it needs 1.6 times the memory, and its bad run was the worst of all. It is worth a run at full size.
 - A pause target makes collections more frequent, and hardly shorter.
 - Promoting at once gains another fifth, for a sixth more memory. `jvm.options` names it.
 - A smaller heap saves 0.1 GB on a calm node, but not on the paused one, and costs pauses and processor.

@@ -89,3 +89,11 @@ Promoting a node's survivors at once (`MaxTenuringThreshold=1`), since copying w
 | the simulator, ns | 7,201, 7,093, 7,053 | 6,812, 6,744, 6,937 |
 
 So the nodes gained nothing that can be measured, and the simulator 4%.
+
+## One machine no longer carries it
+
+At faee0f06 `large-fleet` delivered **86.0%** in one run on a quiet machine of 32 vCPU, and 54% in the worst pool. All five promises held, with no silent miss and one unalarmed. Unasked power reached 11%, and false alarms 30%.
+Of the 48 pools, 17% delivered the target of 48 s, just after the maker fell silent, and 52% that of 126 s, in the pause. From 10 to 14 s it was 75 to 85%.
+The nodes took 16.7 cores, which is 89,000 units for each, against 102,000 at a46c8286. They peaked at 7.7 to 8.6 GB. The worst simulator was 0.4 s behind.
+
+The checker doubts the history: p07's delivery records differ from its power by 316 of 3,348 kWh, and one record exceeds its unit's nameplate. The history was not kept, so none of this was traced.
