@@ -27,3 +27,9 @@ The most that nine machines hold was not measured. Under this limit on open file
 
 **The question.** Do nine machines of 8 vCPU hold 240,000 direct units, through a dead site and a moment at which all dial again, and how much is left toward 500,000?
 Their 480,000 links take 36 nodes and 32 simulators under the limit on open files, and about 80 cores. The smallest cluster is the nine machines, eight for the simulators, and the operator's.
+
+**They do not, and the run says little about why.** The nodes held 473,000 links, with 5.2 of the median machine's 8 cores busy. But four simulators on a machine filled it, and lost links throughout.
+At the moment when all dial again, 23 of the 32 ended for want of files, with 15,000 links each. So the run has no score. The pools whose simulators lived delivered about 70% in calm, and 45% after the kill.
+One thing it does show: four nodes that restart on one machine had at most a fifth of their links after 40 s. Their compilers and handshakes share its cores, and a handshake is given up after 5 s.
+
+**The next question.** Do they hold half of that, with two nodes to a machine, and 10,000 links to a simulator?
