@@ -33,3 +33,14 @@ At the moment when all dial again, 23 of the 32 ended for want of files, with 15
 One thing it does show: four nodes that restart on one machine had at most a fifth of their links after 40 s. Their compilers and handshakes share its cores, and a handshake is given up after 5 s.
 
 **The next question.** Do they hold half of that, with two nodes to a machine, and 10,000 links to a simulator?
+
+**They do.** 120,000 units with 240,000 links delivered 91.4%, and all five promises held (`rig/drill/recipes/many-direct-links.yaml`, one run, at 08f5c48b with [turns first](large-logs.md#turns-go-first-too)). The checker doubted the rate of commands to 17 units.
+
+| | until a node had 99% of its links again | targets missed |
+| --- | --- | --- |
+| A site is dead for 15 s | 26 s from the restart on four nodes, and 31 and 36 s on two | 5, in the 60 s after the kill |
+| All links are cut for 3 s | 8 to 18 s after the cut's end, and 23 s on the node whose host was slowest | 430, or six in each pool |
+
+In calm the median machine had 2.9 of its 8 cores busy, and 5.3 while all dialled again. The handshakes then took 11.5 cores in all, or about 0.5 ms for each link.
+So calm would allow about 300,000 units on nine machines, but a restart does not: its 30 s are used up at 120,000, by cold code and by checking certificates that the node has not seen. **500,000 need about 36 such machines.**
+A restarted node needs 8 to 10 s to listen, and then takes 700 to 1,000 links a second. The JDK's check of each certificate's signature is two thirds of a handshake's time, and would be the next thing to move to native code.

@@ -1,10 +1,10 @@
-# Four times the fleet of direct-links, for nine machines that each run four nodes.
+# Twice the fleet of direct-links, for nine machines that each run two nodes.
 name: many-direct-links
 seed: 9861
-units: 240000
-pools: 144
+units: 120000
+pools: 72
 largest_pool: 6000
-nodes: 36
+nodes: 18
 sites: 3
 hardware: real
 direct_share: 1
