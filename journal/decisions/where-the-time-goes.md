@@ -227,3 +227,5 @@ That needs nodes of 8 vCPU under the real mix of 345 logs. A third of the size h
 
 **The next question.** With large logs' turns first, and no large log for a slow heir, do the large pools still miss targets at full size, and what do the small pools pay?
 Only nine machines have both a largest pool of thirteen shards, of which one slow one is enough, and hosts that are slow by themselves.
+
+**The last.** What does the round's final code deliver? Two runs are made, each on fresh machines, and both are reported whatever they give.
