@@ -42,5 +42,5 @@ One thing it does show: four nodes that restart on one machine had at most a fif
 | All links are cut for 3 s | 8 to 18 s after the cut's end, and 23 s on the node whose host was slowest | 430, or six in each pool |
 
 In calm the median machine had 2.9 of its 8 cores busy, and 5.3 while all dialled again. The handshakes then took 11.5 cores in all, or about 0.5 ms for each link.
-So calm would allow about 300,000 units on nine machines, but a restart does not: its 30 s are used up at 120,000, by cold code and by checking certificates that the node has not seen. **500,000 need about 36 such machines.**
+So calm would allow about 300,000 units on nine machines, but a restart does not: its 30 s are used up at 120,000, by cold code and by checking certificates that the node has not seen. **At that rate 500,000 would need about 36 such machines.**
 A restarted node needs 8 to 10 s to listen, and then takes 700 to 1,000 links a second. The JDK's check of each certificate's signature is two thirds of a handshake's time, and would be the next thing to move to native code.

@@ -223,9 +223,74 @@ Half of each node's takeovers were done after 1.3 to 1.6 s, and the last after 4
 ## One slow machine
 
 **The question.** In that run every miss of the large pools has a shard on node 0, whose machine needed 5.2 cores for what others did with 3.3. Why is a large log late there, and do heirs that pass over such a node end the misses?
-That needs nodes of 8 vCPU under the real mix of 345 logs. A third of the size has it, with one node held to five of its cores.
+That needs nodes of 8 vCPU under the real mix of 345 logs. A third of the size has it, with one node held to four of its cores. Five were still enough.
+
+That run's own files gave the first half of the answer. Node 0 was starved for its first 50 s, and gave up leads. So it inherited more at each fault, took 4 to 5 s for each shard, and handed them on again, for another 2 to 4 s each.
+Seven runs of the third size gave the rest: a shard there [waited for its turns](large-logs.md#turns-go-first-too). Both were mended, the first by [passing a slow survivor over](heirs.md#a-slow-survivor).
 
 **The next question.** With large logs' turns first, and no large log for a slow heir, do the large pools still miss targets at full size, and what do the small pools pay?
 Only nine machines have both a largest pool of thirteen shards, of which one slow one is enough, and hosts that are slow by themselves.
 
+That run is the first column below. The largest pool missed nothing for either site, and the small pools' takeovers were as quick as before.
+
 **The last.** What does the round's final code deliver? Two runs are made, each on fresh machines, and both are reported whatever they give.
+
+## The last runs
+
+All five promises held in each, and no miss was silent. **None meets the aim of 98.5%.** The first column is 08f5c48b with turns first, and with tracing. It lacks later mends that time substitutes more cautiously. One condition in the planner of sharded pools changed after faee0f06, and was not run at this size.
+
+| | before the last mends | faee0f06 | faee0f06 again | limit or aim |
+| --- | --- | --- | --- | --- |
+| Delivered, % | 98.4 | 96.3 | 97.0 | 98.5 |
+| Weighted by sold power, % | 97.5 | 90.9 | 99.2 | |
+| The largest pool's misses for the pause and the kill | 0, 0 | 4, 1 | 0, 0 | 1 |
+| All misses of the two largest pools | 2, 11 | 13, 14 | 0, 0 | |
+| Dispatch: the median, and p99 away from faults, ms | 124, 962 | 144, 2,035 | 128, 757 | 57; 150 |
+| Takeovers: half of the logs, and the last, s | 1.3, 3.1 | 1.3, 3.0 | 1.3, 3.0 | 0.6 |
+| Misses from 10 to 30 s | 416 | 599 | 233 | |
+| Misses in the maker's outage | 541 | 736 | 1,386 | |
+| Misses from 180 s on, after the restart | 36 | 1,766 | 102 | |
+| All misses, of 95,000 | 1,486 | 3,492 | 2,858 | 1,425 |
+| Unasked and stray power, worst pools, % | 0.6, 2.8 | 5.2, 4.7 | 11.5, 2.0 | 3 |
+| Overshoot, worst pool, % | 71 | 36 | 33 | |
+| False alarms, % | 9.1 | 11.9 | 11.4 | |
+| Units for a busy core | 52,000 | 49,000 | 49,000 | 580,000 |
+| Kept back from the median node in the first minute, cores | 0.6 | 1.2 | 0.8 | |
+| The worst simulator's lag, s | 0.7 | 0.4 | 1.0 | |
+
+The last run's phases, in ms from the due time, and what its median node did:
+
+| period | delivered, % | proposed: half, 90%, 99% | answered | last command at its unit | computing, tunnel and kernel, kept back, idle, cores | threads that wait |
+| --- | --- | --- | --- | --- | --- | --- |
+| calm, 10 to 60 s | 96.8 | 34, 57, 99 | 93, 132, 212 | 120, 192, 1,403 | 3.1, 1.2, 0.8, 2.5 | 2.6 |
+| a maker is silent | 87.2 | 36, 55, 101 | 92, 116, 211 | 118, 172, 600 | 3.4, 1.1, 0.7, 2.7 | 2.1 |
+| a site is paused | 99.8 | 42, 92, 427 | 122, 267, 579 | 144, 301, 602 | 4.0, 1.0, 0.2, 2.3 | 3.5 |
+| 10 s after that | 99.0 | 48, 125, 319 | 124, 319, 767 | 163, 526, 1,202 | 3.9, 1.2, 0.8, 2.0 | 4.8 |
+| calm, 122 to 160 s | 99.4 | 39, 97, 264 | 99, 194, 566 | 126, 237, 741 | 3.1, 1.1, 0.8, 3.0 | 1.8 |
+| a site is dead | 98.3 | 44, 87, 202 | 121, 229, 323 | 141, 240, 354 | 3.3, 1.1, 0.5, 3.2 | 1.6 |
+
+### Power that nobody asked for
+
+These are all the cases over 3%, from the simulators' power files.
+
+| case | what the files show |
+| --- | --- |
+| 5.2% in a pool of 112 MW, at 14.6 s | Its leader was cold, had lost 2.4 cores, and its ticks were over 100 ms late. With true power 2% low it allocated 14% too much, and said so in a notice. Power followed 3 s later. Why its estimate was so low was not traced. |
+| 3.4% in a small pool, at 185.5 s | Its leader was the node with half its cores. Revisions came 2 s apart, and power rose 5% over the target in one of those gaps. |
+| Stray power of 4.7%, 3.2% and 3.2% | The last live follower of their leader was that node, since the third was restarting. The largest had fallen to half of its target, and overshot by 7% on its way back. |
+| 11.5%, and four more from 3.2 to 7.0% | All belong to the simulator that lost four cores and fell behind. In the worst, half of the units seemed silent and got substitutes, and their power did not end. No pool of another simulator had over 1.1%. |
+
+The first three are the product's: a starved leader steers on a picture that is seconds old. They are [a known issue](../../docs/known-issues.md).
+
+### What stands in the way
+
+| aim | measured | floor | what stands in the way, and what was tried |
+| --- | --- | --- | --- |
+| 98.5% delivered | 96.3 and 97.0% | about 99.3%, which calm gives | In each run a machine lost half of its cores for a while, and a node needs 4.2 of its 8. Apart from that, the maker's outage costs small pools 540 to 740 targets, and the cold start 230 to 600. [Turns first](large-logs.md#turns-go-first-too) and [heirs](heirs.md#a-slow-survivor) help only the large pools. |
+| One miss for a lost site | 4 and 1; 0 and 0 | 0 | A shard's takeover needs up to 3 s on a busy node, and a target allows about that. Smaller shards gained nothing, and [standing planners](quick-takeovers.md) too little. The last takeover was 4.7 s before. |
+| p99 of 150 ms | 757 and 2,035 ms | 57 ms | All targets come at once, and the median is already 120 to 140 ms. The slowest 1% are those of whichever machine is short of cores. Even on the best hosts a node stops for 30 ms every 2.3 s to collect. The quietest 20 s of any run had 157 ms. |
+| 200,000 units for a core | 50,000 | 580,000 | The profile is flat. Of 25 cores in calm, dispatch takes 4.1, the estimator 3.6, planning 3.5, HTTP 1.7, and sealing, reports and socket calls 1.4 each. About 15 large logs take under a third of a node, and its 330 small ones most of the rest. |
+| A restarted node is punctual at once | 15 to 20 s late | about 5 s, to start and read its logs | Of 6 cores for 15 s, catching up takes 22%, the compilers 20%, handshakes and certificates 16%, and collecting 10%. Nothing was changed. It costs targets only if one of the two other replicas is starved too. |
+
+`status` warned of lost room in both final runs, of one node and of two. In the first it was the node whose pools had just missed.
+The runs of this page's last two sections, and those with direct links, took 202 core-hours.
