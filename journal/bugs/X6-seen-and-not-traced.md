@@ -100,8 +100,9 @@ The last searches of 0.8.0 mixed the node world's kinds of seeds.
 | fbd7440b | | 500 | none |
 | 18c182dd | 1,132 | 250 | [N104](N104-bounds-of-a-fleeting-target.md), [L250](L250-founded-twice-by-one-word.md), [N250](N250-a-slow-clock-and-a-long-deadline.md), and five of [X250](X250-checks-that-fresh-seeds-refuted.md), of which one then showed N250 too |
 | 317bc529 | 546 | 123 | [N183](N183-a-replica-that-lacked-the-target-assured-it.md), and four of X250 |
-| 757f1cec | 722 | 165 | seed 1009120067 of M232, and one of X250 |
-| f703f631 | 1,824 | 454 | [R250](R250-a-backup-from-an-old-disk.md), two of [R251](R251-a-restore-beside-an-only-member.md), the false `met` of seed 1009130093, and the three below |
+| 757f1cec | 722 | 165 | seed 1009120067 of [M232](M232-a-prompt-counter-taken-for-late.md), and one of X250 |
+| f703f631 | 1,824 | 454 | [R250](R250-a-backup-from-an-old-disk.md), two of [R251](R251-a-restore-beside-an-only-member.md), [N234](N234-commands-that-no-report-confirmed.md), and the three below |
+| faee0f06 | 119 | 27 | none |
 
 These three are open. Each replays on f703f631.
 
