@@ -11,3 +11,5 @@ Found by: node seed 1410150, whose first verdict came 1.4 s after a deadline. Th
 **A word from before the target** at first still counted, so the warning could be late by the target's age. Fresh seed 9110242 showed that on 317bc529: a target was 1.1 s old when it was accepted, just after a warning of the one before, and then all three replicas were lost. Such a word now holds only until the new target's deadline.
 
 **Test.** `HealingTest`, with `aNodeWarnsOfATargetThatItPassedOn`, and `RemotePoolWatchdogTest.andByTheDeadlineOfATargetThatWasOldWhenItWasAccepted`.
+
+**Left.** A target that is accepted with under a second of its deadline left is not covered, since the replicas cannot be asked again in time. Nor is an answer to a question from the very millisecond of the acceptance.

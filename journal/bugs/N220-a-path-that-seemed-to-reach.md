@@ -40,3 +40,5 @@ Promise 3 gives such a miss the pool's alarm once all are read, and they had non
 **Around a lost coordinator.** In 240 runs of 100 ideal units with long ticks, and 960 kills and cuts, ten targets were plainly missed. One had its alarm 0.2 s after the deadline, which is before its readings. A thousand real pools were not run.
 
 **Tests.** `UnalarmedMissTest.evenIfASilentUnitCouldHaveMadeUpForIt` and `andBehindPromptMetersItDoesNotWaitForCounters`.
+
+**Found by a second reader, and open.** The mend for weak units (5838511a) drops the alarm that rests on readings alone for every overshoot and every target of zero, which is wider than its reason. Those misses then depend on the estimate and the counters, as they did before this page's rule. The 800 runs were not replayed after it.

@@ -125,6 +125,12 @@ class CountedEnergyTest {
                 "hardware: real, " + LINKS_DOWN_HALF_THE_TIME, pool -> pool.sealedEvery(6_000), WIDEST_SHARE_OF_M200);
     }
 
+    @Test
+    @ExpectedToFail("M200")
+    void alsoIfItIsSealedLessOften() throws IOException {
+        expectBounded("hardware: real, seed: 2, " + LINKS_DOWN_HALF_THE_TIME, pool -> pool, WIDEST_SHARE_OF_M200);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void upwardAndForItsOwnersTheyAre(boolean oftenSealed) throws IOException {
