@@ -97,3 +97,18 @@ Of the 48 pools, 17% delivered the target of 48 s, just after the maker fell sil
 The nodes took 16.7 cores, which is 89,000 units for each, against 102,000 at a46c8286. They peaked at 7.7 to 8.6 GB. The worst simulator was 0.4 s behind.
 
 The checker doubts the history: p07's delivery records differ from its power by 316 of 3,348 kWh, and one record exceeds its unit's nameplate. The history was not kept, so none of this was traced.
+
+d09c1768 then ran once on such a machine, to tell how old the fall is.
+
+| | d09c1768 | faee0f06 |
+| --- | --- | --- |
+| delivered; at the worst moment, % | 86.0; 0 | 86.0; 17 |
+| delivered at 10, 12 and 14 s, % | 90, 98, 100 | 77, 75, 85 |
+| unasked power, % | 0.05 | **11** |
+| false alarms, % | 22 | 30 |
+| median dispatch, ms | 201 | 122 |
+| thousand units for a warm core | 84 | 89 |
+| largest node, GB | 10.5 | 8.6 |
+| the checker's doubts | none | two |
+
+So the fall in delivery came before 0.7.0, or with the hardware: a46c8286 was not run again. The unasked power, the worse start and the doubts may be new, and one run each cannot tell.
