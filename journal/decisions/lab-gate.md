@@ -166,3 +166,13 @@ So a change to the verdicts needs every family, if only on two seeds. No lower b
 
 At faee0f06 the 380 runs of `real-*`, `loss-*` and `crowded-outage` pass it. Of the other families, 390 runs were made, with at least two seeds of each but `slow-units-*`, and none had a silent miss or a false `met`.
 The largest fall is in `outage-in-steps`, and is under the limit: 1.1 ± 0.6 points on the first ten of its twenty, where all twenty lost 0.55 at 709c19a9. It was not traced.
+
+## The smaller falls against 0.7.0
+
+These are the other falls of the stored baseline against d09c1768's, on the seeds that both have: over 0.5 points of delivery, or 2 points of `met`.
+
+| family | fall, points | cause |
+| --- | --- | --- |
+| `real-sharp` | 0.9 of delivery | Not traced. |
+| `each-reversal-20s` | 1.8 of delivery in all | 1.3 are explained above. The earlier 0.5 are not traced. |
+| `loss-in-a-tight-fleet`, `real-everyday`, `real-outages` | 4.0, 2.7 and 2.5 of `met` | Probably the rule for a silent maker, as in `blinks`. That was not shown for these three. |
