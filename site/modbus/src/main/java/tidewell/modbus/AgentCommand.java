@@ -2,6 +2,7 @@ package tidewell.modbus;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -126,7 +127,8 @@ public sealed class AgentCommand implements Subcommand, Callable<Integer> permit
 
     private void serve(Driver driver, int settleMillis) throws InterruptedException {
         var caller = new Caller(pool, unit, NodeLinks.follow(tls, complaints));
-        var inverter = new ModbusInverter(driver, site.meterBus(), site.options(settleMillis), clockMillis, complaints);
+        var inverter = new ModbusInverter(
+                driver, site.meterBus(), site.options(settleMillis), clockMillis, new SecureRandom(), complaints);
         try {
             new Startup(inverter, clockMillis, Thread::sleep).awaitFit(settleMillis);
         } catch (IOException unfit) {

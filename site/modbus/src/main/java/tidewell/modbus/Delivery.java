@@ -4,8 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.DoubleSummaryStatistics;
 import java.util.OptionalDouble;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +44,7 @@ final class Delivery {
     private final long settleMillis;
     private boolean setpointHasSun;
     /** Units that were steered together must not rest together. */
-    private final long baselineAgeMillis =
-            ThreadLocalRandom.current().nextLong(MAX_BASELINE_AGE_MILLIS / 2, MAX_BASELINE_AGE_MILLIS);
+    private final long baselineAgeMillis;
 
     private final MeterProbe probe;
     private final Median latest = new Median(3);
@@ -117,8 +116,9 @@ final class Delivery {
     /** From when on the meter shows the inverter's own control. At a start, an earlier setpoint may still be fading. */
     private long ownFromMillis = Long.MAX_VALUE;
 
-    Delivery(Options options, Losses losses) {
+    Delivery(Options options, Losses losses, RandomGenerator chance) {
         this.losses = losses;
+        baselineAgeMillis = chance.nextLong(MAX_BASELINE_AGE_MILLIS / 2, MAX_BASELINE_AGE_MILLIS);
         settleMillis = options.settleMillis();
         word = new Word(options.control());
         own = new OwnControl(options, word);

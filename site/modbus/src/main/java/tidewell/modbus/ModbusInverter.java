@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tidewell.agent.Agent;
 import tidewell.agent.Inverter;
@@ -55,13 +56,14 @@ final class ModbusInverter implements Inverter, Driver.Steering {
             @Nullable Bus meterBus,
             Options options,
             LongSupplier clockMillis,
+            RandomGenerator chance,
             Consumer<String> complaints) {
         this.driver = driver;
         siteMeter = meterBus == null ? null : new SiteMeter(meterBus, complaints);
         this.options = options;
         this.clockMillis = clockMillis;
         this.complaints = complaints;
-        delivery = new Delivery(options, losses);
+        delivery = new Delivery(options, losses, chance);
         setpoint = new Setpoint(driver, delivery, options);
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +87,7 @@ final class Bench {
     static ModbusInverter sunSpec(
             Bus bus, @Nullable Bus meterBus, Options options, LongSupplier clockMillis, Consumer<String> complaints) {
         var driver = new SunSpecDriver(bus, options.setpointHasSun(), clockMillis, complaints);
-        return new ModbusInverter(driver, meterBus, options, clockMillis, complaints);
+        return new ModbusInverter(driver, meterBus, options, clockMillis, new Random(1), complaints);
     }
 
     /** It knows its baseline. */

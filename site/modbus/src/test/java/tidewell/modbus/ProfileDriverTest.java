@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +53,7 @@ class ProfileDriverTest {
                 null,
                 options,
                 () -> device.nowMillis,
+                new Random(1),
                 complaints::add);
         new Startup(inverter, () -> device.nowMillis, device::pass).awaitFit(5_000);
         journal = new MemoryJournal(1_000);
