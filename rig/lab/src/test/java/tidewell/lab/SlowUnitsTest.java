@@ -18,6 +18,7 @@ import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Steps;
+import tidewell.testkit.ExpectedToFail;
 
 /** Units that are read a minute or more apart, take up to a minute to follow, and allow few writes. */
 @Tag("slow")
@@ -150,10 +151,25 @@ class SlowUnitsTest {
 
     @Test
     void oneThatDoesNotFollowIsNamedAndReplaced() {
+        assertNamedAndReplaced(0);
+    }
+
+    @Test
+    @ExpectedToFail("S301")
+    void soIsOneWhoseAgentStatesADoubt() {
+        assertNamedAndReplaced(100);
+    }
+
+    private static void assertNamedAndReplaced(int doubtWatts) {
         Hearing run = alone(
                 "duration_s: 600, drops_per_h: 0, events: [{at_s: 1, do: ignore, units: {share: 0.2}}], columns: {%s}"
                         .formatted(SLOW),
                 _ -> 0.5);
+        run.trial.sockets.firmware = reports -> {
+            var doubted = reports.toBuilder();
+            doubted.getReportsBuilderList().forEach(report -> report.setDoubtW(doubtWatts));
+            return doubted.build();
+        };
         List<Figures.Suspect> suspects = suspectsAt(run, 590);
         finish(run);
 
