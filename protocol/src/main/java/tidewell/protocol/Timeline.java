@@ -48,6 +48,26 @@ public final class Timeline {
             untilMicros = sameEpoch ? before.getPhase().getUntilUs() : revision.getDueUs();
         }
         givePhase(revision, pool, followedWatts, untilMicros, before, wallMicros);
+        revision.setSoughtFromEpoch(
+                endsEarlierTargets(revision, before) ? revision.getEpoch() : before.getSoughtFromEpoch());
+    }
+
+    /** An operator's target stays owed until its deadline, unless something else than the next one comes after it. */
+    private static boolean endsEarlierTargets(AllocationOrBuilder revision, Allocation before) {
+        if (before.getEpoch() == 0) {
+            return false;
+        } else if (revision.getOrder().getNumber() != before.getOrder().getNumber()) {
+            return true;
+        } else if (hasEnded(before)) {
+            // Each step of a ramp ends the one before. Those of a schedule alone are owed like targets.
+            return !hasEnded(revision) || before.getPhase().getFollowedW() != 0;
+        }
+        // With no coordinator, a target runs out and no revision says so.
+        return hasEnded(revision) || revision.getDueUs() > before.getPhase().getUntilUs();
+    }
+
+    private static boolean hasEnded(AllocationOrBuilder revision) {
+        return revision.hasRunOut() || revision.getDroppedDueUs() != 0;
     }
 
     /** A target that the pool gave up is still asked for, until the end of the keep that this revision was made under. */

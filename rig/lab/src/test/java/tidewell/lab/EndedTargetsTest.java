@@ -13,7 +13,6 @@ import tidewell.planner.Planner;
 import tidewell.protocol.log.Order;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
-import tidewell.testkit.ExpectedToFail;
 
 /** The operator goes from 40 to 300 kW, and that target is ended before slow units have reached it. Then 40 kW are due. */
 @Tag("slow")
@@ -39,8 +38,8 @@ class EndedTargetsTest {
 
     static List<Arguments> pools() {
         List<Arguments> pools = new ArrayList<>();
-        for (Speeds speeds : List.of(Speeds.SLOW, Speeds.MIXED)) {
-            for (Logs logs : List.of(Logs.ONE, Logs.ONE_THAT_FAILS_OVER)) {
+        for (Speeds speeds : Speeds.values()) {
+            for (Logs logs : Logs.values()) {
                 pools.add(Arguments.of(speeds, logs));
             }
         }
@@ -57,7 +56,13 @@ class EndedTargetsTest {
 
     private static void order(Hearing run, long atMillis, Order.Builder order) {
         run.at(atMillis, () -> {
-            long last = run.trial.coordinator().replica.status().orElseThrow().order().getNumber();
+            long last = run.trial
+                    .coordinator()
+                    .replica
+                    .status()
+                    .orElseThrow()
+                    .order()
+                    .getNumber();
             run.trial.coordinator().replica.order(order.setAfter(last).build(), _ -> {});
         });
     }
@@ -71,7 +76,6 @@ class EndedTargetsTest {
 
     @ParameterizedTest
     @MethodSource("pools")
-    @ExpectedToFail("S300")
     void byAManualOrder(Speeds speeds, Logs logs) {
         Hearing run = hearing(logs.of(speeds));
         order(
@@ -87,7 +91,6 @@ class EndedTargetsTest {
 
     @ParameterizedTest
     @MethodSource("pools")
-    @ExpectedToFail("S300")
     void byAStopAndAResume(Speeds speeds, Logs logs) {
         Hearing run = hearing(logs.of(speeds));
         order(run, 45_000, Order.newBuilder().setKind(Order.Kind.STOP));
@@ -99,7 +102,6 @@ class EndedTargetsTest {
     /** An earlier target that was reached would not come back anyway, so this one runs out while it is on its way. */
     @ParameterizedTest
     @MethodSource("pools")
-    @ExpectedToFail("S300")
     void byRunningOut(Speeds speeds, Logs logs) {
         PoolCase all = logs.of(speeds);
         PoolCase pool = Hearing.withTargets(
@@ -114,7 +116,6 @@ class EndedTargetsTest {
     /** The newest target is within the new award, and only the one before it is not. */
     @ParameterizedTest
     @MethodSource("pools")
-    @ExpectedToFail("S300")
     void byALowerAward(Speeds speeds, Logs logs) {
         PoolCase pool = logs.of(speeds);
         var run = new Hearing(

@@ -18,7 +18,6 @@ import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Steps;
-import tidewell.testkit.ExpectedToFail;
 
 /** Units that are read a minute or more apart, take up to a minute to follow, and allow few writes. */
 @Tag("slow")
@@ -155,7 +154,6 @@ class SlowUnitsTest {
     }
 
     @Test
-    @ExpectedToFail("S301")
     void soIsOneWhoseAgentStatesADoubt() {
         assertNamedAndReplaced(100);
     }

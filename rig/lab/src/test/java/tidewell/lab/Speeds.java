@@ -19,8 +19,9 @@ enum Speeds {
     private final String slowMakers;
 
     Speeds(String... slowMakers) {
-        this.slowMakers =
-                Arrays.stream(slowMakers).map(maker -> maker + ": {" + LATE + "}").collect(Collectors.joining(", "));
+        this.slowMakers = Arrays.stream(slowMakers)
+                .map(maker -> maker + ": {" + LATE + "}")
+                .collect(Collectors.joining(", "));
     }
 
     /** @param kwAt the target, by its time in seconds */

@@ -247,7 +247,7 @@ public final class Coordinator implements Leader {
         Aim aim = drafts.advance(allocation, 0);
         Plan plan = Plan.nothingOf(attempt.targetWatts() + aim.scheduledWatts());
         if (!outdated) {
-            target.aim(allocation.getEpoch(), aim, attempt.latestDueMillis());
+            target.aim(allocation, aim, attempt.latestDueMillis());
             plan = planner.plan(environment.nowMillis());
         }
         await(attempt, drafts.propose(allocation, plan, attempt.dueMillis(), allocation.getBeyondAwardW()));
@@ -257,7 +257,7 @@ public final class Coordinator implements Leader {
         var first = controlRoom.begin(order, drafts.nextEpoch(), nowMillis).setScheduledW(schedule.wattsUnder(order));
         drafts.limitToAward(first);
         Aim aim = drafts.advance(first, first.getKeptMs());
-        target.aim(first.getEpoch(), aim, nowMillis);
+        target.aim(first, aim, nowMillis);
         boolean blind = order.getKind() != Order.Kind.STOP && shedder.isPictureStale(nowMillis);
         Plan plan = blind ? Plan.nothingOf(aim.watts()) : planner.plan(nowMillis);
         return drafts.propose(first, plan, nowMillis, first.getTargetW() - aim.targetWatts());

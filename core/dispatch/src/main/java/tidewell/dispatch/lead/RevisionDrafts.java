@@ -20,6 +20,8 @@ final class RevisionDrafts {
     /** After this long with no renewal, the usual holds have all run out. A failover takes less. */
     private static final int LAPSED_MILLIS = 4_000;
 
+    private static final Award NO_LIMIT = new Award(Long.MAX_VALUE, Long.MAX_VALUE);
+
     private final ReplicaEnvironment environment;
     private final PoolState state;
     private final Ledger ledger;
@@ -30,6 +32,9 @@ final class RevisionDrafts {
     private final ScheduleSteps schedule;
     /** When the newest revision was last found to need no other. */
     private long upheldMillis = Long.MIN_VALUE;
+
+    private Award award = NO_LIMIT;
+    private long awardFellInEpoch;
 
     RevisionDrafts(
             ReplicaEnvironment environment,
@@ -63,7 +68,20 @@ final class RevisionDrafts {
                 state.last(),
                 environment.nowMillis() - LAPSED_MILLIS > Math.max(upheldMillis, earliestProposedMillis()),
                 environment.clock().wallMicros());
+        followAward(revision.getEpoch());
+        revision.setSoughtFromEpoch(
+                Math.max(revision.getSoughtFromEpoch(), Math.min(awardFellInEpoch, revision.getEpoch())));
         return Timeline.aim(revision);
+    }
+
+    /** Earlier targets were cut to the award of their own time. A new term does not know that one, and takes it for higher. */
+    private void followAward(long epoch) {
+        PoolSettings pool = state.settings();
+        Award now = pool.getLimitToAward() ? Award.at(pool, environment.clock().wallSeconds()) : NO_LIMIT;
+        if (now.upWatts() < award.upWatts() || now.downWatts() < award.downWatts()) {
+            awardFellInEpoch = epoch;
+        }
+        award = now;
     }
 
     /** The newest revision was found to need no other. */

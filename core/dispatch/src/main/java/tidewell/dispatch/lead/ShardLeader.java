@@ -233,7 +233,7 @@ public final class ShardLeader implements Leader {
         PoolSettings shard = state.settings();
         Aim aim = Timeline.aim(share.grant().getRevision())
                 .share(share.grant().getShareW(), shard.getShard().getModulus());
-        boolean newAim = target.aim(share.epoch(), aim, share.dueMillis());
+        boolean newAim = target.aim(share.grant().getRevision(), aim, share.dueMillis());
         planner.aimedAtShare(aim, Aim.of(share.grant().getRevision()).watts());
         // A share of zero stays as it is when the pool winds down, but the planner must still learn of that.
         int keepMillis =
@@ -319,6 +319,7 @@ public final class ShardLeader implements Leader {
                 .setTargetW(share.targetWatts())
                 .setScheduledW(share.scheduledWatts())
                 .setPoolScheduledW(pools.getScheduledW())
+                .setSoughtFromEpoch(pools.getSoughtFromEpoch())
                 .setPoolTargetW(pools.getTargetW())
                 .setPoolToken(grant.getToken());
     }

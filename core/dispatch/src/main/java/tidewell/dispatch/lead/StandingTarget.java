@@ -164,7 +164,7 @@ final class StandingTarget {
             judge.openTargets().revised(revision.build(), nowMillis);
         }
         long aimDueMillis = next.dueMillis - Timeline.carriedMillis(state.settings(), revision);
-        boolean newAim = target.aim(revision.getEpoch(), aim, aimDueMillis);
+        boolean newAim = target.aim(revision, aim, aimDueMillis);
         boolean atRest = !isPrequalifying()
                 && PoolRest.hasBegun(state, planner, revision, nowMillis - next.dueMillis, nowMillis);
         if (next.ranOut && !newAim) {
@@ -272,7 +272,7 @@ final class StandingTarget {
         } else {
             drafts.carryOn(first, Math.max(leastAgeMillis, Pools.woundDownAfterMillis(pool) + 1));
         }
-        target.aim(first.getEpoch(), drafts.advance(first, first.getKeptMs()), nowMillis);
+        target.aim(first, drafts.advance(first, first.getKeptMs()), nowMillis);
         drafts.propose(first, planner.plan(nowMillis), nowMillis, first.getTargetW());
     }
 

@@ -15,6 +15,7 @@ import tidewell.protocol.Pools;
 import tidewell.protocol.TargetState;
 import tidewell.protocol.Timeline;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.AllocationOrBuilder;
 
 /** The newest accepted target: when it was due, how much of it is still followed, and where the planner is aimed. */
 public final class TargetInForce {
@@ -63,6 +64,7 @@ public final class TargetInForce {
         if (!known) {
             follow(due);
         }
+        planner.seekFrom(allocation.getSoughtFromEpoch());
     }
 
     /** Neither a revision, nor an epoch that carries a target on, nor a repeat that holds a setpoint. */
@@ -114,7 +116,7 @@ public final class TargetInForce {
     private void follow(DueTime since) {
         if (since.isDated() && !isOvertaken()) {
             aim(
-                    newest.getEpoch(),
+                    newest,
                     Timeline.aim(state.last()),
                     since.latestMillis() - Timeline.carriedMillis(state.settings(), state.last()));
         }
@@ -225,11 +227,13 @@ public final class TargetInForce {
     }
 
     /** Says whether the aim changed. */
-    public boolean aim(long epoch, Aim aim, long targetDueMillis) {
-        if (epoch == planner.aimed().epoch() && aim.equals(planner.aimed().aim())) {
-            return false;
+    public boolean aim(AllocationOrBuilder revision, Aim aim, long targetDueMillis) {
+        boolean changes = revision.getEpoch() != planner.aimed().epoch()
+                || !aim.equals(planner.aimed().aim());
+        if (changes) {
+            planner.aim(revision.getEpoch(), aim, targetDueMillis);
         }
-        planner.aim(epoch, aim, targetDueMillis);
-        return true;
+        planner.seekFrom(revision.getSoughtFromEpoch());
+        return changes;
     }
 }

@@ -57,6 +57,7 @@ public final class SlowSteering {
 
     public void giveUpEarlierAims() {
         course.giveUpEarlierAims();
+        decidedSeconds = Double.NEGATIVE_INFINITY;
     }
 
     /** Both suppliers are of the quick units alone. */

@@ -233,22 +233,24 @@ final class SlowUnit {
             possible.read(told.lowWatts(), writtenSinceSeconds, landingSeconds(), atSeconds);
             restWatts = told.lowWatts() == 0 ? readWatts : 0;
         }
-        if (explained && known && doubtWatts == 0 && (double) told.lowWatts() * told.highWatts() > 0) {
+        if (explained && known && (double) told.lowWatts() * told.highWatts() > 0) {
             readUnderLoad(told, atSeconds);
         }
     }
 
+    /** A stated doubt makes the reading a range, and the unit has the benefit of it. */
     private void readUnderLoad(SlowPower.Span told, double atSeconds) {
         int sign = Integer.signum(told.lowWatts());
         double leastWatts = Math.min(Math.abs(sign > 0 ? told.lowWatts() : told.highWatts()), charge.roomWatts(sign));
         boolean telling = leastWatts >= TELLING_SHARE * nameplateWatts();
-        if (telling && sign * readWatts < LEAST_GAIN * leastWatts) {
+        double mostWatts = sign * readWatts + doubtWatts;
+        if (telling && mostWatts < LEAST_GAIN * leastWatts) {
             failedUntilSeconds = atSeconds + FAILED_SECONDS;
             power.read(readWatts);
         } else if (told.lowWatts() == told.highWatts()) {
-            power.read(readWatts);
+            power.read(Math.clamp(power.settledWatts(), readWatts - doubtWatts, readWatts + doubtWatts));
             if (telling && leastWatts == Math.abs(told.lowWatts())) {
-                power.learnGain(Math.min(1, readWatts / told.lowWatts()));
+                power.learnGain(Math.min(1, mostWatts / leastWatts));
             }
         }
     }
