@@ -61,6 +61,24 @@ public final class HealingStories {
         new HealingStories(folder, 4).tell(HealingStories::loseAllWhoKnowATarget);
     }
 
+    public static void anAlarmIsListedThoughItsCoordinatorCanLogNothing(Path folder) throws IOException {
+        new HealingStories(folder, 3).tell(HealingStories::hangTheFollowersDisks);
+    }
+
+    private void hangTheFollowersDisks() {
+        createPools(1);
+        int coordinator = logsOn(0).getFirst().current().orElseThrow().coordinator();
+        town.nodes.ids().stream()
+                .filter(node -> node != coordinator)
+                .forEach(node -> town.nodes.computer(node).drive.slow(HOUR_MILLIS));
+        for (int round = 0; round < 10; round++) {
+            assertThat(offer(coordinator, 0)).isFalse();
+            user.sleep(2_000);
+        }
+
+        assertThat(user.askNode(coordinator, "alarms list").text()).containsPattern("CRITICAL .* standing");
+    }
+
     /** The replica that is left lacks the target, and keeps warning of the one before it. */
     private void loseAllWhoKnowATarget() {
         var books = new Books(town, "p0");
