@@ -112,7 +112,7 @@ final class AlarmPoll {
                     ? status.filter(it -> it.coordinator() == calls.self()).isPresent()
                     : question.pools.contains(pool)) {
                 answer.told.add(pool);
-                withUnlogged(ledger.get().alarms(), status.isPresent() ? Optional.empty() : hosted.ownAlarm())
+                withUnlogged(ledger.get().alarms(), hosted.ownAlarm())
                         .forEach(alarm -> alarms.add(new PoolAlarm(pool, calls.self(), alarm)));
             }
         }
@@ -125,10 +125,9 @@ final class AlarmPoll {
         return answer;
     }
 
-    /** Without a coordinator nothing is logged, least of all that there is none. */
+    /** The worst troubles keep themselves out of the log: it has no coordinator, or one that can commit nothing. */
     private static Stream<LoggedAlarm> withUnlogged(List<LoggedAlarm> logged, Optional<LoggedAlarm> own) {
-        return Stream.concat(
-                logged.stream(), own.filter(alarm -> alarm.getCause() == LoggedAlarm.Cause.NO_COORDINATOR).stream())
+        return Stream.concat(logged.stream(), own.stream())
                 .collect(Collectors.toMap(LoggedAlarm::getId, alarm -> alarm, LoggedAlarms::worstOf))
                 .values()
                 .stream();

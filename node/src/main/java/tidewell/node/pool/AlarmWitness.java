@@ -5,6 +5,8 @@ import java.util.Optional;
 import tidewell.dispatch.PoolReplica;
 import tidewell.dispatch.notices.AlarmEpisode;
 import tidewell.dispatch.status.Attention;
+import tidewell.dispatch.status.PoolFinding;
+import tidewell.dispatch.status.PoolStatus;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.protocol.LoggedAlarms;
 import tidewell.protocol.log.LoggedAlarm;
@@ -26,6 +28,14 @@ record AlarmWitness(SharedPoolServices services) {
                                 status.alarm().map(alarm -> atItsWorst(episode, alarm, replicas, finding.origin()))));
     }
 
+    /** For any thread. A replica that is stuck has no status, and then only a passing doubt is taken to need nobody. */
+    Optional<LoggedAlarm> standing(Alarm alarm, Optional<PoolStatus> status, List<Integer> replicas) {
+        Optional<PoolFinding> finding = status.filter(PoolStatus::ready).flatMap(Attention::alarm);
+        return Optional.of(describe(
+                        alarm, replicas, finding.map(PoolFinding::origin).orElse("")))
+                .filter(_ -> finding.isPresent() || alarm.getCause() != Alarm.Cause.AT_RISK);
+    }
+
     /** An amount stands for less than the second between two looks. */
     private LoggedAlarm atItsWorst(AlarmEpisode episode, Alarm alarm, List<Integer> replicas, String silentMakers) {
         LoggedAlarm now = describe(alarm, replicas, silentMakers);
@@ -34,7 +44,7 @@ record AlarmWitness(SharedPoolServices services) {
                 .orElse(now);
     }
 
-    LoggedAlarm describe(Alarm alarm, List<Integer> replicas, String silentMakers) {
+    private LoggedAlarm describe(Alarm alarm, List<Integer> replicas, String silentMakers) {
         var described = LoggedAlarm.newBuilder()
                 .setId(alarm.getId())
                 .setCause(LoggedAlarm.Cause.valueOf(alarm.getCause().name()))

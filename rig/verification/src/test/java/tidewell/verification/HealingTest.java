@@ -4,11 +4,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.verification.machine.Rewiring;
 import tidewell.verification.machine.VirtualHeap;
 import tidewell.verification.machine.VirtualJdk;
@@ -26,19 +24,10 @@ class HealingTest {
                 "oneVouchServesAllNodesThatWait",
                 "anEmptiedNodeSoonVotesAgain",
                 "poolsThatAreSetAsideOutliveTwoFailures",
-                "aNodeWarnsOfATargetThatItPassedOn"
+                "aNodeWarnsOfATargetThatItPassedOn",
+                "anAlarmIsListedThoughItsCoordinatorCanLogNothing"
             })
     void wholeNodes(String story, @TempDir Path folder) throws ReflectiveOperationException {
-        tell(story, folder);
-    }
-
-    @Test
-    @ExpectedToFail("S302")
-    void anAlarmIsListedThoughItsCoordinatorCanLogNothing(@TempDir Path folder) throws ReflectiveOperationException {
-        tell("anAlarmIsListedThoughItsCoordinatorCanLogNothing", folder);
-    }
-
-    private static void tell(String story, Path folder) throws ReflectiveOperationException {
         LOADER.loadClass(HealingStories.class.getName())
                 .getMethod(story, Path.class)
                 .invoke(null, folder);
