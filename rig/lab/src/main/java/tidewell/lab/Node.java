@@ -22,6 +22,7 @@ final class Node implements Clock, Loop {
 
     final int id;
     final PoolReplica replica;
+    final Inbox inbox = new Inbox(this);
 
     private final Cluster cluster;
     private final long originMillis;

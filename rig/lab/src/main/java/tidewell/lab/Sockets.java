@@ -55,14 +55,18 @@ final class Sockets implements Network {
                 .get(reports.getShard() % cluster.layout().buckets().size());
         for (Layout.Holder holder : bucket.holders()) {
             Socket socket = socket(from, new End(bucket.shard(), holder.node()));
-            socket.node.run(() -> socket.node.replica.reports(socket, payload, socket.node.nowMillis()));
+            Node node = socket.node;
+            node.run(() -> {
+                long readMillis = node.nowMillis();
+                node.inbox.add(from, () -> node.replica.reports(socket, payload, readMillis));
+            });
         }
     }
 
     @Override
     public void disconnect(Client client) {
         for (Socket socket : open.getOrDefault(client, Map.of()).values()) {
-            socket.node.run(() -> socket.node.replica.closed(socket));
+            socket.node.run(() -> socket.node.inbox.add(client, () -> socket.node.replica.closed(socket)));
         }
         open.remove(client);
     }
