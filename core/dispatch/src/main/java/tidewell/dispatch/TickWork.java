@@ -126,8 +126,7 @@ final class TickWork {
         feed.thin(shedder.reportGapMillis(environment.nowMillis()));
         readReports.run();
         long nowMillis = environment.nowMillis();
-        unitPlanner.hindered(
-                shedder.readUntilMillis(feed.takeOldestMillis(), nowMillis), shedder.revisionGapMillis(nowMillis));
+        unitPlanner.hindered(shedder.reportsTaken(nowMillis));
         target.tick(nowMillis);
         breaks.tick(nowMillis, now.peers().majorityInReach() && now.log().caughtUp(), ticks.idleMillis());
         watchForASuccessor(now);

@@ -9,6 +9,7 @@ import tidewell.planner.model.Aggregate;
 import tidewell.planner.model.AggregateSum;
 import tidewell.planner.model.CorridorStanding;
 import tidewell.planner.model.Figures;
+import tidewell.planner.model.Hindrance;
 import tidewell.planner.model.Outlook;
 import tidewell.planner.model.Plan;
 import tidewell.planner.model.Proof;
@@ -114,9 +115,9 @@ final class MixedPlanner implements Planner {
     }
 
     @Override
-    public void hindered(long readUntilMillis, int revisionGapMillis) {
-        slow.readUntil(readUntilMillis / 1e3);
-        quick.hindered(readUntilMillis, revisionGapMillis);
+    public void hindered(Hindrance hindrance) {
+        slow.readUntil(hindrance.readThroughMillis() / 1e3);
+        quick.hindered(hindrance);
     }
 
     @Override

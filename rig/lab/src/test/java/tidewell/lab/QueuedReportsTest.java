@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.Shards;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** Sound units hold a steady target, while their reports wait in the inboxes of nodes whose ticks are punctual. */
 @Tag("slow")
 class QueuedReportsTest {
     @Test
-    @ExpectedToFail("P300")
     void theWaitIsNotBlamedOnTheUnits() {
         ManySeeds.upTo(24).allPass(seed -> {
             Hearing run = Hearing.of("units: 300, hardware: real, duration_s: 60, seed: " + (100 + seed), _ -> 0.6);

@@ -6,11 +6,12 @@ import tidewell.dispatch.host.Attempt;
 import tidewell.dispatch.host.Offer;
 import tidewell.dispatch.overload.CpuStrain.Work;
 import tidewell.dispatch.state.PoolState;
+import tidewell.planner.model.Hindrance;
 import tidewell.protocol.Orders;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Setpoints;
 
-/** How one replica does with fewer reports and revisions, while its node's {@link CpuStrain} sheds them. */
+/** How one replica does with fewer reports and revisions, while its node's {@link CpuStrain} sheds them or it is behind with its reports. */
 public final class LoadShedder {
     private static final int QUICKEST_PACE_MILLIS = 500;
     /** Any slower, and a target could not be proved by its deadline. */
@@ -25,25 +26,17 @@ public final class LoadShedder {
     // The processor is kept for a target from this long before it is due, until this long after.
     private static final int KEPT_BEFORE_MILLIS = 500;
     private static final int KEPT_AFTER_MILLIS = 1_200;
-    /** A target's work comes round once in this time, and holds reports up the longest. */
-    private static final int WAIT_REMEMBERED_MILLIS = 2_500;
-    /** Further behind than this, the planner has not seen what became of its last target. */
-    private static final int STALE_PICTURE_MILLIS = 3_000;
     /** A pool that was set aside has had its next target by then, and so does not go back to an old one. */
     private static final int RETURNING_MILLIS = 8_000;
 
     private final Supplier<CpuStrain> strain;
     private final TriageTurn turn;
+    private final ReadThrough readThrough = new ReadThrough();
     private final TargetReplacement replacement =
             new TargetReplacement(this::isPoolStarved, nowMillis -> sheds(Work.REVISIONS, nowMillis));
     private long restEndsMillis = Long.MIN_VALUE;
     private long revisedMillis = Long.MIN_VALUE;
-    private long longestWaitMillis;
     private long peerStarvedMillis = Long.MIN_VALUE;
-    private long tickedMillis = Long.MIN_VALUE;
-    private boolean tickWasStale;
-    private long waitForgottenMillis = Long.MIN_VALUE;
-    private long readUntilMillis = Long.MIN_VALUE;
 
     public LoadShedder(Supplier<CpuStrain> strain, TriageTurn turn) {
         this.turn = turn;
@@ -53,7 +46,7 @@ public final class LoadShedder {
     public boolean sheds(Work work, long nowMillis) {
         return isInTriage(nowMillis)
                 || strain.get().sheds(work, nowMillis)
-                || (work != Work.REVISIONS && relievesAPeer(nowMillis));
+                || (work != Work.REVISIONS && (relievesAPeer(nowMillis) || readThrough.isBehind(nowMillis)));
     }
 
     private boolean isInTriage(long nowMillis) {
@@ -62,7 +55,7 @@ public final class LoadShedder {
 
     /** A peer has no say in the reports that starve it. If this node has room, though, the pool can do without that peer. */
     private boolean relievesAPeer(long nowMillis) {
-        return nowMillis < peerStarvedMillis + STALE_PICTURE_MILLIS
+        return nowMillis < peerStarvedMillis + ReadThrough.STALE_MILLIS
                 && strain.get().sheds(Work.READING, nowMillis);
     }
 
@@ -108,27 +101,19 @@ public final class LoadShedder {
         return replacement;
     }
 
-    /**
-     * Once a tick has taken the reports that waited. Gives the time from which others may be unread, if any may.
-     *
-     * @param oldestMillis when the oldest that was read since the last tick had reached its holder
-     */
-    public long readUntilMillis(long oldestMillis, long nowMillis) {
-        tickWasStale = tickedMillis < nowMillis - STALE_PICTURE_MILLIS;
-        tickedMillis = nowMillis;
-        long waitMillis = Math.min(nowMillis - Math.min(oldestMillis, nowMillis), ReportBacklog.STALE_IF_MERGED_MILLIS);
-        if (waitMillis >= longestWaitMillis || nowMillis >= waitForgottenMillis) {
-            longestWaitMillis = Math.max(waitMillis, longestWaitMillis / 2);
-            waitForgottenMillis = nowMillis + WAIT_REMEMBERED_MILLIS;
-        }
-        readUntilMillis = Math.max(readUntilMillis, nowMillis - longestWaitMillis);
-        return sheds(Work.READING, nowMillis) ? readUntilMillis : Long.MAX_VALUE;
+    public ReadThrough readThrough() {
+        return readThrough;
+    }
+
+    /** Once a tick has taken the reports that waited. */
+    public Hindrance reportsTaken(long nowMillis) {
+        readThrough.tick(sheds(Work.READING, nowMillis), nowMillis);
+        return new Hindrance(readThrough.millis(), sheds(Work.READING, nowMillis), revisionGapMillis(nowMillis));
     }
 
     /** Reports have gone unread for so long that nothing may be planned. */
     public boolean isPictureStale(long nowMillis) {
-        return turn.takesNoTarget(nowMillis)
-                || (isPoolStarved(nowMillis) && (tickWasStale || tickedMillis < nowMillis - STALE_PICTURE_MILLIS));
+        return turn.takesNoTarget(nowMillis) || (isPoolStarved(nowMillis) && readThrough.isStale(nowMillis));
     }
 
     /** The least time between two reports of a unit that the planner is to hear, or 0. */
@@ -152,7 +137,7 @@ public final class LoadShedder {
         return sheds(Work.REPORTS, nowMillis) && nowMillis < restEndsMillis;
     }
 
-    public int revisionGapMillis(long nowMillis) {
+    private int revisionGapMillis(long nowMillis) {
         return sheds(Work.REVISIONS, nowMillis) ? REVISION_GAP_MILLIS : 0;
     }
 

@@ -20,6 +20,7 @@ import tidewell.planner.Planner;
 import tidewell.planner.model.Aggregate;
 import tidewell.planner.model.CorridorStanding;
 import tidewell.planner.model.Figures;
+import tidewell.planner.model.Hindrance;
 import tidewell.planner.model.Outlook;
 import tidewell.planner.model.Plan;
 import tidewell.planner.model.Proof;
@@ -171,8 +172,8 @@ public final class PrequalificationPlanner implements Planner {
     }
 
     @Override
-    public void hindered(long readUntilMillis, int revisionGapMillis) {
-        both(planner -> planner.hindered(readUntilMillis, revisionGapMillis));
+    public void hindered(Hindrance hindrance) {
+        both(planner -> planner.hindered(hindrance));
     }
 
     @Override

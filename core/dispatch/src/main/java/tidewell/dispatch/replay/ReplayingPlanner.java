@@ -11,6 +11,7 @@ import tidewell.planner.Planner;
 import tidewell.planner.model.Aggregate;
 import tidewell.planner.model.CorridorStanding;
 import tidewell.planner.model.Figures;
+import tidewell.planner.model.Hindrance;
 import tidewell.planner.model.Outlook;
 import tidewell.planner.model.Plan;
 import tidewell.planner.model.Proof;
@@ -48,6 +49,7 @@ public final class ReplayingPlanner implements Planner {
     private boolean leading;
     private long lingersUntilMillis = Long.MIN_VALUE;
     private @Nullable Replay replay;
+    private @Nullable Hindrance hindrance;
 
     /** It has been told everything. */
     private @Nullable Planner planner;
@@ -86,6 +88,9 @@ public final class ReplayingPlanner implements Planner {
         replay = null;
         for (var cloud : heardMillisByCloud.entrySet()) {
             planner.cloudHeard(cloud.getKey(), cloud.getValue()[0]);
+        }
+        if (hindrance != null) {
+            planner.hindered(hindrance);
         }
         return true;
     }
@@ -141,11 +146,11 @@ public final class ReplayingPlanner implements Planner {
         }
     }
 
-    /** The next tick says it again. */
     @Override
-    public void hindered(long readUntilMillis, int revisionGapMillis) {
+    public void hindered(Hindrance next) {
+        hindrance = next;
         if (planner != null) {
-            planner.hindered(readUntilMillis, revisionGapMillis);
+            planner.hindered(next);
         }
     }
 

@@ -60,7 +60,6 @@ public final class ReportFeed {
     private final ReportThinning thinning = new ReportThinning();
     private final SuccessorSigns signs = new SuccessorSigns();
     private int reportGapMillis;
-    private long oldestMillis = Long.MAX_VALUE;
     private boolean leading;
     private long[] rows = {};
 
@@ -98,13 +97,6 @@ public final class ReportFeed {
         return reportGapMillis > 0;
     }
 
-    /** When the oldest batch since the last call was heard. */
-    public long takeOldestMillis() {
-        long millis = oldestMillis;
-        oldestMillis = Long.MAX_VALUE;
-        return millis;
-    }
-
     public void grow(int units) {
         rows = Arrays.copyOf(rows, units * COLUMNS);
         recent.grow(units);
@@ -121,7 +113,6 @@ public final class ReportFeed {
     }
 
     void take(ScannedReports batch, long heardMillis) {
-        oldestMillis = Math.min(oldestMillis, heardMillis);
         // A cloud's heartbeats are all alike, and each of them is news.
         if (batch.count() > 0) {
             recent.add(batch.fingerprint());

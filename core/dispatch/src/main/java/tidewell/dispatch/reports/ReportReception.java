@@ -9,7 +9,9 @@ import tidewell.dispatch.host.ReplicaEnvironment;
 import tidewell.dispatch.host.UnitLink;
 import tidewell.dispatch.links.LinkedClients;
 import tidewell.dispatch.links.ScannedReports;
+import tidewell.dispatch.overload.ReadThrough;
 import tidewell.dispatch.overload.ReportBacklog;
+import tidewell.dispatch.overload.TickLength;
 import tidewell.dispatch.peers.ReplicaPeers;
 import tidewell.dispatch.state.PoolState;
 import tidewell.dispatch.state.RowPrefetch;
@@ -27,6 +29,7 @@ public final class ReportReception {
     private final ReplicaPeers peers;
     private final LinkedClients clients;
     private final ReportFeed feed;
+    private final ReadThrough readThrough;
     private final PeerSummaries summaries;
     private final StandbyGrants standby = new StandbyGrants();
     private final ScannedReports scanned = new ScannedReports();
@@ -40,12 +43,14 @@ public final class ReportReception {
             PoolState state,
             ReplicaPeers peers,
             LinkedClients clients,
-            ReportFeed feed) {
+            ReportFeed feed,
+            ReadThrough readThrough) {
         this.environment = environment;
         this.state = state;
         this.peers = peers;
         this.clients = clients;
         this.feed = feed;
+        this.readThrough = readThrough;
         ownBacklog = new ReportBacklog(feed::thins);
         summaries = new PeerSummaries(environment, log, peers);
     }
@@ -61,6 +66,7 @@ public final class ReportReception {
 
     public void reports(UnitLink link, ByteString sent, long readMillis, long nowMillis, boolean rosterComplete) {
         batchesSinceExpected++;
+        readThrough.came(readMillis, 0);
         if (ownBacklog.isStale(readMillis, nowMillis)) {
             return;
         }
@@ -92,7 +98,11 @@ public final class ReportReception {
         summaries.heard(peer, summary);
         relaysByPeer
                 .computeIfAbsent(
-                        peer, _ -> new PendingRelays(environment, new ReportBacklog(feed::thins), this::readRelayed))
+                        peer,
+                        _ -> new PendingRelays(
+                                environment,
+                                new ReportBacklog(feed::thins),
+                                (relays, cameMillis) -> readRelayed(peer, relays, cameMillis)))
                 .add(summary);
     }
 
@@ -102,13 +112,17 @@ public final class ReportReception {
         summaries.tick(leadersWord, feed::has);
     }
 
-    private void readRelayed(Summary summary, long cameMillis) {
+    private void readRelayed(int peer, Summary summary, long cameMillis) {
+        // A batch may be offered with one tick, and asked for with another.
+        int relayMillis = 2 * TickLength.USUAL_MILLIS + peers.stretchMillis(peer);
+        readThrough.came(cameMillis, 0);
         if (RowPrefetch.suitsAll(state.roster(), summary.getRelayedCount())) {
             feed.fetchAll();
         }
         for (Relayed relayed : summary.getRelayedList()) {
             scanned.load(relayed.getReports());
             if (!feed.has(scanned.fingerprint()) && scanned.scan(Shards.slotsOf(state.settings()))) {
+                readThrough.came(cameMillis - relayed.getAgeMs(), relayMillis);
                 feed.take(scanned, cameMillis - relayed.getAgeMs());
             }
         }

@@ -5,6 +5,7 @@ import static tidewell.planner.tuning.BoundTuning.REPEAT_SECONDS;
 import static tidewell.planner.tuning.SteeringTuning.STEERED_BAND_SHARE;
 
 import java.util.BitSet;
+import java.util.function.IntToDoubleFunction;
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.UnitResponse;
 import tidewell.planner.survey.Commands;
@@ -56,7 +57,7 @@ public final class LastRevisionRestraint {
     }
 
     /** Cuts a revision's commands, whatever made them. Returns the change in the sum of the steered units' setpoints. */
-    public double bound(RecentTargets.Target target) {
+    public double bound(IntToDoubleFunction mostLoadWatts, double bandWatts) {
         findSteered();
         gather();
         changeWatts = 0;
@@ -64,13 +65,13 @@ public final class LastRevisionRestraint {
         boolean trustsNoCut = isStarved() && commands.next(0) >= 0;
         for (int sign = -1; sign <= 1; sign += 2) {
             repeatUnconfirmedCuts(sign, trustsNoCut ? 0 : REPEAT_SECONDS);
-            double mostWatts = Math.max(0, sign * target.watts) + STEERED_BAND_SHARE * target.bandWatts;
+            double mostWatts = mostLoadWatts.applyAsDouble(sign);
             holdBackRises(sign, mostWatts);
             double excessWatts = -mostWatts;
             for (int slot = 0; slot < table.rows(); slot++) {
                 excessWatts += trustsNoCut ? mostLoadWatts(slot, sign) : loadWatts(slot, sign);
             }
-            stop(sign, lower(sign, withdrawUnforeseen(sign, excessWatts)), target.bandWatts);
+            stop(sign, lower(sign, withdrawUnforeseen(sign, excessWatts)), bandWatts);
         }
         return changeWatts;
     }

@@ -18,6 +18,7 @@ import static tidewell.planner.tuning.BoundTuning.UNSURE_SHARE;
 import static tidewell.planner.tuning.BoundTuning.WAKING_SECONDS;
 
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import tidewell.planner.survey.RecentTargets;
 import tidewell.planner.survey.Survey;
 import tidewell.planner.survey.Tier;
@@ -70,8 +71,8 @@ public final class LoadBounds {
         beingSplit = !Shards.heirsOf(settings).isEmpty();
     }
 
-    /** Sets them by the last survey. */
-    public void take() {
+    /** Sets them by the last survey, and to no more than a ceiling for each sign. */
+    public void take(IntToDoubleFunction ceilingWatts) {
         List<Tier> tiers = survey.usedTiers();
         boolean unsure = isUnsure();
         if (survey.wakesUnforeseen()) {
@@ -92,6 +93,7 @@ public final class LoadBounds {
                     + (unsure || isLeaving() ? 0 : cancellingWatts(sign))
                     + Math.max(0, -sign * ringingWatts)
                     + (survey.follows(SteeringRule.LOAD_BOUND) ? askedWatts(sign) : UNBOUNDED_WATTS);
+            side(sign).mostWatts = Math.min(side(sign).mostWatts, ceilingWatts.applyAsDouble(sign));
         }
     }
 
