@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.Shards;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** Starved holders relay no reports to followers, so a successor last heard a third of the units long ago. */
 @Tag("slow")
 class UnrelayedUnitsTest {
     @Test
-    @ExpectedToFail("P301")
     void aSuccessorDoesNotTakeTheirLoadForLost() {
         ManySeeds.upTo(8).allPass(seed -> {
             String pause = "{at_s: " + (34 + seed / 10.0) + ", do: pause, node: 0, for_s: 2}";

@@ -331,7 +331,7 @@ public final class LinkEstimate {
         return cutSeconds(heardSeconds() + periodSeconds());
     }
 
-    /** It is out of reach, and a command that leaves by this time is counted on all the same. */
+    /** A command that leaves by this time is counted on, even if the unit is out of reach. */
     public void steeredBlind(double leavesSeconds) {
         blindUntilSeconds = leavesSeconds + 2 * latencySeconds;
     }
