@@ -124,7 +124,8 @@ final class PeerReceiver {
                     summary.getFigures(),
                     peerTimes.earliestMillis(summary.getClock()),
                     environment.nowMillis(),
-                    summary.getStretchMs());
+                    summary.getStretchMs(),
+                    now.log().caughtUp());
         }
         now.reception().summarized(node, summary);
     }

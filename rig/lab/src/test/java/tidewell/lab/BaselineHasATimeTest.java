@@ -20,7 +20,6 @@ import tidewell.protocol.log.Steps;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
-import tidewell.testkit.ExpectedToFail;
 
 /** Under a declared baseline, a house that is unknown, or was read before the judged instant, is in doubt. */
 @Tag("slow")
@@ -101,7 +100,6 @@ class BaselineHasATimeTest {
     }
 
     @Test
-    @ExpectedToFail("N300")
     void housesAreFollowedThroughASplit() {
         Hearing run = led("events: [" + HOUSES_STOP + "]", Sharding.of(2, 3, 28));
         stand(run, Unit.Standing.SUSPENDED);
@@ -111,7 +109,6 @@ class BaselineHasATimeTest {
     }
 
     @Test
-    @ExpectedToFail("N300")
     void aSplitChangesNoDeclaredBaseline() {
         Hearing run =
                 led("events: [{at_s: 0, do: lag, node: [0, 1, 2], delay_ms: 150, for_s: 100}]", Sharding.of(2, 3, 4));
@@ -123,7 +120,6 @@ class BaselineHasATimeTest {
     }
 
     @Test
-    @ExpectedToFail("N301")
     void silentHousesOutlastARestartOfAllNodes() {
         Hearing run = led("""
                 events: [{at_s: 5, do: silence, units: {maker: m1}, for_s: 200},
@@ -134,7 +130,6 @@ class BaselineHasATimeTest {
     }
 
     @Test
-    @ExpectedToFail("N301")
     void andRestartsOfOneNodeAtATime() {
         Hearing run = led("""
                 events: [{at_s: 5, do: silence, units: {maker: m1}, for_s: 200},
@@ -146,7 +141,6 @@ class BaselineHasATimeTest {
     }
 
     @Test
-    @ExpectedToFail("N302")
     void aVerdictWaitsForTheHousesBehindLateMeters() {
         Hearing run = led(
                 2_000, "maker_columns: {m1: {meter_lag_ms: 8000}}, events: [" + HOUSES_STOP + "]", Sharding.ONE_LOG);
@@ -159,7 +153,6 @@ class BaselineHasATimeTest {
     }
 
     @Test
-    @ExpectedToFail("N302")
     void housesThatAreReadMinutesApartAreInDoubt() {
         Hearing run = led("maker_columns: {m1: {reading_every_ms: 120000}}, events: [" + HOUSES_STOP + "]");
         stand(run, Unit.Standing.SUSPENDED);
@@ -170,7 +163,6 @@ class BaselineHasATimeTest {
     }
 
     @Test
-    @ExpectedToFail("N303")
     void aSlowUnitThatLeavesItsBaselineOutKeepsItsHouse() {
         Hearing run = led("maker_columns: {m1: {reading_every_ms: 60000}}");
         stand(run, Unit.Standing.SUSPENDED);
@@ -184,7 +176,6 @@ class BaselineHasATimeTest {
     }
 
     @Test
-    @ExpectedToFail("N303")
     void theBaselineThatAQuickUnitLeavesOutIsNotUnchanged() {
         Hearing run = led("events: [" + HOUSES_STOP + "]");
         stand(run, Unit.Standing.SUSPENDED);
@@ -198,7 +189,6 @@ class BaselineHasATimeTest {
     }
 
     @Test
-    @ExpectedToFail("N301")
     void theHouseOfAUnitThatNoLeaderHasHeardIsNotZero() {
         Hearing run = led("seed: 1");
         run.trial.sockets.firmware = reports -> reports.toBuilder()
@@ -212,7 +202,6 @@ class BaselineHasATimeTest {
     }
 
     @Test
-    @ExpectedToFail("N304")
     void silentHousesCountWhileDeclaredValuesOutlastTheLead() {
         Hearing run = led("events: [{at_s: 64, do: silence, units: {maker: m1}, for_s: 200}]");
         run.at(
@@ -225,7 +214,6 @@ class BaselineHasATimeTest {
     }
 
     @Test
-    @ExpectedToFail("N306")
     void housesThatMoveInAFailoverAreFollowed() {
         Hearing run = led("events: [" + HOUSES_STOP + ", {at_s: 30, do: pause, node: 0, for_s: 10}]");
         stand(run, Unit.Standing.SUSPENDED);
@@ -235,7 +223,6 @@ class BaselineHasATimeTest {
     }
 
     @Test
-    @ExpectedToFail("N305")
     void theRestDoNotMakeUpTheHousesOfUnitsThatLeaveOrJoin() {
         Hearing run = led("seed: 1");
         stand(run, Unit.Standing.SUSPENDED);
@@ -250,7 +237,6 @@ class BaselineHasATimeTest {
     }
 
     @Test
-    @ExpectedToFail("N305")
     void norThoseOfAGroupUnderTest() {
         Hearing run = led("seed: 1");
         // The group leaves at second 20, and is back at second 70.

@@ -190,7 +190,7 @@ public final class ShardTable {
             view.status()
                     .map(last -> isLost(view, nowMillis) || view.statusAgeMillis(nowMillis) > STATUS_HOLDS_MILLIS
                             ? Statuses.lost(last, view.runDownWatts(nowMillis))
-                            : last)
+                            : Statuses.olderBy(last, view.statusAgeMillis(nowMillis)))
                     .or(() -> Optional.of(unheard()).filter(_ -> view.number != Shards.NONE))
                     .ifPresent(statuses::add);
         }

@@ -9,6 +9,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import tidewell.dispatch.wire.ShardStatus;
 import tidewell.planner.model.Figures;
+import tidewell.planner.model.LateBaselines;
 import tidewell.planner.model.UnheardBaseline;
 import tidewell.planner.model.WithheldByGrid;
 import tidewell.protocol.Shards;
@@ -46,11 +47,18 @@ public final class Statuses {
                 .setWatts(unheard.watts())
                 .setDoubtW(unheard.doubtWatts())
                 .setUnknownUnits(unheard.unknownUnits())
+                .setSpreadW(unheard.spreadWatts())
+                .addAllLateDoubtW(unheard.late().doubtWattsByAge())
                 .build();
     }
 
     private static UnheardBaseline read(ShardStatus.UnheardBaseline unheard) {
-        return new UnheardBaseline(unheard.getWatts(), unheard.getDoubtW(), unheard.getUnknownUnits());
+        return new UnheardBaseline(
+                unheard.getWatts(),
+                unheard.getDoubtW(),
+                unheard.getUnknownUnits(),
+                unheard.getSpreadW(),
+                new LateBaselines(unheard.getLateDoubtWList()));
     }
 
     private static Optional<UnheardBaseline> unheardBaseline(List<ShardStatus> shards) {
@@ -72,12 +80,20 @@ public final class Statuses {
                 .setSellableFourHoursW(way.sellableFourHoursWatts());
     }
 
+    /** A shard's figures, so long after they were sent. */
+    static ShardStatus olderBy(ShardStatus last, long millis) {
+        return last.hasUnheardBaseline()
+                ? last.toBuilder()
+                        .setUnheardBaseline(of(read(last.getUnheardBaseline()).olderBy(millis)))
+                        .build()
+                : last;
+    }
+
     /** What is left to say of a shard that is out of reach: its units count as silent. */
     static ShardStatus lost(ShardStatus last, long heldWatts) {
         var lost = ShardStatus.newBuilder().setHeldW(heldWatts);
         if (last.hasUnheardBaseline()) {
-            lost.setUnheardBaseline(of(read(last.getUnheardBaseline())
-                    .plus(new UnheardBaseline(last.getBaselineW(), Math.abs(last.getBaselineW()), 0))));
+            lost.setUnheardBaseline(of(read(last.getUnheardBaseline()).allSilent(last.getBaselineW())));
         }
         last.getMakersList()
                 .forEach(maker -> lost.addMakersBuilder()

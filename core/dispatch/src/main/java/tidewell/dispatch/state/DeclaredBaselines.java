@@ -18,6 +18,11 @@ public final class DeclaredBaselines {
         return watts == null ? OptionalLong.empty() : OptionalLong.of(watts);
     }
 
+    /** The second that was declared last, or 0 if none was. */
+    public long newestSecond() {
+        return isEmpty() ? 0 : wattsBySecond.lastEntry().getKey();
+    }
+
     boolean isEmpty() {
         return wattsBySecond.isEmpty();
     }

@@ -1,18 +1,20 @@
 package tidewell.dispatch.status;
 
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.host.ReplicaEnvironment;
 import tidewell.dispatch.state.PoolState;
 import tidewell.planner.figures.BesideSchedule;
 import tidewell.planner.model.AnnouncedBaseline;
 import tidewell.planner.model.Figures;
+import tidewell.planner.model.LateBaselines;
 import tidewell.planner.verdict.BaselineDrift;
 import tidewell.protocol.Baselines;
 import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.Pools;
-import tidewell.protocol.Shards;
 import tidewell.protocol.log.Declarations;
 
 /**
@@ -23,11 +25,15 @@ public final class BaselineKeeper {
     /** An epoch's power is there after about so long. */
     private static final int AIMED_AHEAD_SECONDS = 2;
 
+    /** The leader's figures have the newest of every shard after so long. */
+    private static final int SHARDS_SUMMED_MILLIS = 5_000;
+
     private final ReplicaEnvironment environment;
     private final PoolState state;
     private final BaselineDrift drift;
 
-    private HouseForecast houses = new HouseForecast();
+    private @Nullable HouseForecast houses;
+    private long wholeFromMillis = Long.MIN_VALUE;
 
     public BaselineKeeper(ReplicaEnvironment environment, PoolState state, BaselineDrift drift) {
         this.environment = environment;
@@ -35,26 +41,66 @@ public final class BaselineKeeper {
         this.drift = drift;
     }
 
-    /** @param settled their leader has had the time to hear its units */
-    void read(Figures figures, boolean settled, long nowMillis) {
+    /** Some of the pool's units may be in the figures of none of its logs. */
+    void unitsAreBetweenLogs(long nowMillis) {
+        wholeFromMillis = nowMillis + SHARDS_SUMMED_MILLIS;
+    }
+
+    /** @param settled their leader has had the time to hear its units, and this replica has what the log has declared */
+    void read(Figures figures, boolean settled, long summedMillis, long nowMillis) {
         drift.advanceTo(nowMillis, state.settings().getDeadlineMs());
-        if (state.settings().hasShard() || (leadSeconds() == 0 && !isInForce())) {
-            houses = houses.isKnown() ? new HouseForecast() : houses;
+        if (state.settings().hasShard()
+                || (leadSeconds() == 0 && state.declared().newestSecond() < second())) {
+            houses = null;
+        } else if (settled && figures.answering() > 0) {
+            figures.unheardBaseline().ifPresent(unheard -> count(HouseCount.Sums.of(figures, unheard), summedMillis));
+        }
+        if (houses != null) {
+            houses.advanceTo(second());
+        }
+        if (!isInForce()) {
+            drift.end(nowMillis);
             return;
         }
-        boolean whole = figures.unheardBaseline().isPresent() || leadSeconds() == 0;
-        if (settled && whole && figures.answering() > 0 && !Shards.isBeingSplit(state.settings())) {
-            houses.read(figures, horizonMillis(), nowMillis);
+        long neededWatts = neededWatts(second()).orElse(0);
+        long aimedWatts = aimedWatts().orElse(0);
+        drift.add(
+                houses == null
+                        ? new BaselineDrift.Reading(
+                                nowMillis,
+                                neededWatts,
+                                aimedWatts,
+                                state.settings().getSoldW(),
+                                nowMillis,
+                                LateBaselines.NONE)
+                        : new BaselineDrift.Reading(
+                                nowMillis,
+                                neededWatts,
+                                aimedWatts,
+                                houses.doubtWatts(horizonMillis(), nowMillis),
+                                houses.readMillis(),
+                                houses.late()));
+    }
+
+    private void count(HouseCount.Sums sums, long summedMillis) {
+        boolean whole = summedMillis >= wholeFromMillis;
+        if (houses != null) {
+            houses.read(sums, whole, state.declared().newestSecond(), horizonMillis(), summedMillis);
+        } else if (whole) {
+            houses = new HouseForecast(sums, latelyDeclaredHouseWatts(), summedMillis);
         }
-        if (isInForce()) {
-            drift.add(new BaselineDrift.Reading(
-                    nowMillis,
-                    neededWatts(second()).orElse(0),
-                    aimedWatts().orElse(0),
-                    houses.isKnown()
-                            ? houses.doubtWatts(horizonMillis(), nowMillis)
-                            : state.settings().getSoldW()));
-        }
+    }
+
+    private OptionalDouble latelyDeclaredHouseWatts() {
+        long second = state.declared().newestSecond();
+        return state.declared().wattsAt(second).stream()
+                .filter(_ -> second > second() - Baselines.LONGEST_LEAD_SECONDS)
+                .mapToDouble(watts -> (double) (watts - scheduledWatts(second)))
+                .findAny();
+    }
+
+    private long scheduledWatts(long second) {
+        return EnergySchedule.wattsAt(state.settings(), second * 1_000 + 500);
     }
 
     /** Whether the pool is held to a declared baseline in this second. */
@@ -75,8 +121,8 @@ public final class BaselineKeeper {
         return declared.isEmpty()
                 ? declared
                 : OptionalLong.of(
-                        houses.isKnown()
-                                ? declared.getAsLong() - Math.round(houses.watts())
+                        houses != null
+                                ? declared.getAsLong() - Math.round(houses.watts(second))
                                 : state.last().getScheduledW());
     }
 
@@ -90,15 +136,14 @@ public final class BaselineKeeper {
     public Declarations due() {
         long firstSecond = second() + leadSeconds() + 1;
         boolean goesOn = state.declared().wattsAt(firstSecond - 1).isPresent();
-        if (leadSeconds() == 0 || !houses.isKnown() || !(houses.hasSettled() || goesOn || isInForce())) {
+        if (leadSeconds() == 0 || houses == null || !(houses.hasSettled() || goesOn || isInForce())) {
             return Declarations.getDefaultInstance();
         }
+        long housesWatts = Math.round(houses.forecastWatts());
         var due = Declarations.newBuilder();
         LongStream.range(firstSecond, firstSecond + Baselines.LOGGED_EARLY_SECONDS)
                 .filter(second -> state.declared().wattsAt(second).isEmpty())
-                .forEach(second -> due.addAtS(second)
-                        .addWatts(Math.round(houses.forecastWatts())
-                                + EnergySchedule.wattsAt(state.settings(), second * 1_000 + 500)));
+                .forEach(second -> due.addAtS(second).addWatts(housesWatts + scheduledWatts(second)));
         return due.build();
     }
 
@@ -112,19 +157,20 @@ public final class BaselineKeeper {
         if (leadSeconds() == 0 && !inForce) {
             return beside;
         }
+        long errorWatts = houses == null ? 0 : houses.errorWatts();
         long aheadSecond = second + leadSeconds();
         Optional<AnnouncedBaseline> announced = state.declared().wattsAt(aheadSecond).stream()
-                .mapToObj(watts -> new AnnouncedBaseline(aheadSecond, watts, houses.errorWatts()))
+                .mapToObj(watts -> new AnnouncedBaseline(aheadSecond, watts, errorWatts))
                 .findAny();
         long declaredWatts =
                 inForce ? state.declared().wattsAt(second).orElse(beside.baselineWatts()) : beside.baselineWatts();
-        return beside.declaring(declaredWatts - beside.baselineWatts(), houses.errorWatts(), announced);
+        return beside.declaring(declaredWatts - beside.baselineWatts(), errorWatts, announced);
     }
 
     /** Delivery then rests on the baselines of silent units too. */
     MeterSumQuality shown(MeterSumQuality ofMeters) {
         boolean sure = !isInForce()
-                || (houses.isKnown()
+                || (houses != null
                         && houses.doubtWatts(horizonMillis(), environment.nowMillis())
                                 <= Pools.bandWatts(
                                         state.settings(), state.last().getTargetW()));

@@ -2,8 +2,8 @@ package tidewell.dispatch.status;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import tidewell.planner.model.Figures;
-import tidewell.planner.model.UnheardBaseline;
+import java.util.OptionalDouble;
+import tidewell.planner.model.LateBaselines;
 
 /**
  * What all of a pool's batteries do for their houses, what they will do, and how wrong that forecast has been. Every replica
@@ -18,73 +18,55 @@ final class HouseForecast {
     /** A normal error is beyond this, one way, once in a thousand. The rest of the reserve has the same odds. */
     private static final double DEVIATIONS = 3.09;
 
+    /** A forecast, less the houses that had joined by then. */
     private record Made(long atMillis, double watts) {}
 
+    /** Houses that joined the pool when its baselines were declared up to this second. Those that left are negative. */
+    private record Joined(long declaredSecond, double watts) {}
+
+    private final HouseCount count;
     private final Deque<Made> made = new ArrayDeque<>();
-    private UnheardBaseline unheard = UnheardBaseline.NONE;
-    private int knownUnits;
-    private int silentUnits;
-
-    // Of silent units that a predecessor had heard, and this leader has not.
-    private double inheritedWatts;
-    private double inheritedDoubtWatts;
-
-    private double answeringWatts;
+    private final Deque<Joined> joined = new ArrayDeque<>();
+    private double everJoinedWatts;
     private double forecastWatts;
     private double squaredError;
     private double checkedSeconds;
     private double readSeconds;
-    private long readMillis = Long.MIN_VALUE;
 
-    /** @param horizonMillis how far ahead the forecast is declared */
-    void read(Figures figures, long horizonMillis, long nowMillis) {
-        boolean first = !isKnown();
-        double seconds = first ? 0 : (nowMillis - readMillis) / 1e3;
-        // Once the lead is off no planner tells this, but what was declared still holds.
-        UnheardBaseline next = figures.unheardBaseline().orElse(unheard);
-        inherit(figures, next, seconds);
-        // Units that connect after a start are no change of the houses, and no error of the forecast.
-        boolean afresh = first || (!hasSettled() && next.unknownUnits() < unheard.unknownUnits());
-        if (afresh) {
-            made.clear();
+    /** As {@link HouseCount}. */
+    HouseForecast(HouseCount.Sums first, OptionalDouble declaredWatts, long nowMillis) {
+        count = new HouseCount(first, declaredWatts, nowMillis);
+        forecastWatts = count.watts();
+    }
+
+    /**
+     * @param whole no unit is between two logs
+     * @param declaredSecond the last that has a declared baseline
+     * @param horizonMillis how far ahead the forecast is declared
+     */
+    void read(HouseCount.Sums sums, boolean whole, long declaredSecond, long horizonMillis, long nowMillis) {
+        double seconds = Math.max(0, nowMillis - count.readMillis()) / 1e3;
+        double joinedWatts = count.read(sums, whole, nowMillis);
+        if (joinedWatts != 0) {
+            joined.add(new Joined(declaredSecond, joinedWatts));
         }
-        unheard = next;
-        knownUnits = figures.units() - next.unknownUnits();
-        silentUnits = knownUnits - figures.answering();
-        answeringWatts = (double) figures.baselineWatts();
-        readMillis = nowMillis;
+        // Units that join are no change of the houses, and no error of the forecast.
+        everJoinedWatts += joinedWatts;
+        forecastWatts += joinedWatts;
         readSeconds += seconds;
-        forecastWatts += (watts() - forecastWatts) * (afresh ? 1 : -Math.expm1(-seconds / SMOOTHED_SECONDS));
-        made.add(new Made(nowMillis, forecastWatts));
+        forecastWatts += (count.watts() - forecastWatts) * -Math.expm1(-seconds / SMOOTHED_SECONDS);
+        made.add(new Made(nowMillis, forecastWatts - everJoinedWatts));
         while (!made.isEmpty() && made.getFirst().atMillis <= nowMillis - horizonMillis) {
-            double errorWatts = watts() - made.removeFirst().watts;
+            double errorWatts = count.watts() - everJoinedWatts - made.removeFirst().watts;
             checkedSeconds = Math.min(checkedSeconds + seconds, ERROR_RECALLED_SECONDS);
             squaredError +=
                     (errorWatts * errorWatts - squaredError) * Math.min(1, seconds / Math.max(1, checkedSeconds));
         }
     }
 
-    /** A new leader's sums lack the units that were silent as it took over. Their houses have not stopped for that. */
-    private void inherit(Figures figures, UnheardBaseline next, double seconds) {
-        double kept = Math.max(0, 1 - seconds / UnheardBaseline.FADING_SECONDS);
-        if (next.unknownUnits() < unheard.unknownUnits()) {
-            kept *= (double) next.unknownUnits() / unheard.unknownUnits();
-        }
-        inheritedWatts *= kept;
-        inheritedDoubtWatts *= kept;
-        int lostUnits = knownUnits - (figures.units() - next.unknownUnits());
-        if (next.unknownUnits() > unheard.unknownUnits() && lostUnits > 0) {
-            double lostWatts = answeringWatts + (double) (unheard.watts() - figures.baselineWatts() - next.watts());
-            inheritedWatts += lostWatts;
-            // A leader that was cut off had many silent units that its successor hears. Their doubt has ended.
-            double lostShare = (double) lostUnits / Math.max(lostUnits, silentUnits);
-            inheritedDoubtWatts +=
-                    Math.max(Math.abs(lostWatts), lostShare * (double) (unheard.doubtWatts() - next.doubtWatts()));
-        }
-    }
-
-    boolean isKnown() {
-        return readMillis != Long.MIN_VALUE;
+    /** No earlier second is asked about from now on. */
+    void advanceTo(long second) {
+        joined.removeIf(each -> each.declaredSecond < second);
     }
 
     /** Units that were still connecting at the first reading are in the forecast by now. */
@@ -92,15 +74,30 @@ final class HouseForecast {
         return readSeconds >= 2 * SMOOTHED_SECONDS;
     }
 
-    /** At the last reading. */
-    double watts() {
-        return answeringWatts + (double) unheard.watts() + inheritedWatts;
+    /** At the last reading, of the units that the pool had when it declared the baseline of this second. */
+    double watts(long second) {
+        return count.watts()
+                - joined.stream()
+                        .filter(each -> second <= each.declaredSecond)
+                        .mapToDouble(Joined::watts)
+                        .sum();
     }
 
     /** How far that may be off by now. Unread houses wander as they do over the forecast's horizon. */
     long doubtWatts(long horizonMillis, long nowMillis) {
-        double unreadWatts = errorWatts() * Math.sqrt((double) (nowMillis - readMillis) / horizonMillis);
-        return unheard.doubtWatts() + Math.round(inheritedDoubtWatts + unreadWatts);
+        double unreadWatts = errorWatts() * Math.sqrt((double) Math.max(0, nowMillis - readMillis()) / horizonMillis);
+        double joinedWatts =
+                joined.stream().mapToDouble(each -> Math.abs(each.watts)).sum();
+        return Math.round(count.doubtWatts() + joinedWatts + unreadWatts);
+    }
+
+    long readMillis() {
+        return count.readMillis();
+    }
+
+    /** Of the last reading. */
+    LateBaselines late() {
+        return count.unheard().late();
     }
 
     double forecastWatts() {

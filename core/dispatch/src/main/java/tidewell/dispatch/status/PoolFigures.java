@@ -58,7 +58,7 @@ public final class PoolFigures {
         if (nowMillis >= dueMillis && state.roster().defined()) {
             take(planner.figures(nowMillis), state.roster().version(), nowMillis, nowMillis);
             justWoken = breaks.hasJustWoken(nowMillis);
-            baseline.read(figures, !justWoken, nowMillis);
+            baseline.read(figures, !justWoken, nowMillis, nowMillis);
             dueMillis = nowMillis + lifeMillis();
             told = false;
         }
@@ -67,21 +67,26 @@ public final class PoolFigures {
     /**
      * @param sentMillis at the earliest. Their age counts from then, since a pause or a cut can hold them up
      * @param stretchMillis of the leader's ticks, for which it waits to work the next out and again to send them
+     * @param caughtUp whether this replica has applied what its log had committed when it started
      */
-    public void heard(ShardStatus leaders, long sentMillis, long nowMillis, int stretchMillis) {
+    public void heard(ShardStatus leaders, long sentMillis, long nowMillis, int stretchMillis, boolean caughtUp) {
         take(
                 planner.adopt(leaders, nowMillis),
                 leaders.getEnrolmentVersion(),
                 nowMillis,
                 sentMillis + 2L * stretchMillis);
         justWoken = leaders.getJustWoken();
-        baseline.read(figures, !justWoken && areKnown(nowMillis), nowMillis);
+        baseline.read(figures, caughtUp && !justWoken && areKnown(nowMillis), sentMillis, nowMillis);
     }
 
     private void take(Figures newer, long version, long nowMillis, long agingFromMillis) {
         figures = newer;
         if (Shards.isBeingSplit(state.settings())) {
             wholeness.unitsAreLeaving(nowMillis);
+        }
+        long ownVersion = state.roster().version();
+        if (Shards.isBeingSplit(state.settings()) || planner.shards().enrolmentVersion(ownVersion) < ownVersion) {
+            baseline.unitsAreBetweenLogs(nowMillis);
         }
         double bandWatts = Pools.bandWatts(state.settings(), state.last().getTargetW());
         quality = wholeness.of(newer, newer.units(), bandWatts, nowMillis);

@@ -57,6 +57,10 @@ public final class Charge {
     private boolean statedCharge;
 
     private float baselineWatts;
+
+    /** How long before the newest report it was stated, or NaN if it never was. */
+    private float baselineAgeSeconds = Float.NaN;
+
     private int backupPct;
     private int believedReading = NO_READING;
     private int lastReading = NO_READING;
@@ -79,6 +83,7 @@ public final class Charge {
         if (report.hasBaselineW()) {
             baselineWatts = Math.clamp((float) report.getBaselineW(), -chargeWatts, dischargeWatts);
         }
+        baselineAgeSeconds = report.hasBaselineW() ? 0 : baselineAgeSeconds + (float) sinceLastSeconds;
         backupPct = Math.clamp(report.getBackupPct(), 0, 100);
         reckon(deliveredWatts + baselineWatts, sinceLastSeconds);
         // A battery cannot be both too empty to give and too full to take: these zeros stand for "unknown".
@@ -210,6 +215,16 @@ public final class Charge {
 
     public double baselineWatts() {
         return baselineWatts;
+    }
+
+    public double baselineAgeSeconds() {
+        return baselineAgeSeconds;
+    }
+
+    /** Its unit is back in the pool, whose baseline has not had it meanwhile. */
+    void forgetBaseline() {
+        baselineWatts = 0;
+        baselineAgeSeconds = Float.NaN;
     }
 
     void recall(Lesson lesson) {

@@ -52,7 +52,6 @@ public final class PoolCensus {
     private final double swingShare;
 
     private final int shardsInPool;
-    private final boolean declaresBaseline;
     private int steerable;
 
     private final UnitDiagnosis diagnosis;
@@ -176,7 +175,6 @@ public final class PoolCensus {
         deadlineSeconds = settings.getDeadlineMs() / 1e3;
         bandShare = settings.getBandPct() / 100;
         shardsInPool = Shards.slotsOf(settings).getModulus();
-        declaresBaseline = settings.getBaselineLeadS() > 0;
         swingShare = UnreadPower.leastSwingShare(units);
         this.makers = makers;
         this.nowSeconds = nowSeconds;
@@ -230,7 +228,7 @@ public final class PoolCensus {
                 Math.round(uncoveredWatts),
                 count.unread(),
                 Math.round(count.unreadWatts() + doubtWatts),
-                declaresBaseline ? Optional.of(count.unheardBaseline()) : Optional.empty(),
+                Optional.of(count.unheardBaseline()),
                 Optional.empty());
     }
 

@@ -13,7 +13,7 @@ import java.util.function.LongUnaryOperator;
  * @param unread the answering units that delivery leaves out, since their readings cannot be true
  * @param unreadWatts the most that those may give or take together, with any silent ones whose load is not known to end,
  *     and what the ages of the readings leave in doubt
- * @param unheardBaseline only while the pool declares its baseline, and all its logs have told theirs
+ * @param unheardBaseline once all of the pool's logs have told theirs
  * @param announced only in a pool's status, and once the log has it
  */
 public record Figures(
@@ -45,7 +45,7 @@ public record Figures(
     /** A few units are always away, so a flag for any silent one would never go out. */
     private static final double LEAST_SHARE_ANSWERING = 0.9;
 
-    /** Of a pool that declares no baseline. */
+    /** Figures that say no more of the houses than their sum. */
     public Figures(
             int units,
             int answering,

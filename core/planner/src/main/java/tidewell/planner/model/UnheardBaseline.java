@@ -1,30 +1,44 @@
 package tidewell.planner.model;
 
 /**
- * The baselines of the units that do not answer. Their houses go on, so a declared baseline must count them.
+ * What the sum of the answering units' baselines leaves open. A declared baseline must count all houses as they are now.
  *
- * @param watts the sum of what they last reported
- * @param doubtWatts how far that may be off by now
- * @param unknownUnits those of them that this planner has never heard, and that count as nothing
+ * @param watts the sum of what the silent units last reported
+ * @param doubtWatts how far the houses may be off that no reading is about to show: those, and the ones that are seldom read
+ * @param unknownUnits those whose baseline this planner has never had, and that are in no sum
+ * @param spreadWatts what all houses change by together, if each changes by its own size and none like another
+ * @param late the doubt of the houses that later readings will show
  */
-public record UnheardBaseline(long watts, long doubtWatts, int unknownUnits) {
-    public static final UnheardBaseline NONE = new UnheardBaseline(0, 0, 0);
+public record UnheardBaseline(long watts, long doubtWatts, int unknownUnits, long spreadWatts, LateBaselines late) {
+    public static final UnheardBaseline NONE = new UnheardBaseline(0, 0, 0, 0, LateBaselines.NONE);
 
-    /** Over so long a silence, a unit leaves the pool's baseline. */
-    public static final double FADING_SECONDS = 3_600;
+    private static final double FADING_SECONDS = 3_600;
 
-    /** What is left of one unit's baseline after so long a silence. */
-    public static double fadedWatts(double watts, double silentSeconds) {
-        return watts * Math.clamp(1 - silentSeconds / FADING_SECONDS, 0, 1);
-    }
-
-    /** From the sum of those, and of their squares. All may have tripped, or each house may have changed by its own size. */
-    public static UnheardBaseline of(double watts, double squares, int unknownUnits) {
-        return new UnheardBaseline(Math.round(watts), Math.round(Math.abs(watts) + Math.sqrt(squares)), unknownUnits);
+    /** Over an hour's silence a unit leaves the pool's baseline. This share of it is left after so long. */
+    public static double keptShare(double silentSeconds) {
+        return Math.clamp(1 - silentSeconds / FADING_SECONDS, 0, 1);
     }
 
     public UnheardBaseline plus(UnheardBaseline other) {
         return new UnheardBaseline(
-                watts + other.watts, doubtWatts + other.doubtWatts, unknownUnits + other.unknownUnits);
+                watts + other.watts,
+                doubtWatts + other.doubtWatts,
+                unknownUnits + other.unknownUnits,
+                Math.round(Math.hypot((double) spreadWatts, (double) other.spreadWatts)),
+                late.plus(other.late));
+    }
+
+    public UnheardBaseline olderBy(long millis) {
+        return new UnheardBaseline(watts, doubtWatts, unknownUnits, spreadWatts, late.olderBy(millis));
+    }
+
+    /** Once the answering units, whose baselines sum to this, have fallen silent too. */
+    public UnheardBaseline allSilent(long answeringWatts) {
+        return new UnheardBaseline(
+                watts + answeringWatts,
+                doubtWatts + Math.max(Math.abs(answeringWatts), late.doubtWatts(0)),
+                unknownUnits,
+                spreadWatts,
+                LateBaselines.NONE);
     }
 }

@@ -11,6 +11,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import tidewell.planner.figures.Reserve;
 import tidewell.planner.model.Figures;
+import tidewell.planner.model.HouseTally;
 import tidewell.planner.model.Troubles;
 import tidewell.planner.model.UnheardBaseline;
 
@@ -73,19 +74,20 @@ final class SlowCensus {
     }
 
     private UnheardBaseline unheardBaseline() {
-        double watts = 0;
-        double squares = 0;
-        int neverHeard = 0;
+        var houses = new HouseTally();
         for (SlowUnit unit : units) {
-            if (!unit.isAnswering(listenedSeconds)) {
-                double keptWatts =
-                        UnheardBaseline.fadedWatts(unit.charge.baselineWatts(), listenedSeconds - unit.heardSeconds());
-                watts += keptWatts;
-                squares += keptWatts * keptWatts;
-                neverHeard += Double.isFinite(unit.heardSeconds()) ? 0 : 1;
+            double watts = unit.charge.baselineWatts();
+            double ageSeconds = listenedSeconds - unit.charge.baselineSeconds();
+            if (unit.isAnswering(listenedSeconds)) {
+                houses.answering(watts, ageSeconds, unit.nameplateWatts());
+            } else {
+                houses.silent(
+                        Double.isNaN(ageSeconds) ? Double.NaN : watts,
+                        listenedSeconds - unit.heardSeconds(),
+                        unit.nameplateWatts());
             }
         }
-        return UnheardBaseline.of(watts, squares, neverHeard);
+        return houses.sum();
     }
 
     /** Only units that meet the deadline count as firm. Each group is without its own worst maker, which errs low. */

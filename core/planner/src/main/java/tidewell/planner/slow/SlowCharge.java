@@ -19,14 +19,31 @@ final class SlowCharge {
     private double drawnJoules;
 
     private double baselineWatts;
+
+    /** When the oldest power flowed that the baseline may describe, or NaN if none was ever stated. */
+    private double baselineSeconds = Double.NaN;
+
     private double upWatts;
     private double downWatts;
     private boolean withdrawn;
 
+    /** A report that leaves the baseline out does not change it. */
+    void heardBaseline(ReportRow report, Unit unit, double sinceSeconds) {
+        if (report.hasBaselineW()) {
+            baselineWatts = Math.clamp(report.getBaselineW(), -unit.getChargeW(), unit.getDischargeW());
+            baselineSeconds = sinceSeconds;
+        }
+    }
+
+    /** Its unit is back in the pool, whose baseline has not had it meanwhile. */
+    void forgetBaseline() {
+        baselineWatts = 0;
+        baselineSeconds = Double.NaN;
+    }
+
     void heard(ReportRow report, Unit unit) {
         withdrawn = report.getWithdrawn();
         backupPercent = Math.clamp(report.getBackupPct(), 0, 100);
-        baselineWatts = Math.clamp(report.getBaselineW(), -unit.getChargeW(), unit.getDischargeW());
         int dischargeWatts = report.hasDischargeLimitW() ? report.getDischargeLimitW() : unit.getDischargeW();
         int chargeWatts = report.hasChargeLimitW() ? report.getChargeLimitW() : unit.getChargeW();
         // Three zeros stand for unknown.
@@ -47,6 +64,10 @@ final class SlowCharge {
 
     double baselineWatts() {
         return baselineWatts;
+    }
+
+    double baselineSeconds() {
+        return baselineSeconds;
     }
 
     /** How far its limits let it go from its baseline, in the direction of the sign. */

@@ -106,6 +106,7 @@ final class SlowUnit {
         }
         if (isRetired() && unit.getStanding() != Unit.Standing.RETIRED) {
             possible.fellBehind();
+            charge.forgetBaseline();
         }
         enrolled = unit;
         state(unit.getRevertMs(), unit.getCommandDelayMs());
@@ -176,6 +177,7 @@ final class SlowUnit {
         state(report.getRevertMs(), report.getCommandDelayMs());
         gapEndSeconds = report.getGapLeftMs() > 0 ? atSeconds + report.getGapLeftMs() / 1e3 : gapEndSeconds;
         power.watchedFrom(atSeconds);
+        charge.heardBaseline(report, enrolled, readSinceSeconds(report, madeSeconds));
         if (atSeconds >= taughtSeconds) {
             charge.heard(report, enrolled);
             followAgent(report, rebooted, madeSeconds);
@@ -211,17 +213,21 @@ final class SlowUnit {
         }
     }
 
+    /** When the oldest power flowed that the readings of a report from this time may show. */
+    private double readSinceSeconds(ReportRow report, double atSeconds) {
+        double everySeconds = enrolled.getReadingEveryMs() / 1e3;
+        double ageSeconds =
+                report.hasMeterAgeMs() ? Integer.toUnsignedLong(report.getMeterAgeMs()) / 1e3 : everySeconds;
+        return atSeconds - latenessSeconds() + Math.max(0, everySeconds - ageSeconds);
+    }
+
     private void read(ReportRow report, double atSeconds) {
         readWatts = report.hasDeliveredW() ? report.getDeliveredW() : Double.NaN;
         doubtWatts = Math.min((double) Integer.toUnsignedLong(report.getDoubtW()), 2.0 * nameplateWatts());
         if (!report.hasDeliveredW()) {
             return;
         }
-        double everySeconds = enrolled.getReadingEveryMs() / 1e3;
-        double ageSeconds =
-                report.hasMeterAgeMs() ? Integer.toUnsignedLong(report.getMeterAgeMs()) / 1e3 : everySeconds;
-        double writtenSinceSeconds =
-                atSeconds - latenessSeconds() + Math.max(0, everySeconds - ageSeconds) - landingSeconds();
+        double writtenSinceSeconds = readSinceSeconds(report, atSeconds) - landingSeconds();
         SlowPower.Span told = power.setpointsSince(writtenSinceSeconds);
         double slackWatts = NOISE_SHARE * nameplateWatts() + doubtWatts;
         boolean explained = readWatts <= (1 + GAIN_ERROR) * Math.max(0, told.highWatts()) + slackWatts

@@ -1,5 +1,6 @@
 package tidewell.planner.survey;
 
+import tidewell.planner.model.HouseTally;
 import tidewell.planner.model.UnheardBaseline;
 
 /** Who answers, and what they give: the figures that one pass over the {@link UnitTable} tells. */
@@ -26,9 +27,7 @@ public final class Headcount {
     private double deliveredWatts;
     private double lostFromSightWatts;
     private double baselineWatts;
-    private double unheardBaselineWatts;
-    private double unheardBaselineSquares;
-    private int neverHeard;
+    private final HouseTally houses = new HouseTally();
     private double upWatts;
     private double downWatts;
 
@@ -45,9 +44,10 @@ public final class Headcount {
 
     private void add(UnitTable table, int slot, double listenedSeconds) {
         int maker = (int) table.value(slot, UnitTable.MAKER);
-        if (!table.isAnswering(slot, listenedSeconds)) {
+        boolean answers = table.isAnswering(slot, listenedSeconds);
+        addHouse(table, slot, answers, listenedSeconds);
+        if (!answers) {
             silent[maker]++;
-            keepBaseline(table, slot, listenedSeconds);
             leaveOut(table, slot, 0);
             if (table.seconds(slot, UnitTable.ANSWERS_UNTIL) > listenedSeconds - JUST_NOW_SECONDS) {
                 lostFromSightWatts += table.value(slot, UnitTable.METERED_WATTS);
@@ -78,19 +78,20 @@ public final class Headcount {
         }
     }
 
-    private void keepBaseline(UnitTable table, int slot, double listenedSeconds) {
-        double silentSeconds = listenedSeconds - table.seconds(slot, UnitTable.HEARD);
-        if (Double.isFinite(silentSeconds)) {
-            double watts = UnheardBaseline.fadedWatts(table.value(slot, UnitTable.BASELINE_WATTS), silentSeconds);
-            unheardBaselineWatts += watts;
-            unheardBaselineSquares += watts * watts;
+    private void addHouse(UnitTable table, int slot, boolean answers, double listenedSeconds) {
+        double watts = table.value(slot, UnitTable.BASELINE_WATTS);
+        double ageSeconds = table.value(slot, UnitTable.BASELINE_AGE_SECONDS);
+        double nameplateWatts = table.value(slot, UnitTable.NAMEPLATE_WATTS);
+        double sinceSeconds = listenedSeconds - table.seconds(slot, UnitTable.REPORTED);
+        if (answers) {
+            houses.answering(watts, ageSeconds + sinceSeconds, nameplateWatts);
         } else {
-            neverHeard++;
+            houses.silent(Double.isNaN(ageSeconds) ? Double.NaN : watts, sinceSeconds, nameplateWatts);
         }
     }
 
     public UnheardBaseline unheardBaseline() {
-        return UnheardBaseline.of(unheardBaselineWatts, unheardBaselineSquares, neverHeard);
+        return houses.sum();
     }
 
     private void allowForAge(UnitTable table, int slot, double reading) {

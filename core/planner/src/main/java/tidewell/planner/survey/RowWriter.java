@@ -182,7 +182,13 @@ final class RowWriter {
         table.put(unit.slot, UnitTable.BASELINE_WATTS, unit.charge.baselineWatts());
         table.put(unit.slot, UnitTable.METERED_WATTS, unit.watts());
         table.put(unit.slot, UnitTable.ANCHOR_WATTS, unit.delivery.watts());
-        table.put(unit.slot, UnitTable.READ_WATTS, readWatts(unit));
+        double readWatts = readWatts(unit);
+        table.put(unit.slot, UnitTable.READ_WATTS, readWatts);
+        // A value may be a mean, and stands until the next. A meter that cannot be believed shows no house either.
+        double lateSeconds = Double.isNaN(readWatts)
+                ? Double.POSITIVE_INFINITY
+                : unit.meterLagSeconds() + 2 * unit.meterSpanSeconds();
+        table.put(unit.slot, UnitTable.BASELINE_AGE_SECONDS, unit.charge.baselineAgeSeconds() + lateSeconds);
         table.put(unit.slot, UnitTable.COUNTED_OFF_WATTS, unit.countedOffWatts());
         table.put(unit.slot, UnitTable.REST_WATTS, unit.unasked.restWatts());
         table.put(unit.slot, UnitTable.REST_VARIANCE, unit.unasked.restVariance());

@@ -94,6 +94,9 @@ public final class UnitTable {
     static final int DOWN_STRAY_WATTS = 45;
     static final int OWN_WATTS = 46;
 
+    /** How long before the newest report the oldest power flowed that {@link #BASELINE_WATTS} may describe. NaN if unknown. */
+    static final int BASELINE_AGE_SECONDS = 47;
+
     private static final int CELLS = 48;
 
     public static final int DEAF = 1;

@@ -1,7 +1,10 @@
 package tidewell.planner.verdict;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import tidewell.planner.model.LateBaselines;
 import tidewell.planner.model.Proof;
 
 /**
@@ -22,14 +25,32 @@ public final class BaselineDrift {
      * @param neededWatts on top of the target, at that time
      * @param aimedWatts what an epoch would then have asked for
      * @param unheardWatts how far both may be off, for units that were not read
+     * @param summedMillis when the houses that all this rests on were summed
+     * @param late how much older than that their readings were
      */
-    public record Reading(long atMillis, long neededWatts, long aimedWatts, long unheardWatts) {}
+    public record Reading(
+            long atMillis,
+            long neededWatts,
+            long aimedWatts,
+            long unheardWatts,
+            long summedMillis,
+            LateBaselines late) {}
+
+    /** Up to this time, a proof of the units' power holds for the pool's within so much. */
+    record Bound(long untilMillis, long doubtWatts) {}
 
     private final Deque<Reading> readings = new ArrayDeque<>();
+    private long endedMillis = Long.MAX_VALUE;
 
     /** In the order of time, while a declared baseline is in force. */
     public void add(Reading reading) {
         readings.add(reading);
+        endedMillis = Long.MAX_VALUE;
+    }
+
+    /** No declared baseline is in force at this time. */
+    public void end(long nowMillis) {
+        endedMillis = Math.min(endedMillis, nowMillis);
     }
 
     /** Forgets the readings that no verdict can need. */
@@ -41,6 +62,29 @@ public final class BaselineDrift {
 
     public boolean isEmpty() {
         return readings.isEmpty();
+    }
+
+    /**
+     * Each of these holds for the span. A house is in doubt for any instant after its reading, so the later a bound reaches,
+     * the more houses it doubts.
+     */
+    List<Bound> bounds(long fromMillis, long toMillis) {
+        if (readings.isEmpty() || fromMillis >= endedMillis) {
+            return List.of(new Bound(toMillis, doubtWatts(fromMillis, toMillis)));
+        }
+        List<Bound> bounds = new ArrayList<>();
+        for (int age = 0; age <= readings.getLast().late.oldestSeconds(); age++) {
+            long ageMillis = 1_000L * age;
+            Reading showing = readings.stream()
+                    .filter(reading -> reading.summedMillis >= toMillis + ageMillis)
+                    .findFirst()
+                    .orElse(readings.getLast());
+            bounds.add(new Bound(
+                    Math.min(toMillis, showing.summedMillis - ageMillis),
+                    doubtWatts(fromMillis, Math.max(toMillis, showing.atMillis - READING_MILLIS))
+                            + showing.late.doubtWatts(age)));
+        }
+        return bounds;
     }
 
     /** The furthest that an epoch which began in this span may have been from what was needed in it. */

@@ -162,7 +162,7 @@ public final class Verdicts {
         see(nowMillis, estimate, sums);
         approach.count(proof);
         double unheardWatts = proof.unheardWatts(approach.dueMillis, readUpTo(approach.deadlineMillis, proof));
-        return isProved(approach, proof, approach.deadlineMillis)
+        return isProved(approach, ofUnits, approach.deadlineMillis)
                         && unheardWatts < Aggregate.Side.UNKNOWN_RATED_WATTS / 2.0
                 ? new Outlook.Met(Math.round(unheardWatts))
                 : new Case(
@@ -180,14 +180,19 @@ public final class Verdicts {
         TargetApproach approach = approaches.get(epoch);
         return approach == null
                 || byMillis >= approach.deadlineMillis - SAME_DEADLINE_MILLIS
-                || isProved(approach, drifted(proof.get(), approach.dueMillis, byMillis), byMillis);
+                || isProved(approach, proof.get(), byMillis);
     }
 
-    private static boolean isProved(TargetApproach approach, Proof proof, long byMillis) {
+    private boolean isProved(TargetApproach approach, Proof ofUnits, long byMillis) {
         RecentTargets.Target target = approach.target;
-        Proof.Extremes proved = proof.extremes(approach.dueMillis, readUpTo(byMillis, proof));
-        return Math.max(target.watts - proved.highWatts(), proved.lowWatts() - target.watts)
-                <= PROVED_BAND_SHARE * target.bandWatts;
+        for (BaselineDrift.Bound houses : drift.bounds(approach.dueMillis, byMillis)) {
+            Proof.Extremes proved = ofUnits.extremes(approach.dueMillis, readUpTo(houses.untilMillis(), ofUnits));
+            double offWatts = Math.max(target.watts - proved.highWatts(), proved.lowWatts() - target.watts);
+            if (offWatts + (double) houses.doubtWatts() <= PROVED_BAND_SHARE * target.bandWatts) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static long readUpTo(long byMillis, Proof proof) {
