@@ -14,6 +14,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.testkit.ExpectedToFail;
 
 /** North has always had 800 kW of firm power upward, and charge for 600 kW downward. Two units of 500 kW stand in two areas. */
 @Tag("slow")
@@ -98,6 +101,61 @@ class OfferCommandTest extends DeskFixture {
                         "800.0,500.0,power,energy_schedule",
                         "300.0,100.0,outage,outage",
                         "800.0,600.0,power,charge");
+    }
+
+    @Test
+    @ExpectedToFail("M301")
+    void itLooksAsFarAheadAsCoverDoes() throws IOException {
+        record(10);
+        run("limits", "apply", "--zone", "UTC", onTheDay("area,from,until,max_up_kw\neast,D 04:00,D 05:00,0\n"));
+        run(
+                "schedule",
+                "apply",
+                "--zone",
+                "UTC",
+                onTheDay("pool,from,until,scheduled_kw\nnorth,D 12:30,D 13:00,-100\n"));
+
+        assertThat(powers(offer()))
+                .containsSequence(
+                        "400.0,600.0,grid_limit,charge",
+                        "400.0,600.0,grid_limit,charge",
+                        "800.0,500.0,power,energy_schedule",
+                        "800.0,500.0,power,energy_schedule",
+                        "800.0,600.0,power,charge");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"standing=retired", "standing=suspended", "discharge_kw=1"})
+    @ExpectedToFail("M301")
+    void noOfferPassesWhatTheUnitsAreRatedFor(String change) throws IOException {
+        record(10);
+        run("units", "change", "u2", change);
+        run("units", "change", "u1", "discharge_kw=300");
+
+        assertThat(powers(offer()))
+                .filteredOn(row -> row.matches("30[01]\\.0,.*"))
+                .hasSize(6);
+    }
+
+    @Test
+    @ExpectedToFail("M301")
+    void anOutageOfASuspendedUnitIsTakenOffAForecast() throws IOException {
+        run("units", "change", "u2", "standing=suspended");
+
+        assertThat(powers(offer(
+                        "--forecast",
+                        onTheDay("pool,from,until,up_kw,down_kw\nnorth,D 00:00,D 24:00,800,800\n"),
+                        "--outages",
+                        onTheDay("unit,from,until\nu2,D 00:00,D 24:00\n"))))
+                .contains("300.0,300.0,outage,outage");
+    }
+
+    private String onTheDay(String table) throws IOException {
+        return file(table.replace("D ", day + " "));
+    }
+
+    private static List<String> powers(List<String> table) {
+        return table.stream().map(row -> row.replaceFirst(".*Z,", "")).toList();
     }
 
     @Test
