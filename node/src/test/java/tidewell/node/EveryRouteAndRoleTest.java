@@ -62,6 +62,7 @@ class EveryRouteAndRoleTest {
               GET P/units P/test P/epochs/{epoch} P/checkpoint.txt P/segments.zip
               GET P/settlement.csv P/settlement.parquet P/unreported.csv P/impossible.csv P/unmatched.csv P/revisions.csv
               GET P/notices.csv P/availability.csv P/series.csv P/statement.csv P/energy.csv P/grounds.csv
+              GET P/conditions.json
             admin node viewer oncall desk finance backup
               GET /v1/units/{unit}
             admin node viewer oncall desk operator

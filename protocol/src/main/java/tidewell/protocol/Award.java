@@ -8,6 +8,9 @@ import tidewell.protocol.log.Schedule;
 public record Award(long upWatts, long downWatts) {
     public static final int QUARTER_SECONDS = 900;
 
+    /** A pool covers an award only if it can go on for this long, by when a trade can mend its charge. */
+    public static final int COVER_MINUTES = 45;
+
     /** Until its first award begins, a pool has sold {@code sold_w} each way. From then on only awards count. */
     public static Award at(PoolSettings pool, long second) {
         Schedule schedule = pool.getSchedule();

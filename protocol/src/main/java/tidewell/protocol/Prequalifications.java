@@ -37,14 +37,18 @@ public final class Prequalifications {
 
     public static Stage stageAt(PrequalificationOrBuilder prequalification, long second) {
         // A clock that has gone back must not keep the units out for so much longer.
-        if (second >= backSecond(prequalification)
-                || second < prequalification.getFromS() - AT_ZERO_SECONDS - LEAVING_SECONDS) {
+        if (second >= backSecond(prequalification) || second < leavingSecond(prequalification)) {
             return Stage.OVER;
         }
         if (second >= prequalification.getUntilS() + AT_ZERO_SECONDS) {
             return Stage.RETURNING;
         }
         return second >= prequalification.getFromS() - AT_ZERO_SECONDS ? Stage.STEERED : Stage.LEAVING;
+    }
+
+    /** When its units cease to serve the pool. */
+    public static long leavingSecond(PrequalificationOrBuilder prequalification) {
+        return prequalification.getFromS() - AT_ZERO_SECONDS - LEAVING_SECONDS;
     }
 
     /** When its units serve the pool again. Where there is no prequalification test, they always have. */

@@ -1156,6 +1156,22 @@ paths:
           content: {text/csv: {}}
         "307": {$ref: "#/components/responses/Elsewhere"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/conditions.json:
+    get:
+      operationId: conditions
+      tags: [record]
+      x-access: read
+      summary: The past ratings, grid limits and tests of the pool, for `tidewell offer`
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/seal"
+      responses:
+        "200":
+          description: From that time, or from as far back as retention has left the record whole.
+          content: {application/json: {schema: {type: object}}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/pools/{pool}/moves.bin:
     get:
       operationId: moves

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import tidewell.catalog.directory.NodeCensus;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.ReplicaReport;
+import tidewell.protocol.AddedRatings;
 import tidewell.protocol.log.Change;
 import tidewell.protocol.log.Change.Item.Subject;
 
@@ -26,6 +27,7 @@ public final class RecordedChanges {
 
     private final Map<String, Change.Builder> byPool = new TreeMap<>();
     private final Map<String, Integer> unlistedByPool = new HashMap<>();
+    private final Map<String, AddedRatings> addedByPool = new HashMap<>();
     private int enrolled;
     private int changed;
     private int unitBytes;
@@ -51,6 +53,12 @@ public final class RecordedChanges {
         unlistedChanges += noteUnit(pool, unit, differences, ++changed <= MAX_CHANGED) ? 0 : 1;
     }
 
+    public void added(String pool, AddedRatings ratings) {
+        if (!ratings.equals(AddedRatings.NONE)) {
+            addedByPool.merge(pool, ratings, AddedRatings::plus);
+        }
+    }
+
     private boolean noteUnit(String pool, String unit, Supplier<RowDifferences> differences, boolean hasRoom) {
         if (!hasRoom || unitBytes > MAX_UNIT_BYTES) {
             unlistedByPool.merge(pool, 1, Integer::sum);
@@ -71,6 +79,7 @@ public final class RecordedChanges {
                 .setSubject(Subject.UNIT)
                 .setColumn("unlisted_units")
                 .setAfter(units.toString()));
+        addedByPool.forEach((pool, ratings) -> in(pool).addAllItems(ratings.items()));
         if (unlistedChanges > 0) {
             tally.warn(
                     "the record of changes only counts the last %d changed units. To have each listed, use smaller tables"

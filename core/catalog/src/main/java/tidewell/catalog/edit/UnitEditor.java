@@ -31,6 +31,7 @@ import tidewell.common.RevertTimes;
 import tidewell.common.SlowLimits;
 import tidewell.common.TextFiles;
 import tidewell.common.Words;
+import tidewell.protocol.AddedRatings;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.Makers;
 import tidewell.protocol.Owners;
@@ -340,6 +341,7 @@ final class UnitEditor {
                         () -> differences(UnitRow.getDefaultInstance(), row)
                                 .note("pool", "", edit.getPool())
                                 .fromNothing());
+        tally.recorded().added(edit.getPool(), AddedRatings.by(unit));
         tally.changed("enrolled", () -> "enrol " + edit.getName() + " in " + edit.getPool());
     }
 
@@ -505,6 +507,8 @@ final class UnitEditor {
         Supplier<RowDifferences> all =
                 () -> differences(before, after).note("pool", poolOf(home, before), poolOf(home, after));
         tally.recorded().changed(home, unit.getName(), all);
+        tally.recorded().added(poolOf(home, before), AddedRatings.by(old).negated());
+        tally.recorded().added(poolOf(home, after), AddedRatings.by(unit));
         if (!poolOf(home, after).equals(home)) {
             tally.recorded().changed(destination, unit.getName(), all);
         }

@@ -3,6 +3,7 @@ package tidewell.planner.model;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
+import tidewell.protocol.Award;
 
 /**
  * A pool as the dispatcher believes it to be. Delivery and baseline are sums over answering units, and delivery is of
@@ -37,7 +38,7 @@ public record Figures(
     public static final Figures NONE = new Figures(0, 0, 0, 0, 0, NO_POWER, NO_POWER, List.of(), List.of(), 0, 0, 0);
 
     /** Cover must last this long: half an hour's notice to trade energy, and the quarter-hour in which it comes. */
-    public static final int COVER_MINUTES = 45;
+    public static final int COVER_MINUTES = Award.COVER_MINUTES;
 
     /** No more suspects than this are named here. {@code Planner.troubles} lists them all. */
     public static final int MAX_SUSPECTS = 20;

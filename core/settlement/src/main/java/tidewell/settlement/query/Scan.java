@@ -16,6 +16,7 @@ import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.settlement.ledger.LedgerTail;
 import tidewell.settlement.segment.Chain;
+import tidewell.settlement.segment.Link;
 import tidewell.settlement.wire.OpenLoad;
 import tidewell.settlement.wire.Revision;
 
@@ -23,6 +24,9 @@ import tidewell.settlement.wire.Revision;
 public final class Scan {
     /** The most that a pool's settings allow. */
     private static final long LONGEST_KEEP_MICROS = 86_400 * Times.SECOND_MICROS;
+
+    /** Queries look a little before their period, and retention goes on meanwhile. */
+    private static final long RETENTION_MARGIN_MICROS = 3_600 * Times.SECOND_MICROS;
 
     /** The protocol lets a doubt come so late. */
     public static final long LATEST_DOUBT_MICROS = 86_400 * Times.SECOND_MICROS;
@@ -181,6 +185,28 @@ public final class Scan {
         var proposed = new LongSummaryStatistics();
         poolRevisions(revision -> proposed.accept(revision.getAllocation().getProposedUs()));
         return Math.min(proposed.getMin(), selection.toMicros());
+    }
+
+    /** This time, or else the earliest from which no query of the pool's own log needs a segment that is past retention. */
+    public long retainedSince(long micros) throws IOException {
+        Chain chain = record.own().chain();
+        long keptMicros = Long.MAX_VALUE;
+        for (long number = chain.head().number(); number > 0; number--) {
+            Link link = chain.link(number);
+            if (link.throughStamp() <= link.afterStamp()) {
+                continue;
+            }
+            if (chain.open(number).isStub()) {
+                long afterItsTarget = link.lastMicros() + LONGEST_KEEP_MICROS;
+                long fromMicros = keptMicros == Long.MAX_VALUE ? afterItsTarget : Math.max(afterItsTarget, keptMicros);
+                return Math.max(micros, fromMicros + RETENTION_MARGIN_MICROS);
+            }
+            if (link.lastMicros() + LONGEST_KEEP_MICROS + RETENTION_MARGIN_MICROS < micros) {
+                break;
+            }
+            keptMicros = link.lastMicros();
+        }
+        return micros;
     }
 
     /** The period, from as far back as the target that stands at its start. It is refused if retention may have taken that. */

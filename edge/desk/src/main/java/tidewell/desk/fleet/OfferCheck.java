@@ -93,9 +93,7 @@ final class OfferCheck {
                 break;
             }
             Map<Way, List<Sale>> sales = sales(
-                    pool.getValue(),
-                    grounds.history(pool.getKey(), now, LikeDays.RECALLED_DAYS + 1),
-                    grounds.plans(pool.getKey(), List.of()));
+                    pool.getValue(), grounds.history(pool.getKey(), now), grounds.plans(pool.getKey(), List.of()));
             sales.forEach((way, ofWay) -> furthestOver(ofWay)
                     .map(excess -> warning(pool.getKey(), way, excess))
                     .ifPresent(out));

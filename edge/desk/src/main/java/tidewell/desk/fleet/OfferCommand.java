@@ -171,7 +171,7 @@ public final class OfferCommand implements Subcommand, Callable<Integer> {
             for (String pool : wantedPools.isEmpty()
                     ? grounds.pools()
                     : wantedPools.stream().distinct().toList()) {
-                CoverHistory history = grounds.history(pool, now, (backtest ? 2 : 1) * (LikeDays.RECALLED_DAYS + 1));
+                CoverHistory history = backtest ? grounds.historyAsItWas(pool, now) : grounds.history(pool, now);
                 add(pool, history, now, day, grounds.plans(pool, forecast.getOrDefault(pool, List.of())));
             }
         }

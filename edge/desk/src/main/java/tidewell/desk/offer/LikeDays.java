@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.function.Function;
 import java.util.stream.DoubleStream;
 
 /**
@@ -60,7 +61,7 @@ public final class LikeDays implements Foresight {
                 Optional<Power> had = history.in(block, way);
                 known += had.isPresent() ? 1 : 0;
                 had.ifPresent(power -> {
-                    List<Power> others = onLikeDays(block, way);
+                    List<Power> others = onLikeDays(block, then -> history.in(then, way));
                     shareOf(power, others, USUAL_DAY).ifPresent(sharesOfUsual::add);
                     shareOf(power, others, POOR_DAY).ifPresent(sharesOfPoor::add);
                 });
@@ -110,16 +111,11 @@ public final class LikeDays implements Foresight {
     }
 
     @Override
-    public Optional<Instant> oldest() {
-        return history.oldest();
-    }
-
-    @Override
-    public Optional<Power> safe(Block block, Way way) {
+    public Optional<Power> safe(Block block, Way way, double allowedShare) {
         if (safeShare.isEmpty()) {
             return Optional.empty();
         }
-        List<Power> others = onLikeDays(block, way);
+        List<Power> others = onLikeDays(block, then -> history.forToday(then, way, allowedShare));
         return quantileKw(others, POOR_DAY)
                 .map(kw -> new Power(
                         safeShare.getAsDouble() * kw,
@@ -127,11 +123,11 @@ public final class LikeDays implements Foresight {
     }
 
     /** On the other days of its kind. Empty if there are too few. */
-    private List<Power> onLikeDays(Block block, Way way) {
+    private List<Power> onLikeDays(Block block, Function<Block, Optional<Power>> covered) {
         List<Past> others = days.stream()
                 .filter(day -> !day.equals(block.day()))
                 .map(block::on)
-                .flatMap(then -> history.in(then, way).map(power -> new Past(then, power)).stream())
+                .flatMap(then -> covered.apply(then).map(power -> new Past(then, power)).stream())
                 .toList();
         if (others.size() < LEAST_DAYS) {
             return List.of();

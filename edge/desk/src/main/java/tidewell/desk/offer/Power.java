@@ -9,6 +9,8 @@ public record Power(double kw, Cause cause) {
         SPEED,
         /** What their energy sustains until a trade can mend it. */
         CHARGE,
+        /** Of today's units, or of those that have left. */
+        RATINGS,
         FORECAST,
         OUTAGE,
         GRID_LIMIT,

@@ -1,6 +1,5 @@
 package tidewell.desk.offer;
 
-import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Optional;
 
@@ -10,26 +9,21 @@ import java.util.Optional;
  */
 public record ShareOfLowest(CoverHistory history, LocalDate today, double share) implements Foresight {
     @Override
-    public Optional<Power> safe(Block block, Way way) {
-        return atItsTime(block, way)
-                .or(() -> history.lowest(way))
+    public Optional<Power> safe(Block block, Way way, double allowedShare) {
+        return atItsTime(block, way, allowedShare)
+                .or(() -> history.lowest(way, allowedShare))
                 .map(lowest -> new Power(share * lowest.kw(), lowest.cause()));
     }
 
     /** Whether some day has figures throughout it. */
     public boolean hasSeen(Block block) {
-        return atItsTime(block, Way.UP).isPresent();
+        return atItsTime(block, Way.UP, 1).isPresent();
     }
 
-    private Optional<Power> atItsTime(Block block, Way way) {
+    private Optional<Power> atItsTime(Block block, Way way, double allowedShare) {
         return today.minusDays(LikeDays.RECALLED_DAYS)
                 .datesUntil(today.plusDays(1))
-                .flatMap(day -> history.in(block.on(day), way).stream())
+                .flatMap(day -> history.forToday(block.on(day), way, allowedShare).stream())
                 .reduce(Power::atMost);
-    }
-
-    @Override
-    public Optional<Instant> oldest() {
-        return history.oldest();
     }
 }

@@ -23,6 +23,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import tidewell.catalog.Cluster;
 import tidewell.catalog.wire.Founding;
 import tidewell.common.InputException;
+import tidewell.desk.offer.PastConditions;
 import tidewell.protocol.Clock;
 import tidewell.web.Access;
 import tidewell.web.Response;
@@ -44,6 +45,7 @@ abstract class DeskFixture {
     volatile long stalledMillis;
     volatile boolean asked;
     volatile String series = SERIES_HEADER;
+    volatile PastConditions conditions = PastConditions.NONE;
     volatile Offers offers = new Offers(Map.of());
     volatile Instant now = Instant.parse("2027-01-05T09:05:00Z");
 
@@ -77,6 +79,11 @@ abstract class DeskFixture {
                 Access.READ,
                 List.of("from", "to", "step"),
                 _ -> Response.text(Response.CSV, series));
+        router.get(
+                "/v1/pools/{pool}/" + PastConditions.ROUTE,
+                Access.READ,
+                List.of("from"),
+                _ -> Response.json(conditions));
         server = WebServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null)
                 .serve(router);
         time = Thread.ofPlatform().start(() -> {

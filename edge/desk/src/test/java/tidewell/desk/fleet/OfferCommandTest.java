@@ -3,6 +3,8 @@ package tidewell.desk.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -16,7 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidewell.testkit.ExpectedToFail;
+import tidewell.desk.offer.PastConditions;
 
 /** North has always had 800 kW of firm power upward, and charge for 600 kW downward. Two units of 500 kW stand in two areas. */
 @Tag("slow")
@@ -104,7 +106,6 @@ class OfferCommandTest extends DeskFixture {
     }
 
     @Test
-    @ExpectedToFail("M301")
     void itLooksAsFarAheadAsCoverDoes() throws IOException {
         record(10);
         run("limits", "apply", "--zone", "UTC", onTheDay("area,from,until,max_up_kw\neast,D 04:00,D 05:00,0\n"));
@@ -125,29 +126,41 @@ class OfferCommandTest extends DeskFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"standing=retired", "standing=suspended", "discharge_kw=1"})
-    @ExpectedToFail("M301")
+    @ValueSource(strings = {"standing=retired", "standing=suspended", "discharge_kw=10"})
     void noOfferPassesWhatTheUnitsAreRatedFor(String change) throws IOException {
         record(10);
         run("units", "change", "u2", change);
         run("units", "change", "u1", "discharge_kw=300");
 
         assertThat(powers(offer()))
-                .filteredOn(row -> row.matches("30[01]\\.0,.*"))
+                .filteredOn(row -> row.matches("3[01]0\\.0,.*"))
                 .hasSize(6);
     }
 
     @Test
-    @ExpectedToFail("M301")
     void anOutageOfASuspendedUnitIsTakenOffAForecast() throws IOException {
         run("units", "change", "u2", "standing=suspended");
+        Path outages = Files.writeString(
+                root.resolve("outages.csv"), "unit,from,until\nu2,D 00:00,D 24:00\n".replace("D ", day + " "));
 
         assertThat(powers(offer(
                         "--forecast",
                         onTheDay("pool,from,until,up_kw,down_kw\nnorth,D 00:00,D 24:00,800,800\n"),
                         "--outages",
-                        onTheDay("unit,from,until\nu2,D 00:00,D 24:00\n"))))
+                        outages.toString())))
                 .contains("300.0,300.0,outage,outage");
+    }
+
+    @Test
+    void theWholeRatingsOfUnitsThatHaveJustLeftAreTakenOff() {
+        record(10);
+        run("units", "change", "u2", "standing=suspended");
+        conditions = new PastConditions(
+                0, 0, List.of(new PastConditions.Step(now.getEpochSecond(), -500, -500)), List.of(), List.of());
+
+        assertThat(powers(offer()))
+                .filteredOn("300.0,100.0,ratings,ratings"::equals)
+                .hasSize(6);
     }
 
     private String onTheDay(String table) throws IOException {

@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import tidewell.catalog.edit.LabelHistory;
 import tidewell.common.InputException;
 import tidewell.common.Labels;
+import tidewell.desk.offer.PastConditions;
 import tidewell.protocol.Reverts;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Unit;
@@ -34,6 +35,7 @@ import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.statement.Edition;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
+import tidewell.web.Json;
 import tidewell.web.Request;
 import tidewell.web.Response;
 import tidewell.web.Router;
@@ -108,6 +110,14 @@ public final class SettlementRoutes {
                             .toList(),
                     out);
         });
+        routes.get(
+                PastConditions.ROUTE,
+                Access.READ,
+                Response.JSON,
+                "from",
+                (asked, out) -> out.write(Json.MAPPER.writeValueAsBytes(ConditionsScan.since(
+                        asked.question().selection().fromMicros(),
+                        asked.record().alone()))));
         routes.get("moves.bin", Access.COPY, "application/octet-stream", "", (asked, out) -> {
             for (Unit unit : asked.record().units()) {
                 if (unit.getMoves() > 0 || !unit.getTransfer().isEmpty()) {

@@ -1,0 +1,58 @@
+package tidewell.protocol;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.stream.Stream;
+import tidewell.protocol.log.Change;
+import tidewell.protocol.log.Unit;
+
+/** What one change adds to the ratings of a pool's active units, or takes off. It counts the units that it does not list too. */
+public record AddedRatings(long dischargeWatts, long chargeWatts) {
+    public static final AddedRatings NONE = new AddedRatings(0, 0);
+
+    private static final String DISCHARGE = "added_discharge_kw";
+    private static final String CHARGE = "added_charge_kw";
+
+    public static AddedRatings by(Unit unit) {
+        return unit.getStanding() == Unit.Standing.ACTIVE
+                ? new AddedRatings(unit.getDischargeW(), unit.getChargeW())
+                : NONE;
+    }
+
+    public static AddedRatings in(Change change) {
+        return new AddedRatings(watts(change, DISCHARGE), watts(change, CHARGE));
+    }
+
+    public AddedRatings plus(AddedRatings other) {
+        return new AddedRatings(dischargeWatts + other.dischargeWatts, chargeWatts + other.chargeWatts);
+    }
+
+    public AddedRatings negated() {
+        return new AddedRatings(-dischargeWatts, -chargeWatts);
+    }
+
+    public List<Change.Item> items() {
+        return Stream.concat(item(DISCHARGE, dischargeWatts), item(CHARGE, chargeWatts))
+                .toList();
+    }
+
+    private static Stream<Change.Item> item(String column, long watts) {
+        return watts == 0
+                ? Stream.empty()
+                : Stream.of(Change.Item.newBuilder()
+                        .setSubject(Change.Item.Subject.UNIT)
+                        .setColumn(column)
+                        .setAfter(BigDecimal.valueOf(watts, 3)
+                                .stripTrailingZeros()
+                                .toPlainString())
+                        .build());
+    }
+
+    private static long watts(Change change, String column) {
+        return change.getItemsList().stream()
+                .filter(item -> item.getColumn().equals(column))
+                .mapToLong(item ->
+                        new BigDecimal(item.getAfter()).movePointRight(3).longValue())
+                .sum();
+    }
+}
