@@ -55,13 +55,15 @@ class LateLimitsTest extends DeskFixture {
         cluster.stalled.add("north");
         cluster.statedOutlastMillis = 90_000;
         run("units", "change", "u2", "owner=ada");
-        var back = CompletableFuture.runAsync(() -> {
+        Runnable comeBack = () -> {
             while (cluster.node(3).catalog().directory().pools().stream()
                     .allMatch(pool -> pool.settings().getLimitsCount() == 0)) {
                 LockSupport.parkNanos(1_000_000);
             }
             cluster.stalled.clear();
-        });
+        };
+        // The common pool has one thread on two cores, which the command needs.
+        var back = CompletableFuture.runAsync(comeBack, Thread.ofPlatform()::start);
 
         // The first attempt is not confirmed. The command tries again by itself if it has patience left.
         assertThat(apply("F7;2027-01-05T09:07:00Z;0"))
