@@ -29,6 +29,11 @@ public interface Ledger {
         return false;
     }
 
+    /** Its record is on none of its replicas, and waits for a restore. What such a log lacks may exist all the same. */
+    default boolean isLost() {
+        return false;
+    }
+
     /** Why the pool must take no new target, while its record has no room for one. */
     default Optional<String> refusal() {
         return Optional.empty();

@@ -21,6 +21,7 @@ import tidewell.catalog.placement.UnitTransfers;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.DatedChange;
 import tidewell.catalog.wire.FoundUnit;
+import tidewell.catalog.wire.Founding;
 import tidewell.catalog.wire.Outcome;
 import tidewell.catalog.wire.PoolEdit;
 import tidewell.catalog.wire.PoolEdits;
@@ -36,6 +37,7 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.protocol.saved.SavedSlot;
+import tidewell.testkit.ExpectedToFail;
 
 /** The whole fleet out of one catalog and into another. */
 @Tag("slow")
@@ -79,6 +81,29 @@ class SavedFleetTest {
         restore(fleet);
 
         assertThat(save(() -> {}).getPoolsList()).isEqualTo(fleet.getPoolsList());
+    }
+
+    @Test
+    @ExpectedToFail("L300")
+    void aNodeThatIsDownDuringTheRestoreGetsItsReplicasWhenItIsBack() throws InterruptedException {
+        SavedFleet fleet = save(() -> {});
+        cluster = new Cluster(root.resolve("new"), 3, 2);
+        cluster.run(5_000);
+        cluster.kill(2);
+        cluster.run(5_000);
+        cluster.insist(0, CatalogRequest.newBuilder().setEnlist(true));
+        cluster.insist(0, CatalogRequest.newBuilder().setRestore(fleet));
+        cluster.run(5_000);
+        assertThat(cluster.directory().poolRows()).hasSize(2).allSatisfy(pool -> {
+            assertThat(pool.getFounding()).isEqualTo(Founding.FOUNDED);
+            assertThat(pool.getWantedReplicas()).isEqualTo(3);
+        });
+
+        cluster.start(2);
+        cluster.run(60_000);
+
+        assertThat(cluster.directory().poolRows())
+                .allSatisfy(pool -> assertThat(pool.getReplicasList()).containsExactlyInAnyOrder(0, 1, 2));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package tidewell.settlement;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -10,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -35,6 +37,7 @@ import tidewell.settlement.segment.Hash;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentFolder;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.web.Json;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -77,6 +80,51 @@ class WholeBackupTest {
         expect(0, verify(), "segments are stubs");
         segments.cutToStub(segments.open(1).link());
         expect(1, verify(), "segment 1 is missing its rows");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"flipped", "link", "cut", "stub", "gone", "swapped"})
+    @ExpectedToFail("R301")
+    void aDamagedSegmentIsFetchedAgain(String damage) throws IOException {
+        var segments = new SegmentFolder(backup.resolve("p01"));
+        long last = segments.highest();
+        assertThat(last).isGreaterThan(1);
+        for (long number : List.of(1L, last)) {
+            byte[] sound = Files.readAllBytes(segments.file(number));
+            byte[] bytes = sound.clone();
+            switch (damage) {
+                case "flipped" -> bytes[bytes.length / 2] ^= 1;
+                case "link" -> bytes[new String(bytes, ISO_8859_1).indexOf("rows ") + 5] ^= 1;
+                case "cut" -> bytes = Arrays.copyOf(bytes, bytes.length / 2);
+                case "stub" -> bytes = SegmentFile.stub(segments.open(number).link());
+                default -> bytes = Files.readAllBytes(segments.file(last + 1 - number));
+            }
+            Files.write(segments.file(number), bytes);
+            if (damage.equals("gone")) {
+                Files.delete(segments.file(number));
+            }
+
+            expect(0, desk.run("backup", backup), "segment " + number + " of p01 was damaged");
+
+            assertThat(segments.file(number)).hasBinaryContent(sound);
+            expect(0, verify(), "ok pool p01");
+        }
+    }
+
+    @Test
+    @ExpectedToFail("R301")
+    void oneThatTheClusterHasNoMoreFailsTheBackupAndStopsNoCopying() throws IOException {
+        var segments = new SegmentFolder(backup.resolve("p01"));
+        long held = segments.highest();
+        byte[] bytes = Files.readAllBytes(segments.file(1));
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(segments.file(1), bytes);
+        pool.run(300);
+
+        expect(1, desk.run("backup", backup), "retention has deleted its rows");
+
+        assertThat(segments.file(1)).hasBinaryContent(bytes);
+        assertThat(segments.highest()).isGreaterThan(held);
     }
 
     @Test

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongBiFunction;
 import tidewell.protocol.Ledger;
@@ -14,13 +15,19 @@ import tidewell.protocol.log.Entry;
  *
  * @param restored answers {@link #restoredCommand}
  */
-public record NoLedger(LongSupplier leap, ToLongBiFunction<Integer, Long> restored) implements Ledger {
+public record NoLedger(LongSupplier leap, ToLongBiFunction<Integer, Long> restored, BooleanSupplier lost)
+        implements Ledger {
     public NoLedger(LongSupplier leap) {
-        this(leap, (_, _) -> Long.MAX_VALUE);
+        this(leap, (_, _) -> Long.MAX_VALUE, () -> false);
     }
 
     public NoLedger() {
         this(() -> 0);
+    }
+
+    @Override
+    public boolean isLost() {
+        return lost.getAsBoolean();
     }
 
     @Override

@@ -72,6 +72,10 @@ public interface PoolHost {
         return Poll.Processor.AT_EASE;
     }
 
+    default long heapBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** How late the ticks of this node or another have been in the last minute or so. */
     default int lateMillisOf(int node) {
         return 0;

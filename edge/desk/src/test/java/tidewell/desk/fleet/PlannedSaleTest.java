@@ -6,6 +6,7 @@ import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import tidewell.testkit.ExpectedToFail;
 
 /** Ada's unit is to go to Bob on 1 February, and then its time is changed. */
 @Tag("slow")
@@ -32,6 +33,28 @@ class PlannedSaleTest extends DeskFixture {
         assertThat(change("owner=Bob", "owner_from=" + now)).endsWith("1 changed\n");
         assertThat(run("units", "list")).endsWith(",Bob,active,0,,false,0,0,,,0,0,0,0,0\n");
         assertThat(change("owner=Bob", "owner_from=" + now)).isEqualTo("1 unchanged\n");
+    }
+
+    @Test
+    @ExpectedToFail("M300")
+    void aRowThatStatesTodaysOwnerLeavesIt() throws IOException {
+        assertThat(run("units", "apply", file("unit,owner\nu1,Ada\n"))).isEqualTo("1 unchanged\n");
+        assertThat(run("units", "apply", file("unit,owner,owner_from\nu1,Ada,2024-05-01T00:00Z\n")))
+                .isEqualTo("1 unchanged\n");
+        assertThat(run("units", "list")).endsWith(PLANNED);
+    }
+
+    @Test
+    @ExpectedToFail("M300")
+    void aThirdOwnerWithNoTimeDoesNotCallItOffUnasked() {
+        assertThat(change("owner=Cy", "charge_kw=5")).contains("refused", "Bob", "2027-02-01T00:00:00Z");
+        assertThat(run("units", "list")).endsWith(PLANNED);
+    }
+
+    @Test
+    void itIsCalledOffByGivingTheSellerATime() {
+        assertThat(change("owner=Ada", "owner_from=" + now)).endsWith("1 changed\n");
+        assertThat(run("units", "list")).endsWith(",Ada,active,0,,false,0,0,,,0,0,0,0,0\n");
     }
 
     @Test

@@ -45,6 +45,7 @@ import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.NoLedger;
 import tidewell.testkit.SteadyLog;
 import tidewell.testkit.VirtualTime;
@@ -75,6 +76,7 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
     private boolean speaks = true;
     private boolean hears = true;
     private boolean greeted;
+    private boolean isLost;
     private boolean lacksCounters;
     private int storedWithoutDoubt;
     private Optional<PoolReplica> deposed = Optional.empty();
@@ -94,6 +96,28 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
 
         assertAllAreStoredInTheEnd(newSlot);
         assertThat(storedWithoutDoubt).isZero();
+    }
+
+    /** Its blank log knows no command of the new slot, which does not make the records the former one's. */
+    @Test
+    @ExpectedToFail("R300")
+    void aLostShardPassesNoRecordBackBeforeItIsRestored() {
+        enrolAgain(1, false);
+        pass(10_000, true);
+        speaks = false;
+        pass(15_000, true);
+        List<Delivery> before = List.copyOf(stored);
+
+        replica(1).stop();
+        isLost = true;
+        start(1);
+        speaks = true;
+        pass(20_000, false);
+        assertThat(stored).isEqualTo(before).hasSizeLessThan(applied.size());
+
+        isLost = false;
+        leap = 1_000;
+        assertAllAreStoredInTheEnd(1);
     }
 
     /** A replica that is behind knows no other, and an agent takes the slot of any Welcome. */
@@ -425,7 +449,7 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
         var replica = new PoolReplica(
                 new ReplicaEnvironment(0, shard + 2, time, time, (_, _) -> {}, _ -> {}),
                 Planner::create,
-                new NoLedger(() -> leap, (local, _) -> firstCommand(2 * local + shard)),
+                new NoLedger(() -> leap, (local, _) -> firstCommand(2 * local + shard), () -> isLost && shard == 1),
                 shard,
                 (_, to, message) -> time.schedule(() -> replica(to).receiveFromGroup(0, message), to == 0 ? 200 : 1));
         replicas.put(shard, replica);
