@@ -32,7 +32,7 @@ import tidewell.protocol.unit.Report;
  * Gets each delivery record into the log that sent its command, under that command's slot, for one term. That is
  * elsewhere if the unit has moved to a new shard or a new slot with records unstored. A receipt covers all earlier
  * records, so none of the unit's are then stored here until the old ones are. Whatever is lost on the way, the unit
- * repeats.
+ * repeats. A lost log cannot tell whose a record is, and so takes and routes none until it is restored.
  */
 public final class RecordRouter {
     private static final int MAX_LATE_REPORTS_A_TICK = 256;
@@ -92,6 +92,9 @@ public final class RecordRouter {
     }
 
     private void take(ReportRow report, String maker, Origin origin, RecordQueue.Source source) {
+        if (ledger.isLost()) {
+            return;
+        }
         Shard own = Shards.slotsOf(state.settings());
         int poolSlot = Shards.poolSlot(own, report.getSlot());
         if (poolSlot >= own.getInheritedSlots() || !hasRecordsOfParent(report)) {

@@ -45,7 +45,6 @@ import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Hello;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.NoLedger;
 import tidewell.testkit.SteadyLog;
 import tidewell.testkit.VirtualTime;
@@ -100,7 +99,6 @@ class RecordsOfAFormerSlotTest implements Inverter, UnitLink {
 
     /** Its blank log knows no command of the new slot, which does not make the records the former one's. */
     @Test
-    @ExpectedToFail("R300")
     void aLostShardPassesNoRecordBackBeforeItIsRestored() {
         enrolAgain(1, false);
         pass(10_000, true);
