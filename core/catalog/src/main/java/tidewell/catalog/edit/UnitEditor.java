@@ -451,21 +451,24 @@ final class UnitEditor {
                     refusal(edit, "has a former_owner, which was passed over. Give owner and owner_from too.")
                             .getMessage()));
         }
-        boolean same = edit.getOwner().equals(unit.getOwner());
-        if (!planned && (!edit.hasOwner() || (same && !pending))) {
+        boolean passed = edit.hasOwnerFromUs() && edit.getOwnerFromUs() < nowMicros - JUST_PAST_MICROS;
+        // A row that states what is true now changes no plan. Only one with a time of its own does.
+        boolean mayReplan = planned || (pending && edit.hasOwnerFromUs() && !passed);
+        if (!mayReplan && (!edit.hasOwner() || edit.getOwner().equals(ownerNow(unit)))) {
             return unit;
         }
-        if (same && !edit.hasOwnerFromUs()) {
+        if (pending && !edit.hasOwnerFromUs()) {
             // An export of 0.4.0 names the owner to come, and no time.
-            if (edit.hasSuperseded() && !edit.getTellsTimes()) {
+            if (edit.getOwner().equals(unit.getOwner()) && edit.hasSuperseded() && !edit.getTellsTimes()) {
                 return unit;
             }
-            throw refusal(
-                    edit,
-                    "goes to this owner at " + ownerFrom(unit)
-                            + ". Give that as owner_from to keep it, or the present minute to change the owner now.");
+            if (edit.getOwner().equals(unit.getOwner()) || !request.getOverBackup()) {
+                throw refusal(
+                        edit,
+                        "goes to " + TextFiles.quote(unit.getOwner()) + " at " + ownerFrom(unit)
+                                + ". Give that time as owner_from to change the owner then, or the present minute to change it now.");
+            }
         }
-        boolean passed = edit.hasOwnerFromUs() && edit.getOwnerFromUs() < nowMicros - JUST_PAST_MICROS;
         if (passed && request.getOverBackup()) {
             tally.warn(String.valueOf(refusal(edit, "was sold since the backup. In the record that counts from now.")
                     .getMessage()));

@@ -117,8 +117,12 @@ class OldListingTest extends DeskFixture {
         run("units", "apply", file("unit,owner,owner_from\nu2,Bob,2027-02-01T00:00Z\nu3,Bob,2027-02-01T00:00Z\n"));
         String today = run("units", "list");
         now = now.plusSeconds(1);
-        run("units", "apply", listing(older));
+        run(
+                "units",
+                "apply",
+                file("unit,owner,owner_from\nu1,Ada,NOW\nu2,Ada,NOW\nu3,Ada,NOW\n".replace("NOW", now.toString())));
         now = now.plusSeconds(1);
+        assertThat(run("units", "list")).doesNotContain("Bob", "Carl", "(none)");
 
         assertThat(run("units", "apply", file(today))).endsWith("3 changed\n");
         assertThat(run("units", "list")).isEqualTo(today).doesNotContain("Ada");

@@ -6,7 +6,6 @@ import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import tidewell.testkit.ExpectedToFail;
 
 /** Ada's unit is to go to Bob on 1 February, and then its time is changed. */
 @Tag("slow")
@@ -36,7 +35,6 @@ class PlannedSaleTest extends DeskFixture {
     }
 
     @Test
-    @ExpectedToFail("M300")
     void aRowThatStatesTodaysOwnerLeavesIt() throws IOException {
         assertThat(run("units", "apply", file("unit,owner\nu1,Ada\n"))).isEqualTo("1 unchanged\n");
         assertThat(run("units", "apply", file("unit,owner,owner_from\nu1,Ada,2024-05-01T00:00Z\n")))
@@ -45,7 +43,6 @@ class PlannedSaleTest extends DeskFixture {
     }
 
     @Test
-    @ExpectedToFail("M300")
     void aThirdOwnerWithNoTimeDoesNotCallItOffUnasked() {
         assertThat(change("owner=Cy", "charge_kw=5")).contains("refused", "Bob", "2027-02-01T00:00:00Z");
         assertThat(run("units", "list")).endsWith(PLANNED);
