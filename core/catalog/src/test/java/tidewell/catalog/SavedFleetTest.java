@@ -37,7 +37,6 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.protocol.saved.SavedSlot;
-import tidewell.testkit.ExpectedToFail;
 
 /** The whole fleet out of one catalog and into another. */
 @Tag("slow")
@@ -84,7 +83,6 @@ class SavedFleetTest {
     }
 
     @Test
-    @ExpectedToFail("L300")
     void aNodeThatIsDownDuringTheRestoreGetsItsReplicasWhenItIsBack() throws InterruptedException {
         SavedFleet fleet = save(() -> {});
         cluster = new Cluster(root.resolve("new"), 3, 2);

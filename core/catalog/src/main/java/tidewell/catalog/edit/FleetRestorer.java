@@ -206,7 +206,7 @@ final class FleetRestorer {
                         .formatted(name(pool), pool.getCommonAddress()));
             }
         }
-        new PoolEditor(draft, tally, defaultReplicas, census).apply(edits.build());
+        new PoolEditor(draft, tally, defaultReplicas, census).restore(edits.build());
     }
 
     private void define(SavedPool saved) {
@@ -271,7 +271,7 @@ final class FleetRestorer {
         for (PoolRow log : defined.poolRows()) {
             if (log.getFoundersCount() == 0) {
                 var row = draft.pool(log.getSettings().getName()).setLayoutVersion(draft.version());
-                FounderChooser.place(draft, row, defined, loads, census);
+                FounderChooser.placeRestored(draft, row, defined, loads, census);
             }
         }
     }

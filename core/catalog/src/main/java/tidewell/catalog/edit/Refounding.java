@@ -45,10 +45,9 @@ final class Refounding {
                 draft.node(id).setState(State.REMOVED).setSeat(NodeRow.Seat.NONE);
                 tally.changed("removed", () -> "remove node " + id + ", which does not run");
             } else {
-                draft.node(id).setState(State.DRAINING);
                 tally.warn(
-                        "node %d does not run, and is given no pools. Run `tidewell nodes remove %d`, or start it and run `tidewell nodes resume %d`"
-                                .formatted(id, id, id));
+                        "node %d does not run, so the pools start without it. It gets its replicas once it does. If it is gone, run `tidewell nodes replace` or `tidewell nodes remove %d`"
+                                .formatted(id, id));
             }
         }
     }

@@ -22,12 +22,28 @@ public final class FounderChooser {
     /** Places a new group, on nodes that are not absent if there are enough. */
     public static List<Integer> place(
             CatalogDraft draft, PoolRow.Builder group, Directory directory, NodeLoads loads, NodeCensus census) {
-        Set<Integer> homes = directory.nodeRows().stream()
+        Set<Integer> homes = homes(directory);
+        var present = homes.stream().filter(node -> !census.absent(node)).collect(Collectors.toSet());
+        return placeAmong(draft, group, loads, present.size() >= group.getWantedReplicas() ? present : homes);
+    }
+
+    /** A restore waits for no node. The group starts on those that run, and grows to its wanted size as others come. */
+    public static List<Integer> placeRestored(
+            CatalogDraft draft, PoolRow.Builder group, Directory directory, NodeLoads loads, NodeCensus census) {
+        Set<Integer> running = census.homes(directory);
+        return placeAmong(draft, group, loads, running.isEmpty() ? homes(directory) : running);
+    }
+
+    private static Set<Integer> homes(Directory directory) {
+        return directory.nodeRows().stream()
                 .filter(Directory::stays)
                 .map(NodeRow::getId)
                 .collect(Collectors.toSet());
-        var present = homes.stream().filter(node -> !census.absent(node)).collect(Collectors.toSet());
-        var nodes = loads.place(group, present.size() >= group.getWantedReplicas() ? present : homes);
+    }
+
+    private static List<Integer> placeAmong(
+            CatalogDraft draft, PoolRow.Builder group, NodeLoads loads, Set<Integer> candidates) {
+        var nodes = loads.place(group, candidates);
         group.addAllFounders(nodes).addAllReplicas(nodes).setFounding(Founding.PENDING);
         LogMarks.awaitId(draft, group.getSettings().getName());
         return nodes;
