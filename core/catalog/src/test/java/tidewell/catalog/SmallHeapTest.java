@@ -12,7 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.hosting.ReplicaView;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.Outcome;
-import tidewell.testkit.ExpectedToFail;
 
 /** No change of the fleet ends a node. A heap of 64 MB has room for about 5,000 units. */
 @Tag("slow")
@@ -32,7 +31,6 @@ class SmallHeapTest {
     }
 
     @Test
-    @ExpectedToFail("L301")
     void aTableThatOneNodeCouldNotHoldIsRefusedWithTheHeapThatItNeeds() {
         cluster.heaps.put(2, SMALL);
         cluster.run(2_000);
@@ -46,7 +44,6 @@ class SmallHeapTest {
     }
 
     @Test
-    @ExpectedToFail("L301")
     void aNodeThatFindsMoreThanItCanHoldServesWhatFitsAndSaysSo() {
         cluster.insist(0, enrol(20_000));
         cluster.run(5_000);

@@ -201,6 +201,11 @@ public final class HostedPools implements PoolHost, AutoCloseable {
     }
 
     @Override
+    public long heapBytes() {
+        return services.machine().heapBytes();
+    }
+
+    @Override
     public Poll.Processor processor() {
         CpuStrain strain = services.machine().tickLength().strain();
         if (strain.staysStarved(services.clock().nowMillis())) {

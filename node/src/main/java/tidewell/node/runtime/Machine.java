@@ -48,6 +48,11 @@ public interface Machine {
         return Optional.empty();
     }
 
+    /** The most that the heap may grow to. */
+    default long heapBytes() {
+        return Long.MAX_VALUE;
+    }
+
     Disk disk(Path folder);
 
     /** Runs a task that neither waits nor throws, on any thread. */

@@ -44,6 +44,11 @@ public record RealMachine(Clock clock, TickLength tickLength) implements Machine
     }
 
     @Override
+    public long heapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
     public Disk disk(Path folder) {
         return new FileDisk(folder);
     }

@@ -72,6 +72,9 @@ public final class RequestHandler {
         if (request.hasLimits() || request.hasUnits()) {
             LimitEditor.checkSize(draft);
         }
+        if (request.hasUnits() || request.hasRestore()) {
+            HeapCheck.check(draft, census);
+        }
         if (request.hasSignature()) {
             tally.recorded().file(request.getSignature(), draft, tally, census);
         }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,7 @@ public final class Hosting {
     private Directory directory = Directory.founding(List.of());
     private int source;
     private final List<String> heldBack = new ArrayList<>();
+    private HeapShortage shortage = HeapShortage.NONE;
 
     /** Since this process began, the catalog has shown this copy to be current, or a person has vouched for the disk. */
     private boolean current;
@@ -121,8 +123,12 @@ public final class Hosting {
         handovers.follow(directory);
         Directory inForce = handovers.inForce(directory);
         heldBack.clear();
+        shortage = HeapShortage.of(inForce, self, pools.keySet(), host.heapBytes());
         for (var row : inForce.poolRows()) {
             String name = row.getSettings().getName();
+            if (shortage.logs().contains(name)) {
+                continue;
+            }
             if (!pools.containsKey(name) && mayHaveGoneOnElsewhere(row)) {
                 heldBack.add(name);
             } else if (Directory.hosts(row).contains(self) && (pools.containsKey(name) || !hasLeftSince(name))) {
@@ -168,6 +174,10 @@ public final class Hosting {
     public boolean isStocked() {
         return pools.values().stream()
                 .allMatch(pool -> pool.stocked || pool.row().getSlots() == 0);
+    }
+
+    public Optional<WaitForPerson> lackOfHeap() {
+        return shortage.trouble(self);
     }
 
     /** See {@link OnlyVoterCheck}. */

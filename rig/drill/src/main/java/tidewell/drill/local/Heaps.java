@@ -25,7 +25,7 @@ record Heaps(long nodeMib, long simulatorMib, long simulatorYoungMib) {
         }
     }
 
-    private static final Need NODE = new Need(5, 12);
+    private static final Need NODE = new Need(6, 12);
     private static final Need SIMULATOR = new Need(5, 24);
     /** With a fixed young generation, the time spent collecting would grow as the square of the units. */
     private static final Need SIMULATOR_YOUNG = new Need(2, 6);
