@@ -34,6 +34,11 @@ public interface Ledger {
         return false;
     }
 
+    /** While it has none, records wait, and units repeat those that the log's queue cannot hold. */
+    default boolean hasRoomForRecords() {
+        return true;
+    }
+
     /** Why the pool must take no new target, while its record has no room for one. */
     default Optional<String> refusal() {
         return Optional.empty();

@@ -91,7 +91,8 @@ public final class RoutineEntries {
         if (proposer.idle(Entry.KindCase.DELIVERIES)
                 && (nowMillis >= recordsDueMillis + waitMillis || records.hasFullEntry())) {
             recordsDueMillis = nowMillis + RECORDS_EVERY_MILLIS;
-            records.drainOne(deliveries -> proposer.propose(Entry.newBuilder().setDeliveries(deliveries)));
+            records.drainOne(deliveries -> ledger.hasRoomForRecords()
+                    && proposer.propose(Entry.newBuilder().setDeliveries(deliveries)));
         }
         if (proposer.idle(Entry.KindCase.UNREAD)
                 && nowMillis >= unreadDueMillis

@@ -24,6 +24,11 @@ public record CutRule(long lagMillis, long maxAgeMillis, long logBytes) {
                 || book.oldestAgeMillis(nowMillis) >= times * maxAgeMillis;
     }
 
+    /** No cut parts what is filed under one revision, so a backlog of records must wait for a seal or the next revision. */
+    boolean isFilledByOneRevision(LedgerBook book) {
+        return book.bytesSinceLastRevision() >= fullBytes(book.roster().size());
+    }
+
     private long fullBytes(int units) {
         return Math.max(logBytes, (long) LOG_BYTES_PER_UNIT * units);
     }

@@ -189,6 +189,13 @@ final class LedgerBook {
         countBytes();
     }
 
+    long bytesSinceLastRevision() {
+        return entries.reversed().stream()
+                .takeWhile(entry -> !entry.isAllocation())
+                .mapToLong(entry -> entry.bytes().size())
+                .sum();
+    }
+
     private void countBytes() {
         unsealedBytes =
                 entries.stream().mapToLong(entry -> entry.bytes().size()).sum();

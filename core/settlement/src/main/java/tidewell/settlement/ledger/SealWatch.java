@@ -10,6 +10,9 @@ final class SealWatch {
     /** A snapshot carries all unsealed entries, and a new replica must still be able to take it. */
     private static final long MAX_UNSEALED_BYTES = 256 << 20;
 
+    /** A log that holds no more takes records whatever the node's other logs hold. */
+    private static final long SURE_BYTES = 1 << 20;
+
     private final BooleanSupplier memoryIsShort;
     private long cutNumber;
     private long cutMillis;
@@ -37,6 +40,12 @@ final class SealWatch {
     /** What was accepted is never dropped, so the only way to a bound is to accept no more. */
     boolean isFull() {
         return unsealedBytes > MAX_UNSEALED_BYTES || (overdue && memoryIsShort.getAsBoolean());
+    }
+
+    /** A backlog stops short of the bound, so that it costs no target. */
+    boolean hasRoomForBacklog() {
+        return unsealedBytes <= SURE_BYTES
+                || (unsealedBytes <= MAX_UNSEALED_BYTES / 2 && !memoryIsShort.getAsBoolean());
     }
 
     Optional<Trouble> trouble() {
