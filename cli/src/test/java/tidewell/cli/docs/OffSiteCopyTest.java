@@ -87,4 +87,29 @@ class OffSiteCopyTest {
             assertThatThrownBy(() -> terminal.type(run)).hasMessageContaining("no node answers");
         }
     }
+
+    @Test
+    void neitherDamageNorAKilledRunCostsTheSoundCopy(@TempDir Path folder) throws IOException {
+        assumeTrue(Files.isExecutable(Path.of("/usr/bin/restic")), "restic is not installed");
+        String run = "\"$CHECKOUT\"/packaging/backup $PWD/backup";
+        String damage = "printf damage | dd of=backup/north/0000000001.segment bs=1 seek=600 conv=notrunc";
+        String check = "rm -rf back && restic restore latest --tag tidewell --target back && tidewell verify back";
+        try (var terminal = new Terminal(folder, NOT_RUN)) {
+            terminal.type(CLUSTER.replace("10.0.0.", subnet));
+            terminal.type("export TIDEWELL_NODES=$TIDEWELL_NODE TIDEWELL_TLS=$PWD/pki/backup"
+                    + " RESTIC_REPOSITORY=$PWD/far-away RESTIC_PASSWORD=trial && restic init && " + run);
+            // It holds its lock while it waits for input.
+            terminal.type("mkfifo input; restic backup --stdin <>input & killed=$!;"
+                    + " until ls far-away/locks | grep -qE '^[0-9a-f]{64}$'; do sleep 0.1; done;"
+                    + " kill -9 $killed; wait $killed; true");
+
+            assertThat(terminal.type(damage + " && " + run)).contains("has been fetched again");
+            assertThat(terminal.type(check)).contains("ok pool north");
+
+            terminal.type("lose; " + damage);
+            assertThatThrownBy(() -> terminal.type(run)).hasMessageContaining("segment 1");
+            assertThat(terminal.type("restic snapshots")).contains("tidewell-unverified");
+            assertThat(terminal.type(check)).contains("ok pool north");
+        }
+    }
 }

@@ -20,11 +20,14 @@ import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Unit;
 import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.Draft;
+import tidewell.settlement.segment.Hash;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.MerkleTree;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.settlement.segment.SegmentHasher;
+import tidewell.web.Json;
+import tools.jackson.databind.node.ObjectNode;
 
 @Tag("slow")
 class AuditTest {
@@ -88,7 +91,18 @@ class AuditTest {
     void aBackupOfAnotherHistoryIsLeftAsItIs() throws IOException {
         SegmentFolder backup = backUp();
         Link head = backup.open(backup.highest()).link();
-        backup.write(head.number(), SegmentFile.stub(Link.parse(head.text().replace("rows ", "rows 1"))));
+        Link theirs = Link.parse(head.text().replace("rows ", "rows 1"));
+        backup.write(head.number(), SegmentFile.stub(theirs));
+        Path file = root.resolve("backup/_backup.json");
+        ObjectNode list = ((ObjectNode) Json.MAPPER.readTree(Files.readString(file)
+                        .replace(head.hash().toString(), theirs.hash().toString())))
+                .without("checksum");
+        Files.writeString(
+                file,
+                list.put(
+                                "checksum",
+                                Hash.of(Json.MAPPER.writeValueAsBytes(list)).toString())
+                        .toString());
         Path units = Files.writeString(backup.path().resolve("units.csv"), "theirs");
 
         assertThat(desk.run("backup", root.resolve("backup")).text()).contains("of another cluster");
@@ -96,10 +110,13 @@ class AuditTest {
     }
 
     @Test
-    void aBackupWithAGapIsNotCalledUpToDate() throws IOException {
-        Files.delete(backUp().file(2));
+    void aBackupWithAGapIsMadeWhole() throws IOException {
+        Path lost = backUp().file(2);
+        byte[] sound = Files.readAllBytes(lost);
+        Files.delete(lost);
 
-        assertThat(desk.run("backup", root.resolve("backup")).text()).contains("has lost some of its");
+        assertThat(desk.run("backup", root.resolve("backup")).text()).contains("segment 2 of p01 was damaged");
+        assertThat(lost).hasBinaryContent(sound);
     }
 
     @Test

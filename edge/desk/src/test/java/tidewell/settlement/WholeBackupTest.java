@@ -37,7 +37,6 @@ import tidewell.settlement.segment.Hash;
 import tidewell.settlement.segment.Link;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentFolder;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.web.Json;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -84,7 +83,6 @@ class WholeBackupTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"flipped", "link", "cut", "stub", "gone", "swapped"})
-    @ExpectedToFail("R301")
     void aDamagedSegmentIsFetchedAgain(String damage) throws IOException {
         var segments = new SegmentFolder(backup.resolve("p01"));
         long last = segments.highest();
@@ -112,7 +110,6 @@ class WholeBackupTest {
     }
 
     @Test
-    @ExpectedToFail("R301")
     void oneThatTheClusterHasNoMoreFailsTheBackupAndStopsNoCopying() throws IOException {
         var segments = new SegmentFolder(backup.resolve("p01"));
         long held = segments.highest();

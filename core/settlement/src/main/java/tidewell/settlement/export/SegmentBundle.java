@@ -100,10 +100,10 @@ public final class SegmentBundle {
     }
 
     /** Reads no further than the first segment, which has this number. */
-    public static Link firstLink(InputStream in, long number) throws IOException {
+    public static SegmentFile first(InputStream in, long number) throws IOException {
         var zip = new ZipInputStream(in);
         zip.getNextEntry();
-        return new SegmentFile(ByteString.readFrom(zip), number).link();
+        return new SegmentFile(ByteString.readFrom(zip), number);
     }
 
     private static SegmentFile sound(SegmentFile file) throws IOException {

@@ -33,7 +33,7 @@ public record Extent(long segments, String head, List<Run> stubs) {
         return new Extent(last, folder.open(last).link().hash().toString(), runs);
     }
 
-    boolean cameAsStub(long number) {
+    public boolean cameAsStub(long number) {
         return stubs.stream().anyMatch(run -> number >= run.first() && number <= run.last());
     }
 }

@@ -217,6 +217,10 @@ public final class BackupCommand extends ClusterCommand {
         }
         unchecked.remove(remote.name());
         isFoldersCluster |= held > 0;
+        for (BackupRepair.Result repair : backup.repair(remote)) {
+            repair.notes().forEach(note -> say("warning: " + note));
+            repair.problem().ifPresent(problem -> attempts.fail(remote.name(), problem));
+        }
         Optional<SavedPool> inCatalog = fleet.map(all ->
                 poolIn(all, remote.name()).orElseThrow(() -> new InputException("the catalog does not have it")));
         if (held == 0 && backup.pools().contains(remote.name()) && showsAnotherCluster()) {

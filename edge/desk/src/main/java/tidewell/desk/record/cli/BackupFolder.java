@@ -3,6 +3,7 @@ package tidewell.desk.record.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +26,10 @@ import tidewell.protocol.saved.SavedPool;
 import tidewell.settlement.proof.AuditFailure;
 import tidewell.settlement.proof.Checkpoint;
 import tidewell.settlement.proof.Extent;
+import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.segment.Hash;
+import tidewell.settlement.segment.Link;
+import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentFolder;
 
 /** A backup while it is being written. Until {@link #commit} it stays the backup that it was. */
@@ -99,6 +103,16 @@ final class BackupFolder {
         }
     }
 
+    /** The cluster's record must be known to go on from the backup's. */
+    List<BackupRepair.Result> repair(RemotePool remote) throws IOException {
+        Backup pool = pool(remote.name());
+        var results = new ArrayList<BackupRepair.Result>();
+        for (var log : pool.entry().logs().entrySet()) {
+            results.add(BackupRepair.of(remote, pool.folderOf(log.getKey()), log.getKey(), log.getValue()));
+        }
+        return results;
+    }
+
     /** Fetches what the folder lacks, and returns how far each log then goes. */
     SortedMap<String, Extent> copy(RemotePool remote, Checkpoint checkpoint, DoubleConsumer progress)
             throws IOException {
@@ -139,14 +153,10 @@ final class BackupFolder {
             throws IOException {
         SegmentFolder folder = pool.folderOf(log);
         Durable.createFolder(folder.path());
-        if (folder.present().nextClearBit(1) <= listed.segments()) {
-            throw new AuditFailure(
-                    folder.path() + " has lost some of its " + listed.segments() + " segments: name a new folder");
-        }
-        if (listed.segments() > 0 && !agrees(remote, folder, log, listed.segments(), sealed)) {
+        if (listed.segments() > 0 && !agrees(remote, log, listed.segments(), listed.head(), sealed)) {
             throw new AuditFailure(
                     folder.path() + " has " + listed.segments() + " segments, which are not the first of the cluster's "
-                            + sealed + ": this backup is of another cluster or is damaged, so name a new folder");
+                            + sealed + ": this backup is of another cluster, so name a new folder");
         }
     }
 
@@ -154,8 +164,7 @@ final class BackupFolder {
     private static void setAsideStrays(RemotePool remote, SegmentFolder folder, String log, long listed, long sealed)
             throws IOException {
         long highest = folder.highest();
-        if (highest == listed
-                || (folder.present().nextClearBit(1) > highest && agrees(remote, folder, log, highest, sealed))) {
+        if (highest <= listed || isUnlistedHistory(remote, folder, log, listed, sealed)) {
             return;
         }
         Path aside = Files.createTempDirectory(folder.path(), "strays-");
@@ -170,10 +179,32 @@ final class BackupFolder {
         }
     }
 
-    private static boolean agrees(RemotePool remote, SegmentFolder folder, String log, long number, long sealed)
+    /** All that lies beyond the list is sound, and leads to a segment of the cluster's. */
+    private static boolean isUnlistedHistory(
+            RemotePool remote, SegmentFolder folder, String log, long listed, long sealed) throws IOException {
+        long highest = folder.highest();
+        try {
+            Link last = listed == 0 ? Link.origin(log) : folder.open(listed).link();
+            for (long number = listed + 1; number <= highest; number++) {
+                SegmentFile file = folder.open(number);
+                if (!file.isStub()) {
+                    file.checkHashes();
+                }
+                if (!file.link().previous().equals(last.hash())) {
+                    return false;
+                }
+                last = file.link();
+            }
+            return agrees(remote, log, highest, last.hash().toString(), sealed);
+        } catch (DamageException _) {
+            return false;
+        }
+    }
+
+    private static boolean agrees(RemotePool remote, String log, long number, String hash, long sealed)
             throws IOException {
         return number <= sealed
-                && remote.link(log, number).equals(folder.open(number).link());
+                && remote.segment(log, number).link().hash().toString().equals(hash);
     }
 
     void noteRecord(String pool, SortedMap<String, Extent> logs) {

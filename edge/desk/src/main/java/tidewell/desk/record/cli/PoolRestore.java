@@ -144,7 +144,11 @@ final class PoolRestore {
             throw new InputException("it has a record of its own on this cluster, and is left as it is");
         }
         if (saved.segments() > 0
-                && !remote.link(pool(), saved.segments()).hash().toString().equals(saved.head())) {
+                && !remote.segment(pool(), saved.segments())
+                        .link()
+                        .hash()
+                        .toString()
+                        .equals(saved.head())) {
             throw new InputException("this backup is of another cluster");
         }
     }
@@ -157,7 +161,8 @@ final class PoolRestore {
         }
         return state.segments() < saved.segments()
                 || (!own.blank()
-                        && !remote.link(log(shard).name(), saved.segments())
+                        && !remote.segment(log(shard).name(), saved.segments())
+                                .link()
                                 .hash()
                                 .toString()
                                 .equals(saved.head()));

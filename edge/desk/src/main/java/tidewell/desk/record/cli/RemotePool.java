@@ -19,7 +19,7 @@ import tidewell.settlement.Question;
 import tidewell.settlement.export.SegmentBundle;
 import tidewell.settlement.proof.Checkpoint;
 import tidewell.settlement.proof.PoolAudit;
-import tidewell.settlement.segment.Link;
+import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.segment.SegmentFolder;
 import tidewell.settlement.wire.ShardHead;
 import tidewell.web.NodeClient;
@@ -65,13 +65,13 @@ record RemotePool(NodeClient client, String name) {
         return client.get(path("restoration"), LogState.class);
     }
 
-    /** Of this pool's own log or of a shard's. Retention leaves every link. */
-    Link link(String log, long number) throws IOException {
+    /** Of this pool's own log or of a shard's. Retention leaves a stub, which has the link. */
+    SegmentFile segment(String log, long number) throws IOException {
         Question question = Question.EVERYTHING
                 .with("after", number - 1)
                 .with("shard", Shards.isShard(log) ? Shards.numberOf(log) : null);
         try (InputStream in = segments(question)) {
-            return SegmentBundle.firstLink(in, number);
+            return SegmentBundle.first(in, number);
         }
     }
 
