@@ -67,6 +67,8 @@ class ChangesTest extends BackupFixture {
                         "unit,a-1,owner,(none),Ada",
                         "unit,a-1,group,(none),g1",
                         "unit,a-2,standing,active,suspended",
+                        "unit,,added_discharge_kw,,-5",
+                        "unit,,added_charge_kw,,-5",
                         "award," + tomorrow + "/" + end + ",up_kw,100,20.5",
                         "award," + tomorrow + "/" + end + ",down_kw,100,0",
                         "schedule," + tomorrow + "/" + end + ",scheduled_kw,0,-30",
