@@ -1,0 +1,70 @@
+package tidewell.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidewell.protocol.ReportRow;
+import tidewell.protocol.Stamp;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.unit.Report;
+import tidewell.testkit.ExpectedToFail;
+
+/** A planner with no lessons takes the first setpoint that it learns of a slow unit to have stood all along. */
+class FirstSlowReportTest {
+    private static final int WATTS = 4_000;
+
+    private final Planner planner = Planner.create();
+
+    FirstSlowReportTest() {
+        planner.enrol(
+                PoolSettings.newBuilder().setSoldW(5_000).setDeadlineMs(4_000).build(),
+                List.of(Unit.newBuilder()
+                        .setMaker("acme")
+                        .setDischargeW(5_000)
+                        .setChargeW(5_000)
+                        .setCapacityWh(10_000)
+                        .setCommandDelayMs(30_000)
+                        .build()));
+    }
+
+    private long wattsAfterAReport() {
+        planner.heard(
+                ReportRow.of(Report.newBuilder()
+                        .setBootId(1)
+                        .setClockMs(1_000)
+                        .setEpoch(1)
+                        .setSetpointW(WATTS)
+                        .setHoldLeftMs(5_000)
+                        .setDeliveredW(WATTS)
+                        .setChargePct(50)
+                        .setDischargeLimitW(5_000)
+                        .setChargeLimitW(5_000)
+                        .build()),
+                1_000);
+        return planner.aggregate(1_100).forecastWatts().getFirst();
+    }
+
+    @Test
+    @ExpectedToFail("K302")
+    void ifAReportBringsIt() {
+        assertThat(wattsAfterAReport()).isEqualTo(WATTS);
+    }
+
+    @Test
+    @ExpectedToFail("K302")
+    void ifAPredecessorsCommandDoes() {
+        planner.commanded(
+                Stamp.of(1, 0),
+                Setpoints.newBuilder()
+                        .addSlots(0)
+                        .addWatts(WATTS)
+                        .addHoldMs(7_000)
+                        .build(),
+                500);
+
+        assertThat(wattsAfterAReport()).isEqualTo(WATTS);
+    }
+}
