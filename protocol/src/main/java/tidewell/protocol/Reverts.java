@@ -35,6 +35,14 @@ public final class Reverts {
                 longer(unit.getCommandDelayMs(), report.getCommandDelayMs()));
     }
 
+    /** The desk has retired it, and not for a move. That is its word that an inverter with no timer has been released. */
+    public static boolean isReleased(Unit unit) {
+        return unit.getStanding() == Unit.Standing.RETIRED
+                && !unit.getHandedOver()
+                && !unit.getUnderTest()
+                && unit.getTransfer().isEmpty();
+    }
+
     /** The unit with what the log has of its agent's word. */
     public static Unit withStated(Unit unit, KeptSetpoint logged) {
         return unit.toBuilder()

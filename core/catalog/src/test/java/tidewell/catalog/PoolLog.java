@@ -3,6 +3,7 @@ package tidewell.catalog;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import tidewell.catalog.directory.Placement;
 import tidewell.catalog.hosting.ReplicaView;
@@ -11,6 +12,7 @@ import tidewell.protocol.Loop;
 import tidewell.protocol.ReplicatedLog;
 import tidewell.protocol.StateMachine;
 import tidewell.protocol.Wire;
+import tidewell.protocol.log.LastingLoads;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.replication.RaftLog;
 import tidewell.replication.ReplicaStatus;
@@ -114,6 +116,7 @@ final class PoolLog implements StateMachine {
                 status.beyondRepair(),
                 List.of(),
                 0,
+                Optional.of(LastingLoads.getDefaultInstance()),
                 0,
                 false,
                 PoolSettings.getDefaultInstance());

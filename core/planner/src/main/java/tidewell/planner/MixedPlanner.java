@@ -10,6 +10,7 @@ import tidewell.planner.model.AggregateSum;
 import tidewell.planner.model.CorridorStanding;
 import tidewell.planner.model.Figures;
 import tidewell.planner.model.Hindrance;
+import tidewell.planner.model.InForce;
 import tidewell.planner.model.Outlook;
 import tidewell.planner.model.Plan;
 import tidewell.planner.model.Proof;
@@ -326,6 +327,12 @@ final class MixedPlanner implements Planner {
         var changes = quicks.orElse(UnreadChanges.getDefaultInstance()).toBuilder();
         slow.addChanges(changes, nowMillis / 1e3);
         return Optional.of(changes.build()).filter(all -> all.getUnitsCount() + all.getEndedSlotsCount() > 0);
+    }
+
+    @Override
+    public void addInForce(InForce into, long nowMillis) {
+        quick.addInForce(into, nowMillis);
+        slow.addInForce(into, nowMillis / 1e3);
     }
 
     @Override

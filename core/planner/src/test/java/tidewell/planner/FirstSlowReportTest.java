@@ -10,7 +10,6 @@ import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 /** A planner with no lessons takes the first setpoint that it learns of a slow unit to have stood all along. */
 class FirstSlowReportTest {
@@ -48,13 +47,11 @@ class FirstSlowReportTest {
     }
 
     @Test
-    @ExpectedToFail("K302")
     void ifAReportBringsIt() {
         assertThat(wattsAfterAReport()).isEqualTo(WATTS);
     }
 
     @Test
-    @ExpectedToFail("K302")
     void ifAPredecessorsCommandDoes() {
         planner.commanded(
                 Stamp.of(1, 0),

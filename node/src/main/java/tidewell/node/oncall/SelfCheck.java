@@ -142,6 +142,14 @@ public final class SelfCheck {
         checkReleases(found);
         checkHistories(found);
         subject.pools().all().forEach(pool -> checkPool(pool, nowMillis, found));
+        subject.pools()
+                .all()
+                .forEach(pool -> pool.sighting()
+                        .flatMap(ReplicaSighting::loads)
+                        .ifPresent(loads -> found.addAll(LoadFindings.of(
+                                pool.placement().pool(),
+                                loads,
+                                subject.catalog().directory()))));
         subject.catalog().seatStatus().ifPresent(seat -> checkWait("the catalog", seat, found));
         subject.failures()
                 .causes()

@@ -257,6 +257,7 @@ public final class HostedPools implements PoolHost, AutoCloseable {
                 seen.log().beyondRepair(),
                 seen.dated(),
                 seen.statedOutlastMillis(),
+                seen.loads(),
                 seen.logId(),
                 seen.awaitsCatalog(),
                 seen.pool().map(PoolStatus::settings).orElse(PoolSettings.getDefaultInstance()));

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import tidewell.dispatch.status.PoolStatus;
 import tidewell.protocol.LogIds;
+import tidewell.protocol.log.LastingLoads;
 import tidewell.protocol.log.Taking;
 import tidewell.replication.ReplicaStatus;
 
@@ -23,6 +24,7 @@ public record ReplicaSighting(
         boolean disputesDefinition,
         List<Taking> dated,
         long statedOutlastMillis,
+        Optional<LastingLoads> loads,
         boolean lost,
         long logId,
         long takenMillis) {

@@ -64,6 +64,7 @@ class ReplicaSightingTest {
                 List.of(0),
                 1,
                 1);
-        return new ReplicaSighting(Optional.of(status), log, List.of(0), true, false, List.of(), 0, false, 1, millis);
+        return new ReplicaSighting(
+                Optional.of(status), log, List.of(0), true, false, List.of(), 0, Optional.empty(), false, 1, millis);
     }
 }

@@ -14,7 +14,6 @@ import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Steps;
 import tidewell.protocol.log.Unit;
-import tidewell.testkit.ExpectedToFail;
 
 /** One maker's agents die under load at 100 s, and their units leave the pool's steering at 110 s. */
 @Tag("slow")
@@ -79,7 +78,6 @@ class LoadOfRetiredSlotsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {QUICK, SLOW})
-    @ExpectedToFail("K300")
     void itCountsUntilItsTimerHasRunOut(String columns) {
         for (String events : new String[] {DEATH, DEATH + RESTART}) {
             Hearing run = retired(pool(columns, events), false);
@@ -91,7 +89,6 @@ class LoadOfRetiredSlotsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {NEVER, NEVER + ", writes_per_day: 288"})
-    @ExpectedToFail("K300")
     void aMoveDoesNotEndALoadThatHasNoTimer(String columns) {
         assertNeverDouble(retired(pool(columns, DEATH), true));
         assertNeverDouble(retired(pool(columns, DEATH + RESTART), true));
@@ -107,7 +104,6 @@ class LoadOfRetiredSlotsTest {
     }
 
     @Test
-    @ExpectedToFail("K300")
     void itGoesToOneHeirOfASplit() {
         Hearing run = retired(pool(QUICK, DEATH).with(Sharding.of(2, 3, 112)), true);
 
@@ -128,7 +124,6 @@ class LoadOfRetiredSlotsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {QUICK, SLOW, NEVER})
-    @ExpectedToFail("K301")
     void norDoesATestOfTheirGroupEndIt(String columns) {
         PoolCase pool = pool(columns, DEATH);
         PoolSettings.Builder settings = pool.settings().toBuilder().setUnfencedW(10_000_000);

@@ -6,7 +6,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Planner;
-import tidewell.testkit.ExpectedToFail;
 
 /** What a planner that has neither readings nor lessons presumes of its units' loads. */
 @Tag("slow")
@@ -21,7 +20,6 @@ class PresumedLoadTest {
     }
 
     @Test
-    @ExpectedToFail("K303")
     void aRestoredLogCountsUnheardSlowUnitsTowardTheAimForTheirWholeTime() {
         for (double share : new double[] {0.3, -0.3}) {
             PoolCase pool = halfSlow(share);
@@ -47,7 +45,6 @@ class PresumedLoadTest {
     }
 
     @Test
-    @ExpectedToFail("K304")
     void noUnitIsLoadedToCancelWhatIsOnlyPresumed() {
         String events =
                 "{at_s: 27, do: silence, units: {maker: m1}}, {at_s: 30, do: kill, node: [0, 1, 2], for_s: 0.5}";

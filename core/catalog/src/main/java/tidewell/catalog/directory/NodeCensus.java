@@ -1,5 +1,6 @@
 package tidewell.catalog.directory;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +16,7 @@ import tidewell.catalog.wire.Poll;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.ReplicaReport;
 import tidewell.protocol.ReplicatedLog;
+import tidewell.protocol.log.LastingLoads;
 
 /**
  * What the catalog's leader has lately heard from each node.
@@ -108,6 +110,15 @@ public record NodeCensus(
         return Directory.hosts(pool).stream()
                 .flatMap(node -> Stream.ofNullable(reports.getOrDefault(node, Map.of())
                         .get(pool.getSettings().getName())));
+    }
+
+    /** What a log may still have in force, by the word of a replica that has this version. Empty if none knows. */
+    public Optional<LastingLoads> loads(PoolRow log, long version) {
+        return latest(log)
+                .filter(report -> report.hasLoads() && report.getEnrolmentVersion() >= version)
+                .filter(report -> !report.getLost() && !report.getDisputesDefinition())
+                .max(Comparator.comparing(ReplicaReport::getReady).thenComparingLong(ReplicaReport::getEpoch))
+                .map(ReplicaReport::getLoads);
     }
 
     /** As {@link #latest}: some replica has said that it coordinates. */

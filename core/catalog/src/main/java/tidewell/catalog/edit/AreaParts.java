@@ -218,6 +218,11 @@ public final class AreaParts {
     }
 
     /** Whether some pool has less of an area's limit than its units' ratings give it. */
+    public static boolean isHeldBack(Collection<AreaLimit> copies) {
+        return isHeldBack(copies, 1) || isHeldBack(copies, -1);
+    }
+
+    /** The same in one direction. */
     public static boolean isHeldBack(Collection<AreaLimit> copies, int sign) {
         List<Side> sides =
                 copies.stream().map(copy -> AreaLimits.side(copy, sign)).toList();

@@ -1,8 +1,10 @@
 package tidewell.catalog.hosting;
 
 import java.util.List;
+import java.util.Optional;
 import tidewell.catalog.placement.ShardHandover;
 import tidewell.catalog.wire.ReplicaReport;
+import tidewell.protocol.log.LastingLoads;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Taking;
 
@@ -22,6 +24,7 @@ import tidewell.protocol.log.Taking;
  * @param damagedAndAlone its log has lost entries that no peer has, and waits for a person
  * @param dated when its log took its latest changes of an owner, the keep, the sign or the address
  * @param statedOutlastMillis see {@code PoolState.statedOutlastMillis}
+ * @param loads those that changes of the fleet must wait for, if it knows them
  * @param logId see {@link tidewell.protocol.LogIds}; 0 while it has none
  * @param awaitsCatalog its log has no definition yet, or none with its id
  * @param settings as its log has committed them
@@ -42,6 +45,7 @@ public record ReplicaView(
         boolean damagedAndAlone,
         List<Taking> dated,
         long statedOutlastMillis,
+        Optional<LastingLoads> loads,
         long logId,
         boolean awaitsCatalog,
         PoolSettings settings) {
@@ -50,6 +54,7 @@ public record ReplicaView(
     public ReplicaReport report(long datedVersion) {
         var report = ReplicaReport.newBuilder();
         ShardHandover.settledIn(settings).ifPresent(report::setSettledShard);
+        loads.ifPresent(report::setLoads);
         return report.setPool(pool)
                 .setCoordinator(coordinator)
                 .addAllMembers(members)

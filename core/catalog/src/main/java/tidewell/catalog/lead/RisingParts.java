@@ -14,7 +14,7 @@ import tidewell.catalog.placement.UnitTransfers;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.protocol.log.AreaLimit;
 
-/** Raises pools' parts of an area's limit, once no command that rests on a larger part of another can be in force. */
+/** Raises pools' parts of an area's limit, once no command that rests on a larger part of another can be in force, and no log may still give more than its own. */
 final class RisingParts {
     private record Part(double part, long ratedWatts) {}
 
@@ -53,6 +53,8 @@ final class RisingParts {
         }
         List<String> due = pauseByArea.entrySet().stream()
                 .filter(pause -> pause.getValue().isOver(census))
+                .filter(pause -> pause.getValue().pools.stream()
+                        .allMatch(pool -> keepsToItsPart(pool, pause.getKey(), directory, census)))
                 .map(Map.Entry::getKey)
                 .toList();
         if (!due.isEmpty()) {
@@ -62,11 +64,20 @@ final class RisingParts {
         }
     }
 
+    /** @param pool as it was when it got that part */
+    private static boolean keepsToItsPart(PoolRow pool, String area, Directory directory, NodeCensus census) {
+        return directory.poolRow(pool.getSettings().getName()).stream()
+                .flatMap(directory::logsOf)
+                .allMatch(log -> census.loads(log, pool.getDefinitionVersion())
+                        .filter(loads -> !loads.getOverdrawnAreasList().contains(area))
+                        .isPresent());
+    }
+
     /** A pause begins again whenever its area's parts or ratings change. */
     private Map<String, Pause> pauses(Directory directory) {
         var pauses = new TreeMap<String, Pause>();
         AreaParts.copiesIn(directory).forEach((area, byPool) -> {
-            if (AreaParts.isHeldBack(byPool.values(), 1) || AreaParts.isHeldBack(byPool.values(), -1)) {
+            if (AreaParts.isHeldBack(byPool.values())) {
                 List<Part> parts =
                         byPool.values().stream().flatMap(RisingParts::parts).toList();
                 List<PoolRow> pools = byPool.keySet().stream()

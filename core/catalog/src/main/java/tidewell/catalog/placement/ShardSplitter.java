@@ -47,6 +47,15 @@ public final class ShardSplitter {
         if (children == 1 || !census.allowsSplit(tree.pool(), draft.base().directory())) {
             return;
         }
+        // The handover would wait for the same, and a pool that is being split can do less.
+        if (draft.base()
+                .directory()
+                .logsOf(tree.pool())
+                .anyMatch(log -> census.loads(log, 0)
+                        .filter(loads -> loads.getUnevenSplitsList().contains(children))
+                        .isPresent())) {
+            return;
+        }
         var directory = draft.directory();
         var rows = split(draft, tree.pool().getSettings().getName(), children);
         // The parents will soon have no units, so their nodes take their part of the children.
@@ -67,6 +76,27 @@ public final class ShardSplitter {
             return needed == 1 ? 1 : Math.max(needed, LEAST_WHILE_RUNNING);
         }
         return pool.getUnits() / present > Shards.MAX_UNITS_IN_ONE_LOG ? Math.min(most, CHILDREN_OF_A_SHARD) : 1;
+    }
+
+    /** Into how many the log with this number is to be split, if any of those has yet to begin taking over. Otherwise 1. */
+    public static int heirsAwaited(ShardTree tree, int number) {
+        List<Shard> heirs = tree.shards().stream()
+                .filter(shard -> shard.getParent() == number)
+                .toList();
+        if (heirs.isEmpty()) {
+            return ShardHandover.isUnderWay(tree) ? 1 : childrenDue(tree);
+        }
+        return heirs.stream().anyMatch(heir -> heir.getStage() == Shard.Stage.WAITING) ? heirs.size() : 1;
+    }
+
+    /** A waiting shard begins only while no heir of its parent would inherit more load than its share of a limit. */
+    private static boolean mayReach(Shard next, ShardTree tree, Directory directory, NodeCensus census) {
+        return tree.shards().get(next.getNumber()).getStage() != Shard.Stage.WAITING
+                || directory
+                        .poolRow(Shards.group(tree.pool().getSettings().getName(), next.getParent()))
+                        .flatMap(parent -> census.loads(parent, tree.pool().getSplitVersion()))
+                        .filter(loads -> !loads.getUnevenSplitsList().contains(heirsAwaited(tree, next.getParent())))
+                        .isPresent();
     }
 
     /** Gives each of the pool's logs that has no children this many, and returns their rows, still to be placed. */
@@ -93,7 +123,8 @@ public final class ShardSplitter {
         closedUnaided(draft.base().directory(), census, tree)
                 .or(() -> handoverByPool
                         .computeIfAbsent(pool, _ -> new ShardHandover())
-                        .next(tree, epochs, census.nowMillis()))
+                        .next(tree, epochs, census.nowMillis())
+                        .filter(next -> mayReach(next, tree, draft.base().directory(), census)))
                 .ifPresent(shard -> {
                     redefine(draft, pool).getSettingsBuilder().setShards(shard.getNumber(), shard);
                     if (shard.getStage() == Shard.Stage.OWNING) {

@@ -1,22 +1,28 @@
 package tidewell.catalog.placement;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import tidewell.catalog.change.CatalogDraft;
 import tidewell.catalog.directory.CatalogContents;
+import tidewell.catalog.directory.Directory;
 import tidewell.catalog.directory.NodeCensus;
 import tidewell.catalog.directory.PoolSetting;
+import tidewell.catalog.directory.ShardTree;
 import tidewell.catalog.directory.UnitRows;
 import tidewell.catalog.wire.FoundUnit;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.ReplicaReport;
 import tidewell.catalog.wire.UnitRow;
 import tidewell.protocol.Commanding;
+import tidewell.protocol.Shards;
+import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 
-/** Enrols a moved unit in its new slot once no command to the old one can be applied or in force. */
+/** Enrols a moved unit in its new slot once no command to the old one can be applied, and its log has seen every load end. */
 public final class UnitTransfers {
     /** The longest hold that an agent accepts, and a second for clocks that run at different rates. */
     private static final long HOLD_MILLIS = Commanding.LONGEST_HOLD_MILLIS + 1_000;
@@ -44,13 +50,35 @@ public final class UnitTransfers {
                 }
             } else if (census.nowMillis() - confirmation.atMillis() >= QUIET_AFTER_MILLIS) {
                 confirmations.remove(name);
+                IntPredicate unloaded = unloadedSlots(pool, confirmation.version(), directory, census);
                 draft.base()
                         .units(pool, 0)
                         .map(FoundUnit::getRow)
                         .filter(row -> row.hasTransfer() && row.getTransfer().getVersion() <= confirmation.version())
+                        .filter(row -> unloaded.test(row.getUnit().getSlot()))
                         .forEach(row -> complete(draft, name, row, retiredSlots));
             }
         }
+    }
+
+    /** Of a pool's slots that were retired by this version, those on which their logs know no load to be in force. */
+    private static IntPredicate unloadedSlots(PoolRow pool, long version, Directory directory, NodeCensus census) {
+        var tree = new ShardTree(pool);
+        var loadedByLog = new HashMap<String, BitSet>();
+        directory
+                .logsOf(pool)
+                .forEach(log -> census.loads(log, Math.min(version, pool.getRetirementVersion()))
+                        .ifPresent(loads -> loadedByLog.put(
+                                log.getSettings().getName(),
+                                BitSet.valueOf(loads.getRetiredSlots().asReadOnlyByteBuffer()))));
+        return slot -> {
+            Optional<Shard> owner = tree.ownerOf(slot);
+            BitSet loaded = loadedByLog.get(
+                    owner.map(tree::group).orElse(pool.getSettings().getName()));
+            return loaded != null
+                    && !loaded.get(
+                            owner.map(shard -> Shards.localSlot(shard, slot)).orElse(slot));
+        };
     }
 
     private void confirm(PoolRow pool, long version, NodeCensus census) {

@@ -21,6 +21,7 @@ import tidewell.planner.model.Aggregate;
 import tidewell.planner.model.CorridorStanding;
 import tidewell.planner.model.Figures;
 import tidewell.planner.model.Hindrance;
+import tidewell.planner.model.InForce;
 import tidewell.planner.model.Outlook;
 import tidewell.planner.model.Plan;
 import tidewell.planner.model.Proof;
@@ -156,7 +157,10 @@ public final class PrequalificationPlanner implements Planner {
     private Unit asThePoolSeesIt(int slot) {
         Unit unit = roster.unit(slot);
         return tested.get(slot)
-                ? unit.toBuilder().setStanding(Unit.Standing.RETIRED).build()
+                ? unit.toBuilder()
+                        .setStanding(Unit.Standing.RETIRED)
+                        .setUnderTest(true)
+                        .build()
                 : unit;
     }
 
@@ -287,6 +291,11 @@ public final class PrequalificationPlanner implements Planner {
     @Override
     public void loggedUnread(Map<Integer, UnreadUnit> bySlot) {
         both(planner -> planner.loggedUnread(bySlot));
+    }
+
+    @Override
+    public void addInForce(InForce into, long nowMillis) {
+        both(planner -> planner.addInForce(into, nowMillis));
     }
 
     @Override

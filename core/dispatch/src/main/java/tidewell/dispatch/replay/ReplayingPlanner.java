@@ -12,6 +12,7 @@ import tidewell.planner.model.Aggregate;
 import tidewell.planner.model.CorridorStanding;
 import tidewell.planner.model.Figures;
 import tidewell.planner.model.Hindrance;
+import tidewell.planner.model.InForce;
 import tidewell.planner.model.Outlook;
 import tidewell.planner.model.Plan;
 import tidewell.planner.model.Proof;
@@ -262,6 +263,11 @@ public final class ReplayingPlanner implements Planner {
     @Override
     public Optional<UnreadChanges> unreadChanges(long nowMillis) {
         return planner().unreadChanges(nowMillis);
+    }
+
+    @Override
+    public void addInForce(InForce into, long nowMillis) {
+        planner().addInForce(into, nowMillis);
     }
 
     @Override

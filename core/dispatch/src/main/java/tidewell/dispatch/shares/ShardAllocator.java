@@ -65,7 +65,7 @@ final class ShardAllocator {
         if (table.steering().stream().anyMatch(ShardView::isGivingUp)) {
             table.steering().forEach(ShardView::dropOutdatedWeight);
         }
-        var shares = new HashMap<>(runningDown(targetWatts, nowMillis));
+        var shares = new HashMap<>(runningDown(epoch, targetWatts, nowMillis));
         long restWatts = restWatts(targetWatts, shares);
         shares.putAll(divide(restWatts, inTouch(epoch, nowMillis)));
         wattsByShard = shares;
@@ -111,7 +111,7 @@ final class ShardAllocator {
 
     /** Says whether the shares have changed. */
     boolean review(long epoch, long targetWatts, double bandWatts, long nowMillis) {
-        var shares = new HashMap<>(runningDown(targetWatts, nowMillis));
+        var shares = new HashMap<>(runningDown(epoch, targetWatts, nowMillis));
         long restWatts = restWatts(targetWatts, shares);
         List<ShardView> shards = inTouch(epoch, nowMillis);
         shards.forEach(view -> shares.put(view.number, wattsOf(view)));
@@ -205,11 +205,15 @@ final class ShardAllocator {
         return wattsByShard.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    private Map<Integer, Long> runningDown(long targetWatts, long nowMillis) {
+    /** What the shards that can be given no share may deliver. A new one has inherited its kept load before its first epoch. */
+    private Map<Integer, Long> runningDown(long epoch, long targetWatts, long nowMillis) {
+        int sign = Long.signum(targetWatts);
         return table.steering().stream()
-                .filter(view -> table.isLost(view, nowMillis))
+                .filter(view -> table.isLost(view, nowMillis) || !view.takesPartIn(epoch))
                 .collect(Collectors.toMap(
                         view -> view.number,
-                        view -> view.lastingWatts(Long.signum(targetWatts), nowMillis - LAG_MILLIS)));
+                        view -> table.isLost(view, nowMillis)
+                                ? view.lastingWatts(sign, nowMillis - LAG_MILLIS)
+                                : sign * view.keptWatts(sign)));
     }
 }

@@ -2,6 +2,7 @@ package tidewell.planner.estimate;
 
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Reverts;
+import tidewell.protocol.Slowness;
 import tidewell.protocol.log.KeptSetpoint;
 
 /**
@@ -163,6 +164,10 @@ public final class KeptLoad {
     void date(double nowSeconds) {
         unlistedSeconds = Math.min(unlistedSeconds, nowSeconds);
         leavingSeconds = isLeaving() ? nowSeconds : leavingSeconds;
+        if (isReleased()) {
+            upWatts = downWatts = readWatts = 0;
+            untaught = restored = false;
+        }
     }
 
     /** Whether commands that are unknown here may have left since its last reading. */
@@ -171,14 +176,19 @@ public final class KeptLoad {
     }
 
     /** The furthest setpoint in the direction of the sign that its inverter may have. */
-    double setpointWatts(int sign) {
+    public double setpointWatts(int sign) {
         double knownWatts = sign > 0 ? upWatts : downWatts;
-        if (untaught || (lacksOrders() && (logged == null ? restored : logged.getLoadable()))) {
+        if (untaught || (lacksOrders() && (logged == null ? restored : mayHaveAnyLoad(logged)))) {
             return Math.max(knownWatts, unit.ratingWatts(sign));
         }
         return lacksOrders() && logged != null
                 ? Math.max(knownWatts, sign > 0 ? logged.getMostW() : -logged.getLeastW())
                 : knownWatts;
+    }
+
+    /** The load that a test's planner may give it is none of this planner's. */
+    private boolean mayHaveAnyLoad(KeptSetpoint row) {
+        return row.getLoadable() && !unit.enrolled().getUnderTest();
     }
 
     /** The most that it may give in the direction of the sign, from its last reading until {@link #untilSeconds}. */
@@ -204,12 +214,32 @@ public final class KeptLoad {
         return endSeconds() + unit.link.fenceSeconds();
     }
 
-    /** A unit that has been retired is no longer the pool's, unless it is between two logs. */
-    boolean isCounted() {
+    /** When its power has fallen too, and no proof reaches back to it. */
+    public double forgottenSeconds() {
+        return untilSeconds() + LOGGED_AFTER_SECONDS;
+    }
+
+    /** A load is this log's until it has ended or an heir has it, whatever becomes of its slot. */
+    public boolean isCounted() {
         return !unit.isRetired()
+                || outlastsItsSlot()
                 || unit.unasked.custody() == SplitCustody.ARRIVING
                 || isLeaving()
                 || all.nowSeconds() < leavingSeconds + OVERLAP_SECONDS;
+    }
+
+    /** Nothing is presumed of a retired slot that has no row and was never heard: most have been empty for long. */
+    public boolean outlastsItsSlot() {
+        return unit.unasked.custody() == SplitCustody.SETTLED
+                && !Slowness.isSlow(unit.enrolled())
+                && !isReleased()
+                && (unit.link.everHeard() || logged != null)
+                && setpointWatts(1) + setpointWatts(-1) > 0
+                && all.nowSeconds() < forgottenSeconds();
+    }
+
+    private boolean isReleased() {
+        return isUnfenced() && Reverts.isReleased(unit.enrolled()) && unit.unasked.custody() == SplitCustody.SETTLED;
     }
 
     private boolean isLeaving() {
@@ -284,7 +314,7 @@ public final class KeptLoad {
         }
         boolean loadable = all.mayBeLoaded(unit, listenedSeconds)
                 && (unit.link.everHeard() || (logged != null && logged.getLoadable()));
-        boolean bounded = !loadable && listenedSeconds < untilSeconds() + LOGGED_AFTER_SECONDS;
+        boolean bounded = !loadable && listenedSeconds < forgottenSeconds();
         int mostWatts = bounded ? (int) Math.ceil(watts(1)) : 0;
         int leastWatts = bounded ? (int) Math.floor(-watts(-1)) : 0;
         if (logged == null && !unit.link.everHeard() && mostWatts == leastWatts) {

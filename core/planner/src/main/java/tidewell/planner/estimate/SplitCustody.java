@@ -11,7 +11,9 @@ public enum SplitCustody {
     SETTLED,
     /** This log answers for it until its heir does. */
     LEAVING,
-    ARRIVING;
+    ARRIVING,
+    /** An heir has it, with all that it may still give. */
+    LEFT;
 
     /** By slot, in the log with these settings. */
     public static IntFunction<SplitCustody> under(PoolSettings log) {
@@ -20,10 +22,16 @@ public enum SplitCustody {
             return _ -> ARRIVING;
         }
         List<Shard> taking = Shards.heirsOf(log).stream()
-                .filter(heir -> heir.getStage() != Shard.Stage.WAITING && heir.getStage() != Shard.Stage.OWNING)
+                .filter(heir -> heir.getStage() != Shard.Stage.WAITING)
                 .toList();
-        return slot ->
-                taking.stream().anyMatch(heir -> Shards.owns(heir, Shards.poolSlot(own, slot))) ? LEAVING : SETTLED;
+        return slot -> {
+            for (Shard heir : taking) {
+                if (Shards.owns(heir, Shards.poolSlot(own, slot))) {
+                    return heir.getStage() == Shard.Stage.OWNING ? LEFT : LEAVING;
+                }
+            }
+            return SETTLED;
+        };
     }
 
     public static boolean isSameUnder(PoolSettings log, PoolSettings other) {

@@ -25,10 +25,14 @@ public final class UnitDiagnosis {
     }
 
     public void add(TrackedUnit unit) {
-        Trouble trouble = unit.isRetired() ? null : troubleOf(unit);
+        Trouble trouble = !unit.isRetired() ? troubleOf(unit) : keepsALoad(unit) ? Trouble.SETPOINT_KEPT : null;
         if (trouble != null) {
             byTrouble.computeIfAbsent(trouble, _ -> new ArrayList<>()).add(unit);
         }
+    }
+
+    private boolean keepsALoad(TrackedUnit unit) {
+        return unit.kept != null && unit.kept.outlastsItsSlot() && unit.kept.mayGoOn(listenedSeconds, listenedSeconds);
     }
 
     private @Nullable Trouble troubleOf(TrackedUnit unit) {

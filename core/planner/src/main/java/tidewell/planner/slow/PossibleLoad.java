@@ -66,9 +66,23 @@ final class PossibleLoad {
     }
 
     void expire(double outlastSeconds, double nowSeconds) {
-        if (nowSeconds > holdsEndSeconds + outlastSeconds + LINGERS_SECONDS) {
+        if (nowSeconds > forgottenSeconds(outlastSeconds)) {
             narrowTo(0);
         }
+    }
+
+    /** When its inverter has given up the last load, if its agent has died. */
+    double endSeconds(double outlastSeconds) {
+        return holdsEndSeconds + outlastSeconds;
+    }
+
+    double forgottenSeconds(double outlastSeconds) {
+        return endSeconds(outlastSeconds) + LINGERS_SECONDS;
+    }
+
+    /** The desk has said that its inverter has no load. */
+    void released() {
+        narrowTo(0);
     }
 
     private void narrowTo(int setpointWatts) {

@@ -49,6 +49,11 @@ final class SlowPower {
         listedFromSeconds = listedFromSeconds == Double.POSITIVE_INFINITY ? seconds : listedFromSeconds;
     }
 
+    /** Some planner has had a report of it. */
+    boolean isWatched() {
+        return listedFromSeconds < Double.POSITIVE_INFINITY;
+    }
+
     boolean isListedFrom(double seconds) {
         return listedFromSeconds <= seconds;
     }

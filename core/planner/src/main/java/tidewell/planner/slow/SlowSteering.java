@@ -49,6 +49,7 @@ public final class SlowSteering {
 
     public void aim(long epoch, Aim aim, double dueSeconds) {
         course.aim(epoch, aim, dueSeconds);
+        units.aimed(Long.signum(aim.watts()));
     }
 
     public void withdrawAimsAfter(long epoch) {

@@ -5,7 +5,9 @@ import static tidewell.protocol.Slowness.QUICK_MILLIS;
 
 import org.jspecify.annotations.Nullable;
 import tidewell.planner.estimate.Lesson;
+import tidewell.planner.estimate.SplitCustody;
 import tidewell.planner.model.Figures.Trouble;
+import tidewell.planner.model.InForce;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Reverts;
 import tidewell.protocol.Stamp;
@@ -85,6 +87,9 @@ final class SlowUnit {
 
     /** Another planner has had it, under this log. */
     boolean steeredElsewhere;
+
+    /** Its load is this log's to count: no heir has it, and the desk has not released it. */
+    private boolean isOwn = true;
 
     /** The setpoint that it is to have, while that has not been sent. */
     private @Nullable Integer nextWatts;
@@ -176,12 +181,24 @@ final class SlowUnit {
         }
         state(report.getRevertMs(), report.getCommandDelayMs());
         gapEndSeconds = report.getGapLeftMs() > 0 ? atSeconds + report.getGapLeftMs() / 1e3 : gapEndSeconds;
+        if (isPresumed()) {
+            firstKnown(Math.clamp(report.getSetpointW(), -2 * nameplateWatts(), 2 * nameplateWatts()), madeSeconds);
+        }
         power.watchedFrom(atSeconds);
         charge.heardBaseline(report, enrolled, readSinceSeconds(report, madeSeconds));
         if (atSeconds >= taughtSeconds) {
             charge.heard(report, enrolled);
             followAgent(report, rebooted, madeSeconds);
             read(report, madeSeconds);
+        }
+    }
+
+    /** The first setpoint that is known of it has stood all along. If that is none, the log's load may only just have ended. */
+    private void firstKnown(int watts, double atSeconds) {
+        power.presume(watts != 0 ? watts : possible.loggedWatts());
+        if (watts != power.setpointWatts()) {
+            change(watts, atSeconds);
+            possible.changed(atSeconds);
         }
     }
 
@@ -267,6 +284,9 @@ final class SlowUnit {
 
     void commanded(long stamp, int watts, double holdSeconds, double atSeconds) {
         possible.told(watts, atSeconds + holdSeconds);
+        if (isPresumed()) {
+            firstKnown(watts, atSeconds);
+        }
         sentSeconds = atSeconds;
         nextWatts = nextWatts != null && nextWatts == watts ? null : nextWatts;
         if (atSeconds < taughtSeconds) {
@@ -293,8 +313,9 @@ final class SlowUnit {
      *
      * @param inherited a log that is not this one may have loaded it
      */
-    void advance(boolean inherited, double nowSeconds, double listenedSeconds) {
-        if (!isRetired() || (enrolled.getHandedOver() && possible.isLogged())) {
+    void advance(boolean inherited, SplitCustody custody, double nowSeconds, double listenedSeconds) {
+        // The rows of a unit under test are another planner's, and nothing is presumed of a retired slot that has none.
+        if (!isRetired() || (possible.isLogged() && !enrolled.getUnderTest() && custody != SplitCustody.LEFT)) {
             possible.catchUp(
                     ratingWatts(1),
                     ratingWatts(-1),
@@ -302,15 +323,21 @@ final class SlowUnit {
                     nowSeconds);
             steeredElsewhere = false;
         }
-        if (Double.isNaN(reckonedSeconds) && !isRetired()) {
-            presumeLoggedLoad(nowSeconds, listenedSeconds);
+        boolean released = isUnfenced() && custody == SplitCustody.SETTLED && Reverts.isReleased(enrolled);
+        if (released) {
+            possible.released();
         }
         possible.expire(outlastSeconds(), nowSeconds);
-        if (!isAnswering(listenedSeconds)) {
+        isOwn = custody != SplitCustody.LEFT && !released;
+        if (!isAnswering(listenedSeconds) && !isPresumed()) {
             nextWatts = null;
+            if (isRetired() && isOwn) {
+                // An heir has only its lesson for the load of a retired slot.
+                possible.told(power.setpointWatts(), holdEndSeconds);
+            }
             // Its agent may have died or only lost its link. The pool errs low, and counts on the load until its timer
             // ends.
-            double endSeconds = holdEndSeconds + (isRetired() ? 0 : timerSeconds());
+            double endSeconds = holdEndSeconds + (isOwn ? timerSeconds() : 0);
             if (power.setpointWatts() != 0 && nowSeconds > endSeconds) {
                 change(0, endSeconds);
                 possible.changed(endSeconds);
@@ -320,15 +347,25 @@ final class SlowUnit {
         reckonedSeconds = nowSeconds;
     }
 
-    /** After a restart of all nodes only the log tells of a load, which may well flow still. The pool errs low. */
-    private void presumeLoggedLoad(double nowSeconds, double listenedSeconds) {
-        boolean known = taughtSeconds > Double.NEGATIVE_INFINITY || power.changedSeconds() > Double.NEGATIVE_INFINITY;
-        if (!known && possible.loggedWatts() != 0) {
-            power.presume(possible.loggedWatts());
-            holdEndSeconds = nowSeconds;
-            if (isAnswering(listenedSeconds)) {
-                change(0, nowSeconds);
-            }
+    /** No report, command or lesson has shown its setpoint, as after a restart of all nodes or a restore. */
+    boolean isPresumed() {
+        return !power.isWatched() && sentSeconds == Double.NEGATIVE_INFINITY;
+    }
+
+    /** The load that it may then have. */
+    int presumableWatts(int sign, double nowSeconds) {
+        return isOwn && nowSeconds < possible.endSeconds(outlastSeconds()) ? possible.watts(sign) : 0;
+    }
+
+    void addInForce(InForce into, double listenedSeconds) {
+        if (isOwn) {
+            into.add(
+                    slot(),
+                    possible.watts(1),
+                    possible.watts(-1),
+                    Math.round(possible.forgottenSeconds(outlastSeconds()) * 1e3),
+                    !isAnswering(listenedSeconds),
+                    isUnfenced());
         }
     }
 
@@ -348,7 +385,7 @@ final class SlowUnit {
 
     /** The best guess has all that it is likely to give: it has answered every change of its setpoint, and only this log has made any. */
     boolean isAccountedFor(double listenedSeconds) {
-        return !possible.isForeign() && (awaitedStamp == Stamp.NONE || isAnswering(listenedSeconds));
+        return !possible.isForeign() && !isPresumed() && (awaitedStamp == Stamp.NONE || isAnswering(listenedSeconds));
     }
 
     boolean wasEverHeard() {

@@ -9,8 +9,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import tidewell.planner.estimate.SplitCustody;
 import tidewell.planner.model.Figures;
+import tidewell.planner.model.InForce;
 import tidewell.planner.model.Troubles;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Shards;
@@ -49,6 +52,8 @@ public final class SlowUnits {
     private double readUntilSeconds = Double.POSITIVE_INFINITY;
     private double wallAheadSeconds;
     private boolean asked;
+    private int aimSign;
+    private boolean anyPresumed;
     private @Nullable SlowSums sums;
 
     public boolean isEmpty() {
@@ -113,6 +118,11 @@ public final class SlowUnits {
 
     public void dated(double wallSeconds, double nowSeconds) {
         wallAheadSeconds = wallSeconds - nowSeconds;
+    }
+
+    void aimed(int sign) {
+        sums = sign == aimSign || !anyPresumed ? sums : null;
+        aimSign = sign;
     }
 
     public void linkClosed(int slot) {
@@ -204,15 +214,41 @@ public final class SlowUnits {
             double listenedSeconds = listenedSeconds(nowSeconds);
             int inheritedSlots = Shards.slotsAmong(
                     Shards.slotsOf(settings), settings.getShard().getInheritedSlots());
+            IntFunction<SplitCustody> custody = SplitCustody.under(settings);
             for (SlowUnit unit : bySlot.values()) {
                 boolean restored = settings.getLeap() > 0 && !unit.enrolled().getSlotGivenAnew();
-                unit.advance(unit.slot() < inheritedSlots || restored, nowSeconds, listenedSeconds);
+                boolean loadable = settings.getUnfencedW() > 0 || !unit.isUnfenced();
+                unit.advance(
+                        loadable && (unit.slot() < inheritedSlots || restored),
+                        custody.apply(unit.slot()),
+                        nowSeconds,
+                        listenedSeconds);
             }
+            presume(nowSeconds);
             quotas.allow(bySlot.values(), 1, nowSeconds + wallAheadSeconds);
             quotas.allow(bySlot.values(), -1, nowSeconds + wallAheadSeconds);
             sums = new SlowSums(bySlot.values(), deadlineSeconds(), nowSeconds, listenedSeconds);
         }
         return sums;
+    }
+
+    /** All that is known of these units is what they may have. Like any silent unit's load, it counts only toward the aim. */
+    private void presume(double nowSeconds) {
+        anyPresumed = false;
+        for (SlowUnit unit : bySlot.values()) {
+            if (unit.isPresumed()) {
+                anyPresumed = true;
+                unit.power.presume(aimSign * unit.presumableWatts(aimSign, nowSeconds));
+            }
+        }
+    }
+
+    public void addInForce(InForce into, double nowSeconds) {
+        if (!isEmpty()) {
+            var _ = sums(nowSeconds);
+            double listenedSeconds = listenedSeconds(nowSeconds);
+            bySlot.values().forEach(unit -> unit.addInForce(into, listenedSeconds));
+        }
     }
 
     /** Adds the rows that the log should have of them, where it has others. */

@@ -40,8 +40,12 @@ public final class InheritedLoad {
         return !found && watts != 0;
     }
 
-    /** Load against the aim is left out, since others would be loaded to cancel what may not be there. */
-    double watts(double nowSeconds, int aimSign) {
+    /**
+     * It counts toward the aim and no further, since others would be loaded to cancel what may not be there.
+     *
+     * @param leftOfAimWatts what the other units that are out of reach leave of the aim
+     */
+    double watts(double nowSeconds, double leftOfAimWatts) {
         if (!found && !Double.isNaN(orderedWatts)) {
             find(nowSeconds);
         }
@@ -56,7 +60,7 @@ public final class InheritedLoad {
                 each.remove();
             }
         }
-        return sign == aimSign ? sign * Math.clamp(leftWatts, 0, nameplateWatts) : 0;
+        return sign * Math.clamp(leftWatts, 0, Math.clamp(sign * leftOfAimWatts, 0, nameplateWatts));
     }
 
     private void find(double nowSeconds) {

@@ -6,6 +6,7 @@ import tidewell.planner.estimate.KeptLoad;
 import tidewell.planner.estimate.SentCommands;
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.Trajectory;
+import tidewell.planner.model.Presumption;
 import tidewell.planner.model.StrayPower;
 
 /**
@@ -47,7 +48,7 @@ public final class KeptPower {
             }
         });
         int sign = aimWatts > 0 ? 1 : -1;
-        double share = Math.min(1, Math.abs(aimWatts) / Math.max(1, unseenWatts(sign)));
+        double share = Presumption.share(aimWatts, unseenWatts(sign));
         for (Unseen each : unseen) {
             add(each.unit, each.kept, sign * share * each.kept.watts(sign), nowSeconds, listenedSeconds, doubtful);
         }

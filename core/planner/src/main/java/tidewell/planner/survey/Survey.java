@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 import tidewell.planner.model.Aggregate;
+import tidewell.planner.model.Presumption;
 import tidewell.planner.model.StrayPower;
 import tidewell.planner.tuning.PoolSizes;
 import tidewell.planner.tuning.SteeringRule;
@@ -115,7 +116,7 @@ public final class Survey {
         table.placing.steerBlind(unreachable.steeredBlind, nowSeconds);
         kept.take(nowSeconds, listenedSeconds, aimWatts, doubtful);
         unreachable.keep(kept.heldWatts());
-        double inheritedWatts = inherited.watts(nowSeconds, aimSign);
+        double inheritedWatts = inherited.watts(nowSeconds, Presumption.leftOf(aimWatts, unreachable.heldWatts()));
         unreachable.keep(inheritedWatts);
         this.aimSign = aimSign;
         standingWatts = null;
