@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tidewell.common.FolderLock;
 import tidewell.common.Markup;
 import tidewell.settlement.ledger.CutRule;
+import tidewell.testkit.ExpectedToFail;
 
 /** {@code -Dseeds} draws more months. */
 @Tag("slow")
@@ -129,6 +130,47 @@ class PayTest {
                         .map(row -> row.get("id")))
                 .doesNotHaveDuplicates()
                 .allMatch(id -> id.length() <= 35);
+    }
+
+    private static final String BIDS = HOUR + "capacity,100,EUR\n" + HOUR + "capacity,60,EUR\n";
+    private static final String ENERGY = "north,2027-10-30 09:00,2027-10-30 11:00,energy,20,EUR\n";
+
+    static Stream<String> partsOfAMonth() {
+        return Stream.of(
+                ENERGY,
+                BIDS,
+                HOUR + "capacity,70,EUR\n" + ENERGY,
+                BIDS + "north,2027-10-30 09:00,2027-10-30 10:00,energy,20,EUR\n");
+    }
+
+    @ParameterizedTest
+    @MethodSource("partsOfAMonth")
+    @ExpectedToFail("M321")
+    void aFileThatLacksARowOfTheLastRunIsRefused(String rows) throws IOException {
+        var month = new MadeUpMonth(root, 0);
+        month.revenue(BIDS + ENERGY);
+        expect(0, month.pay(OUT), "Wrote");
+        month.revenue(rows);
+
+        expect(2, month.pay(OUT), Path.of("run-1", "revenue.csv") + " line ");
+        assertThat(month.run(OUT, 2)).doesNotExist();
+    }
+
+    @Test
+    void aRowMayBeDividedLengthenedOrTakenBackWithAZeroAndThenLeftOut() throws IOException {
+        var month = new MadeUpMonth(root, 0);
+        month.revenue(BIDS + ENERGY);
+        expect(0, month.pay(OUT), "Wrote");
+        String kept = """
+                north,2027-10-30 08:00,2027-10-30 12:00,capacity,400,EUR
+                north,2027-10-30 09:00,2027-10-30 10:00,energy,5,EUR
+                north,2027-10-30 10:00,2027-10-30 11:00,energy,15,EUR
+                """;
+
+        month.revenue(kept + HOUR + "capacity,0,EUR\n");
+        expect(0, month.pay(OUT), "run-2");
+        month.revenue(kept);
+        expect(0, month.pay(OUT), "nothing more is due");
     }
 
     /** Rounded in each quarter-hour, the smaller home would get nothing at all. */
