@@ -1,6 +1,7 @@
 package tidewell.planner.estimate;
 
 import tidewell.protocol.ReportRow;
+import tidewell.protocol.UnstatedLimits;
 
 /**
  * One unit's charge and power limits. The charge is dead-reckoned from the meter, and a reading corrects it only while
@@ -75,8 +76,8 @@ public final class Charge {
         joulesPerPct = (float) Math.max(1, capacityWattHours * 36);
         mostDischargeWatts = Math.max(mostDischargeWatts, this.dischargeWatts);
         mostChargeWatts = Math.max(mostChargeWatts, this.chargeWatts);
-        dischargeLimitWatts = statedDischarge ? dischargeLimitWatts : mostDischargeWatts / 2;
-        chargeLimitWatts = statedCharge ? chargeLimitWatts : mostChargeWatts / 2;
+        dischargeLimitWatts = statedDischarge ? dischargeLimitWatts : UnstatedLimits.QUICK_SHARE * mostDischargeWatts;
+        chargeLimitWatts = statedCharge ? chargeLimitWatts : UnstatedLimits.QUICK_SHARE * mostChargeWatts;
     }
 
     void reported(ReportRow report, double deliveredWatts, double sinceLastSeconds) {

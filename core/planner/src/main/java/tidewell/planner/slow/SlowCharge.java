@@ -2,6 +2,7 @@ package tidewell.planner.slow;
 
 import tidewell.planner.estimate.Lesson;
 import tidewell.protocol.ReportRow;
+import tidewell.protocol.UnstatedLimits;
 import tidewell.protocol.log.Unit;
 
 /** What one slow unit has room for. Its charge reading may be minutes old, so what it has given since is reckoned. */
@@ -44,8 +45,8 @@ final class SlowCharge {
     void heard(ReportRow report, Unit unit) {
         withdrawn = report.getWithdrawn();
         backupPercent = Math.clamp(report.getBackupPct(), 0, 100);
-        int dischargeWatts = report.hasDischargeLimitW() ? report.getDischargeLimitW() : unit.getDischargeW();
-        int chargeWatts = report.hasChargeLimitW() ? report.getChargeLimitW() : unit.getChargeW();
+        int dischargeWatts = report.hasDischargeLimitW() ? report.getDischargeLimitW() : UnstatedLimits.watts(unit, 1);
+        int chargeWatts = report.hasChargeLimitW() ? report.getChargeLimitW() : UnstatedLimits.watts(unit, -1);
         // Three zeros stand for unknown.
         if ((dischargeWatts | chargeWatts | report.getChargePct()) != 0) {
             upWatts = Math.max(0, Math.clamp(dischargeWatts, 0, unit.getDischargeW()) - baselineWatts);

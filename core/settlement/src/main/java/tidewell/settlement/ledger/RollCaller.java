@@ -13,6 +13,7 @@ import java.util.Optional;
 import tidewell.protocol.Clock;
 import tidewell.protocol.Prequalifications;
 import tidewell.protocol.ReportRow;
+import tidewell.protocol.UnstatedLimits;
 import tidewell.protocol.log.Unit;
 import tidewell.settlement.segment.Revisions;
 import tidewell.settlement.wire.Cut;
@@ -28,7 +29,7 @@ final class RollCaller {
     /** Longer than any unit's report period. */
     private static final long LISTEN_MICROS = 12_000_000;
 
-    private static final int COLUMNS = 6;
+    private static final int COLUMNS = 7;
 
     /** What a segment's builder needs to know of its roll calls. */
     record Summary(List<ByteString> encoded, long firstMicros, long lastMicros, boolean needsNewestFormat) {
@@ -47,7 +48,7 @@ final class RollCaller {
     }
 
     private final Deque<LoggedRollCall> waiting = new ArrayDeque<>();
-    /** By slot: its values in the order of {@link RollCall}. Empty while not listening. */
+    /** By slot: its values in the order of {@link RollCall}, and 1 if it gave its delivery. Empty while not listening. */
     private int[] heard = {};
 
     /** The slots that were in service as the listening began. Any other may not have been able to reach this log. */
@@ -79,6 +80,7 @@ final class RollCaller {
                     | (report.hasChargePct() ? 0 : 2)
                     | (report.hasDischargeLimitW() ? 0 : 4)
                     | (report.hasChargeLimitW() ? 0 : 8);
+            heard[at + 6] = report.hasDeliveredW() ? 1 : 0;
         }
     }
 
@@ -157,11 +159,16 @@ final class RollCaller {
             states.numbers.writeUInt32NoTag(serves ? heard[at] : RollCall.State.OUT_OF_SERVICE_VALUE);
             baselines.numbers.writeSInt32NoTag(heard[at + 1]);
             charges.numbers.writeUInt32NoTag(heard[at + 2]);
-            dischargeLimits.numbers.writeUInt32NoTag(heard[at + 3]);
-            chargeLimits.numbers.writeUInt32NoTag(heard[at + 4]);
+            dischargeLimits.numbers.writeUInt32NoTag(leftOut(at, 4) ? UnstatedLimits.watts(unit, 1) : heard[at + 3]);
+            chargeLimits.numbers.writeUInt32NoTag(leftOut(at, 8) ? UnstatedLimits.watts(unit, -1) : heard[at + 4]);
             missing.numbers.writeUInt32NoTag(heard[at + 5]);
             beyondRatings.numbers.writeUInt64NoTag(beyondWatts);
             handedStates.numbers.writeUInt32NoTag(handed ? heard[at] : RollCall.State.SILENT_VALUE);
+        }
+
+        /** An agent that cannot read its inverter leaves the limits out too, but then nothing is counted on. */
+        private boolean leftOut(int at, int limitBit) {
+            return heard[at + 6] != 0 && (heard[at + 5] & limitBit) != 0;
         }
 
         ByteString encoded(boolean timeInDoubt) {

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidewell.protocol.Owners;
+import tidewell.protocol.UnstatedLimits;
 import tidewell.settlement.ledger.LedgerTail;
 import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.Chain;
@@ -29,6 +30,11 @@ public final class Availability {
 
     private static final long MINUTE_MICROS = 60_000_000;
 
+    // Bits of RollCall.missing.
+    private static final int NO_DISCHARGE_LIMIT = 4;
+    private static final int NO_CHARGE_LIMIT = 8;
+    private static final int NO_READINGS = 15;
+
     /** One unit in one roll call. {@code owner} is empty where the owners are withheld. */
     public record Row(RollCall call, int slot, String unit, String owner, int spanWatts) {
         public long minuteMicros() {
@@ -45,10 +51,18 @@ public final class Availability {
 
         /** Its two limits together, each within its rating. Older roll calls know only the sum of the ratings. */
         public long ratedLimitsWatts() {
-            long watts = Integer.toUnsignedLong(call.getDischargeLimitW(slot))
-                    + Integer.toUnsignedLong(call.getChargeLimitW(slot))
+            long watts = counted(call.getDischargeLimitW(slot), NO_DISCHARGE_LIMIT)
+                    + counted(call.getChargeLimitW(slot), NO_CHARGE_LIMIT)
                     - (slot < call.getBeyondRatingsWCount() ? call.getBeyondRatingsW(slot) : 0);
             return Math.min(watts, spanWatts);
+        }
+
+        /** Roll calls of 0.8.0 and before have a zero for a limit that was left out, and do not say which units were slow. */
+        private long counted(int limitWatts, int missingBit) {
+            int missing = call.getMissing(slot);
+            return limitWatts == 0 && (missing & missingBit) != 0 && missing != NO_READINGS
+                    ? Math.round(UnstatedLimits.QUICK_SHARE * spanWatts / 2.0)
+                    : Integer.toUnsignedLong(limitWatts);
         }
 
         /** Baseline, charge, and the limits of discharge and charge, each if it was reported. */
