@@ -34,6 +34,7 @@ final class MadeUpMonth {
     final double feePct;
     final int minDeliveryPct;
     private final SplittableRandom random;
+    private String takenBack = "";
 
     MadeUpMonth(Path root, long seed) throws IOException {
         this.root = root;
@@ -53,6 +54,7 @@ final class MadeUpMonth {
         Files.writeString(root.resolve("revenue.csv"), HEADER + rows);
     }
 
+    /** It takes back the rows that were drawn before. */
     void drawRevenue() throws IOException {
         var rows = new StringBuilder();
         for (int row = 0; row < 24; row++) {
@@ -71,7 +73,8 @@ final class MadeUpMonth {
                     BigDecimal.valueOf(cost ? -cents : cents, 2).toPlainString(),
                     "EUR\n"));
         }
-        revenue(rows.toString());
+        revenue(takenBack + rows);
+        takenBack = rows.toString().replaceAll(",[-0-9.]+,EUR", ",0,EUR");
     }
 
     private static String start(int quarter) {

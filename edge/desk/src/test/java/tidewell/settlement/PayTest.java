@@ -26,7 +26,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tidewell.common.FolderLock;
 import tidewell.common.Markup;
 import tidewell.settlement.ledger.CutRule;
-import tidewell.testkit.ExpectedToFail;
 
 /** {@code -Dseeds} draws more months. */
 @Tag("slow")
@@ -145,7 +144,6 @@ class PayTest {
 
     @ParameterizedTest
     @MethodSource("partsOfAMonth")
-    @ExpectedToFail("M321")
     void aFileThatLacksARowOfTheLastRunIsRefused(String rows) throws IOException {
         var month = new MadeUpMonth(root, 0);
         month.revenue(BIDS + ENERGY);

@@ -28,6 +28,7 @@ import tidewell.common.Yaml;
 import tidewell.desk.record.pay.Amounts;
 import tidewell.desk.record.pay.Cents;
 import tidewell.desk.record.pay.MonthPay;
+import tidewell.desk.record.pay.PaidRows;
 import tidewell.desk.record.pay.Payee;
 import tidewell.desk.record.pay.PoolPay;
 import tidewell.desk.record.pay.Revenue;
@@ -109,7 +110,7 @@ public final class PayCommand implements Subcommand, Callable<Integer> {
         byte[] termsText = TextFiles.readAll(termsFile, MOST_BYTES);
         byte[] revenueText = TextFiles.readAll(revenueFile, MOST_BYTES);
         Terms terms = Yaml.read(termsFile.toString(), text(termsText)).as(Terms.class);
-        var revenue = new Revenue(
+        var revenue = Revenue.read(
                 revenueFile.toString(),
                 text(revenueText),
                 ignored,
@@ -119,7 +120,14 @@ public final class PayCommand implements Subcommand, Callable<Integer> {
         var runs = new PayRuns(out.resolve(month));
         int run = runs.count() + 1;
         Map<Payee, Amounts> paid = runs.paid(revenue.currency());
-        requireAllPools(revenue, paid);
+        if (run > 1) {
+            PaidRows.requireAll(
+                    Revenue.paidFrom(
+                            runs.revenueOf(run - 1),
+                            YearMonth.parse(month),
+                            days.getFirst().zone()),
+                    revenue);
+        }
         var pools = new TreeMap<String, PoolPay>();
         for (var pool : revenue.byPool().entrySet()) {
             pools.put(
@@ -142,7 +150,7 @@ public final class PayCommand implements Subcommand, Callable<Integer> {
             }
             runs.tidy();
             if (runs.needs(pay)) {
-                Path folder = runs.add(pay, Map.of("revenue.csv", revenueText, "terms.yaml", termsText));
+                Path folder = runs.add(pay, Map.of(PayRuns.REVENUE, revenueText, "terms.yaml", termsText));
                 say("Wrote " + folder.resolve(PayRuns.PAYOUTS) + ", which pays " + due(pay, revenue.currency()));
                 say("The owners' pages are in " + folder.resolve(MonthPay.PAGES) + ".");
             } else {
@@ -198,19 +206,6 @@ public final class PayCommand implements Subcommand, Callable<Integer> {
                             .formatted(row.place(), issues.latest()));
         }
         return issues.latest();
-    }
-
-    /** A file with only what is new would take back all the rest. */
-    private void requireAllPools(Revenue revenue, Map<Payee, Amounts> paid) {
-        paid.keySet().stream()
-                .map(Payee::pool)
-                .filter(pool -> !revenue.byPool().containsKey(pool))
-                .min(String::compareTo)
-                .ifPresent(pool -> {
-                    throw new InputException(
-                            "%s has no row of pool %s, which an earlier run has paid. Give the whole month's revenue each time. To take all of a pool's back, give it a row of 0."
-                                    .formatted(revenueFile, pool));
-                });
     }
 
     private void tellSums(Revenue revenue, SortedMap<String, PoolPay> pools) {

@@ -31,6 +31,7 @@ import tidewell.settlement.segment.Hash;
  */
 record PayRuns(Path folder) {
     static final String PAYOUTS = "payouts.csv";
+    static final String REVENUE = "revenue.csv";
 
     private static final String SUMMARY = "summary.csv";
     private static final String WITHHELD = "withheld.csv";
@@ -78,6 +79,17 @@ record PayRuns(Path folder) {
             });
         }
         return paid;
+    }
+
+    /** The copy of what a run was worked out from. */
+    Path revenueOf(int run) {
+        Path file = numbered(run).resolve(REVENUE);
+        if (!Files.isRegularFile(file)) {
+            throw new InputException(
+                    file
+                            + " is missing. Put the revenue of that run back there: without it, a row that is left out would be taken back unseen.");
+        }
+        return file;
     }
 
     private static Path unchangedPayouts(Path run) throws IOException {

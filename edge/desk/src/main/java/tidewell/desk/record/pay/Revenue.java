@@ -1,6 +1,7 @@
 package tidewell.desk.record.pay;
 
 import java.io.Reader;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.YearMonth;
 import java.time.ZoneId;
@@ -52,24 +53,42 @@ public final class Revenue {
     private @Nullable Currency currency;
     private int rowsOfOtherMonths;
 
+    private Revenue(String source, YearMonth month, ZoneId zone) {
+        this.source = source;
+        this.month = month;
+        this.zone = zone;
+    }
+
     /**
      * @param source names the text in messages
      * @param ignored columns that are to have no effect
      */
-    public Revenue(String source, Reader text, List<String> ignored, YearMonth month, ZoneId zone) {
-        this.source = source;
-        this.month = month;
-        this.zone = zone;
+    public static Revenue read(String source, Reader text, List<String> ignored, YearMonth month, ZoneId zone) {
+        var revenue = new Revenue(source, month, zone);
         Table.readStrictly(source, text, COLUMNS, row -> {
-            if (byPool.isEmpty() && rowsOfOtherMonths == 0) {
+            if (revenue.byPool.isEmpty() && revenue.rowsOfOtherMonths == 0) {
                 Headings.refuseUnread(row, COLUMNS, ignored, names -> "To pay without it, add --ignore " + names);
             }
-            add(row);
+            revenue.add(row).ifPresent(added -> revenue.refuseRepeat(row, added));
         });
-        if (byPool.isEmpty()) {
+        if (revenue.byPool.isEmpty()) {
             throw new InputException(
                     source + " has no row of " + month + ". Check --month, or give that month's file.");
         }
+        return revenue;
+    }
+
+    /** The copy that a run has kept. That run has judged its columns and repeats. */
+    public static Revenue paidFrom(Path file, YearMonth month, ZoneId zone) {
+        var revenue = new Revenue(file.toString(), month, zone);
+        Table.read(file, COLUMNS, row -> {
+            var _ = revenue.add(row);
+        });
+        return revenue;
+    }
+
+    String source() {
+        return source;
     }
 
     public SortedMap<String, List<Row>> byPool() {
@@ -84,7 +103,8 @@ public final class Revenue {
         return rowsOfOtherMonths;
     }
 
-    private void add(Table row) {
+    /** Empty if it is of another month. */
+    private Optional<Row> add(Table row) {
         String pool = row.name("pool");
         Names.poolProblem(pool).ifPresent(problem -> {
             throw row.error("pool", problem);
@@ -103,14 +123,14 @@ public final class Revenue {
         if (kind == Kind.PENALTY && cents > 0) {
             throw row.error("amount", "a penalty is a cost. Write it with a minus, or lower its row to take it back.");
         }
-        if (isOfTheMonth(row, from, until)) {
-            useOnly(itsCurrency, row);
-            refuseRepeat(row, List.of(pool, from, until, kind, cents));
-            byPool.computeIfAbsent(pool, _ -> new ArrayList<>())
-                    .add(new Row(source + " line " + row.line(), from, until, kind, cents));
-        } else {
+        if (!isOfTheMonth(row, from, until)) {
             rowsOfOtherMonths++;
+            return Optional.empty();
         }
+        useOnly(itsCurrency, row);
+        var added = new Row(source + " line " + row.line(), from, until, kind, cents);
+        byPool.computeIfAbsent(pool, _ -> new ArrayList<>()).add(added);
+        return Optional.of(added);
     }
 
     private Instant moment(Table row, String column) {
@@ -166,14 +186,14 @@ public final class Revenue {
     }
 
     /** Two bids may earn the same. A further column then tells them apart. */
-    private void refuseRepeat(Table row, List<Object> values) {
-        var cells = new ArrayList<>(values);
+    private void refuseRepeat(Table row, Row read) {
+        var cells = new ArrayList<Object>(List.of(row.name("pool"), read.from, read.until, read.kind, read.cents));
         row.columns().stream()
                 .filter(column -> !COLUMNS.contains(column))
                 .sorted()
                 .forEach(column -> cells.add(row.text(column, "")));
         Long earlier = lineOfCells.putIfAbsent(cells, row.line());
-        if (earlier != null) {
+        if (earlier != null && read.cents != 0) {
             throw row.error("the row repeats line " + earlier
                     + ". Remove it, or if both are owed, tell them apart in a column `note`.");
         }
