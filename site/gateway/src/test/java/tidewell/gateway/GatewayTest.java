@@ -3,12 +3,14 @@ package tidewell.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
+import static tidewell.gateway.World.DOWN;
+import static tidewell.gateway.World.NO_TIMER;
+import static tidewell.gateway.World.ONE_BY_ONE;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,12 +26,6 @@ import tidewell.protocol.unit.Downlink;
 import tidewell.protocol.unit.Report;
 
 class GatewayTest {
-    private static final String[] NO_TIMER = {"timer_s: 15\n", "", ", \"seconds\": ${duration_s}", ""};
-    private static final String[] ONE_BY_ONE = {
-        "batch: 1000", "batch: 1", "requests_per_minute: 3000", "requests_per_minute: 1200"
-    };
-    private static final Optional<Answer> DOWN = Optional.of(new Answer.Failed("status 500"));
-
     @TempDir
     Path folder;
 
@@ -161,7 +157,7 @@ class GatewayTest {
     @Test
     void afterAnOutageReleasesGoFirstAndAtAPace() throws IOException {
         world = new World(100);
-        start(Stream.concat(Stream.of(NO_TIMER), Stream.of(ONE_BY_ONE)).toArray(String[]::new));
+        start(World.with(NO_TIMER, ONE_BY_ONE));
         world.keep(1_000, 20_000);
         assertThat(world.watts()).containsOnly(1_000);
 

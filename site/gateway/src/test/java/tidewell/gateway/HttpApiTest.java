@@ -3,6 +3,7 @@ package tidewell.gateway;
 import static com.github.tomakehurst.wiremock.client.WireMock.aResponse;
 import static com.github.tomakehurst.wiremock.client.WireMock.any;
 import static com.github.tomakehurst.wiremock.client.WireMock.anyUrl;
+import static com.github.tomakehurst.wiremock.client.WireMock.containing;
 import static com.github.tomakehurst.wiremock.client.WireMock.okJson;
 import static com.github.tomakehurst.wiremock.client.WireMock.post;
 import static com.github.tomakehurst.wiremock.core.WireMockConfiguration.options;
@@ -18,6 +19,9 @@ import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +42,7 @@ import tidewell.gateway.api.Api.Order;
 import tidewell.gateway.api.Api.Page;
 import tidewell.gateway.api.Extension;
 import tidewell.gateway.api.HttpApi;
+import tidewell.testkit.ExpectedToFail;
 
 @Tag("slow")
 class HttpApiTest {
@@ -201,6 +206,69 @@ class HttpApiTest {
         assertThat(cloud.getAllServeEvents())
                 .filteredOn(event -> event.getRequest().getUrl().equals("/token"))
                 .hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail("I304")
+    void oneBatteryThatGets401SpendsOneToken() throws Exception {
+        Api api = api();
+        cloud.stubFor(post("/v1/commands")
+                .withRequestBody(containing("gone"))
+                .willReturn(aResponse().withStatus(401)));
+
+        for (int round = 0; round < 4; round++) {
+            write(api, new Order("gone", 0, 0));
+            awaitReady(api);
+            assertThat(write(api, new Order("sound", 0, 0))).isInstanceOf(Answer.Done.class);
+        }
+        assertThat(cloud.getAllServeEvents())
+                .filteredOn(event -> event.getRequest().getUrl().equals("/token"))
+                .hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail("I302")
+    void aReleaseThatFindsNothingToDeleteIsTaken() throws Exception {
+        Api api = api();
+        answer(aResponse().withStatus(404));
+
+        assertThat(write(api, new Order("a", 0, 0))).isInstanceOf(Answer.Done.class);
+        assertThat(write(api, new Order("a", 1, 1))).isInstanceOf(Answer.Refused.class);
+        assertThat(write(api, new Order("a", 0, 0), new Order("b", 0, 0))).isInstanceOf(Answer.Refused.class);
+    }
+
+    @Test
+    @ExpectedToFail("I310")
+    void usualSpellingsAreReadAndAnyOtherIsLogged() throws Exception {
+        Api api = api("  id: /id", "  id: /id\n  time: /at\n  withdrawn: /own");
+        String soon = LocalDateTime.now(ZoneOffset.UTC).plusMinutes(10).format(DateTimeFormatter.ISO_LOCAL_DATE_TIME);
+        answer(okJson("""
+                {"data": [
+                  {"id": 1, "online": 1, "at": "%s+0000", "kw": 1, "own": 1},
+                  {"id": 2, "online": "True", "at": "%s +00", "kw": 1, "own": "false"},
+                  {"id": 3, "online": 0, "at": "never", "kw": "-"}]}""".formatted(soon, soon.replace('T', ' '))));
+        assertThat(powers(api)).containsExactly("-1000.0 true", "-1000.0 false", "NaN false");
+        assertThat(complaints).isEmpty();
+
+        answer(okJson("""
+                {"data": [
+                  {"id": 1, "online": "ja", "at": "%sZ", "kw": 1},
+                  {"id": 2, "online": true, "at": "%1$s", "kw": 1},
+                  {"id": 3, "online": true, "at": "%1$s-01:00", "kw": 1},
+                  {"id": 4, "online": true, "at": "%1$sZ", "kw": "1,5"},
+                  {"id": 5, "online": true, "at": "%1$sZ", "kw": 1, "own": "manual"},
+                  {"id": 6, "at": "%1$sZ", "kw": 1}]}""".formatted(soon)));
+        assertThat(powers(api)).containsOnly("NaN false");
+        assertThat(String.join("\n", complaints))
+                .contains("read.online is neither", "read.time is no time", "read.time lies ahead")
+                .contains("read.power_w is no number", "read.withdrawn is neither", "read.online is missing");
+    }
+
+    private List<String> powers(Api api) {
+        return ((Answer.Done) answerTo(then -> api.read(Page.first(""), then)))
+                .readings().stream()
+                        .map(each -> each.powerWatts() + " " + each.withdrawn())
+                        .toList();
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
@@ -39,6 +40,16 @@ import tidewell.protocol.unit.Welcome;
 
 /** A gateway in virtual time, with its maker's cloud, a node and a disk. Unit {@code uN} is battery {@code bN}, in slot N. */
 final class World implements Api, Links, Store {
+    static final String[] NO_TIMER = {"timer_s: 15\n", "", ", \"seconds\": ${duration_s}", ""};
+    static final String[] ONE_BY_ONE = {
+        "batch: 1000", "batch: 1", "requests_per_minute: 3000", "requests_per_minute: 1200"
+    };
+    static final String[] READ_ALONE = {"/v1/batteries?cursor=${cursor}", "/v1/batteries/${id}", "  next: /next\n", ""};
+    static final Optional<Answer> DOWN = Optional.of(new Answer.Failed("status 500"));
+
+    /** As a fault, it confirms a write that no battery gets. */
+    static final Optional<Answer> TAKEN = Optional.of(new Answer.Done(List.of(), Optional.empty(), Set.of()));
+
     record Request(long millis, List<Order> orders) {}
 
     private record Event(long millis, long number, Runnable action) {}
@@ -48,6 +59,10 @@ final class World implements Api, Links, Store {
         long untilMillis;
         double joules;
         int inFlight;
+        boolean offline;
+
+        /** Its power from each time on, as far back as a reading can be. */
+        final NavigableMap<Long, Integer> past = new TreeMap<>();
     }
 
     final List<Battery> batteries = new ArrayList<>();
@@ -64,6 +79,7 @@ final class World implements Api, Links, Store {
     long token = 1;
     int ownWatts;
     long answerMillis = 100;
+    long readingAgeMillis;
     long syncMillis = 5;
     boolean diskFull;
     boolean givesReceipts;
@@ -75,6 +91,8 @@ final class World implements Api, Links, Store {
 
     /** Gives an answer in place of doing what is asked. A reading has no orders. */
     Function<List<Order>, Optional<Answer>> fault = _ -> Optional.empty();
+
+    Function<Page, Optional<Answer>> pageFault = _ -> Optional.empty();
 
     Optional<Gateway> gateway = Optional.empty();
     private long timerMillis = Long.MAX_VALUE / 2;
@@ -96,6 +114,10 @@ final class World implements Api, Links, Store {
             text = text.replace(changes[i], changes[i + 1]);
         }
         return MakerFile.read(Files.writeString(folder.resolve("maker.yaml"), text));
+    }
+
+    static String[] with(String[] changes, String... more) {
+        return Stream.concat(Stream.of(changes), Stream.of(more)).toArray(String[]::new);
     }
 
     /** As after a crash, if one runs. */
@@ -135,11 +157,25 @@ final class World implements Api, Links, Store {
             while (!events.isEmpty() && events.element().millis() <= nowMillis) {
                 events.remove().action().run();
             }
+            batteries.forEach(this::remember);
             gateway.ifPresent(Gateway::tick);
         }
     }
 
-    private int watts(Battery battery) {
+    private void remember(Battery battery) {
+        if (battery.past.isEmpty() || battery.past.lastEntry().getValue() != watts(battery)) {
+            battery.past.put(nowMillis, watts(battery));
+        }
+    }
+
+    private Reading reading(int index) {
+        Battery battery = batteries.get(index);
+        Map.Entry<Long, Integer> past = battery.past.floorEntry(nowMillis - readingAgeMillis);
+        double watts = battery.offline ? Double.NaN : past == null ? ownWatts : past.getValue();
+        return new Reading("b" + index, watts, ownWatts, 50, Double.NaN, Double.NaN, false);
+    }
+
+    int watts(Battery battery) {
         return nowMillis < battery.untilMillis ? battery.watts : ownWatts;
     }
 
@@ -193,19 +229,25 @@ final class World implements Api, Links, Store {
         return true;
     }
 
-    /** In pages of 50, after an empty one. */
+    /** In pages of 50, after an empty one, unless it names a battery. */
     @Override
-    public void read(Page page, Consumer<Answer> done) {
+    public void read(Page page, Consumer<Answer> then) {
         requests.add(new Request(nowMillis, List.of()));
         int end = Math.min(50 * (page.number() - 1), batteries.size());
         List<Reading> readings = IntStream.range(Math.max(0, 50 * (page.number() - 2)), end)
-                .mapToObj(
-                        i -> new Reading("b" + i, watts(batteries.get(i)), ownWatts, 50, Double.NaN, Double.NaN, false))
+                .mapToObj(this::reading)
                 .toList();
         Optional<Page> next =
                 Optional.of(new Page("", page.number() + 1, "more")).filter(_ -> end < batteries.size());
-        Answer answer = fault.apply(List.of()).orElse(new Answer.Done(readings, next, Set.of()));
-        inThisBoot(answerMillis, () -> done.accept(answer));
+        Answer done = page.id().isEmpty()
+                ? new Answer.Done(readings, next, Set.of())
+                : new Answer.Done(List.of(reading(index(page.id()))), Optional.empty(), Set.of());
+        Answer answer = fault.apply(List.of()).or(() -> pageFault.apply(page)).orElse(done);
+        inThisBoot(answerMillis, () -> then.accept(answer));
+    }
+
+    static int index(String id) {
+        return Integer.parseInt(id.substring(1));
     }
 
     @Override
@@ -213,10 +255,10 @@ final class World implements Api, Links, Store {
         requests.add(new Request(nowMillis, orders));
         Optional<Answer> failure = fault.apply(orders);
         for (Order order : orders) {
-            Battery battery = batteries.get(Integer.parseInt(order.id().substring(1)));
+            Battery battery = batteries.get(index(order.id()));
             mostInFlight = Math.max(mostInFlight, ++battery.inFlight);
             after(answerMillis, () -> battery.inFlight--);
-            if (failure.isEmpty() || failure.get().equals(new Answer.Failed("it acted"))) {
+            if (!battery.offline && failure.map(answer -> acts(answer, order)).orElse(true)) {
                 after(arrivalMillis.getAsLong(), () -> {
                     battery.watts = order.powerWatts();
                     battery.untilMillis = order.isRelease() ? 0 : nowMillis + timerMillis;
@@ -226,6 +268,12 @@ final class World implements Api, Links, Store {
         inThisBoot(
                 answerMillis,
                 () -> done.accept(failure.orElse(new Answer.Done(List.of(), Optional.empty(), Set.of()))));
+    }
+
+    private static boolean acts(Answer answer, Order order) {
+        return answer instanceof Answer.Done done
+                ? !done.failedIds().isEmpty() && !done.failedIds().contains(order.id())
+                : answer.equals(new Answer.Failed("it acted"));
     }
 
     @Override

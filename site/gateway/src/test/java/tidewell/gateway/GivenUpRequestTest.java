@@ -1,0 +1,139 @@
+package tidewell.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidewell.gateway.api.Api;
+import tidewell.gateway.api.Api.Answer;
+import tidewell.gateway.api.HttpApi;
+import tidewell.testkit.ExpectedToFail;
+
+/** What the API's own sockets see of a request that has had no answer. */
+@Tag("slow")
+class GivenUpRequestTest {
+    private static final int PATIENCE_MILLIS = 20_000;
+    private static final byte[] EMPTY_PAGE =
+            "HTTP/1.1 200 OK\r\nContent-Length: 12\r\n\r\n{\"data\": []}".getBytes(StandardCharsets.US_ASCII);
+
+    @TempDir
+    Path folder;
+
+    private ServerSocket server;
+
+    @BeforeEach
+    void listen() throws IOException {
+        server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+        server.setSoTimeout(PATIENCE_MILLIS);
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        server.close();
+    }
+
+    private Api api(String scheme) throws IOException {
+        String example = Files.readString(Path.of("../../examples/gateway/maker.yaml"));
+        return new HttpApi(
+                World.maker(
+                        folder,
+                        example.substring(example.indexOf("url: "), example.indexOf("requests_per_minute")),
+                        "url: " + scheme + "://127.0.0.1:" + server.getLocalPort() + "\n",
+                        "delay_ms: 500",
+                        "delay_ms: 4000"),
+                Runnable::run,
+                () -> System.nanoTime() / 1_000_000,
+                _ -> {});
+    }
+
+    private static CompletableFuture<Answer> read(Api api) {
+        var answer = new CompletableFuture<Answer>();
+        api.read(Api.Page.first(""), answer::complete);
+        return answer;
+    }
+
+    private Socket accept() throws IOException {
+        Socket link = server.accept();
+        link.setSoTimeout(PATIENCE_MILLIS);
+        return link;
+    }
+
+    private static String head(Socket link) throws IOException {
+        var head = new StringBuilder();
+        while (!head.toString().endsWith("\r\n\r\n")) {
+            int next = link.getInputStream().read();
+            assertThat(next).isNotNegative();
+            head.append((char) next);
+        }
+        return head.toString();
+    }
+
+    /** After an orderly close the sender's system would go on sending what it has not got through. */
+    @Test
+    @ExpectedToFail("I305")
+    void itsConnectionIsReset() throws IOException {
+        CompletableFuture<Answer> answer = read(api("http"));
+        try (Socket link = accept()) {
+            assertThatThrownBy(() -> link.getInputStream().transferTo(OutputStream.nullOutputStream()))
+                    .isInstanceOf(SocketException.class)
+                    .hasMessageContaining("reset");
+        }
+        assertThat(answer.join()).isInstanceOf(Answer.Failed.class);
+    }
+
+    /** One request of HTTP/2 cannot be taken back without ending all that share its connection. */
+    @Test
+    @ExpectedToFail("I306")
+    void noConnectionIsOfferedForHttp2() throws IOException {
+        CompletableFuture<Answer> answer = read(api("https"));
+        try (Socket link = accept()) {
+            byte[] header = link.getInputStream().readNBytes(5);
+            byte[] hello = link.getInputStream().readNBytes((header[3] & 0xFF) << 8 | (header[4] & 0xFF));
+            assertThat(new String(hello, StandardCharsets.ISO_8859_1)).doesNotContain("\2h2\10http/1.1");
+        }
+        assertThat(answer.join()).isInstanceOf(Answer.Failed.class);
+    }
+
+    @Test
+    @ExpectedToFail("I306")
+    void theConnectionsThatStoodIdleBesideItAreNotUsedAgain() throws IOException {
+        Api api = api("http");
+        CompletableFuture<Answer> first = read(api);
+        CompletableFuture<Answer> second = read(api);
+        try (Socket one = accept();
+                Socket other = accept()) {
+            for (Socket link : new Socket[] {one, other}) {
+                head(link);
+                link.getOutputStream().write(EMPTY_PAGE);
+            }
+            assertThat(first.join()).isEqualTo(second.join()).isInstanceOf(Answer.Done.class);
+            assertThat(read(api).join()).isInstanceOf(Answer.Failed.class);
+
+            Thread.startVirtualThread(this::answerANewConnection);
+            assertThat(read(api).join()).isInstanceOf(Answer.Done.class);
+        }
+    }
+
+    private void answerANewConnection() {
+        try (Socket link = accept()) {
+            head(link);
+            link.getOutputStream().write(EMPTY_PAGE);
+        } catch (IOException _) {
+            // The request then fails, and the test with it.
+        }
+    }
+}
