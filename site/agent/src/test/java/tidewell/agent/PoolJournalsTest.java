@@ -91,7 +91,26 @@ class PoolJournalsTest {
     void theFormerPoolGetsItsRecordsAndIsNotObeyed() throws IOException {
         open("north");
         FileJournal owed = open("south").owed().getFirst();
-        var unit = DirectUnit.handingIn("u1", owed, () -> 0);
+        var timed = new Inverter() {
+            @Override
+            public void steer(int setpointWatts) {
+                throw new AssertionError("the former pool has steered it");
+            }
+
+            @Override
+            public int revertMillis() {
+                return 17_000;
+            }
+
+            @Override
+            public double deliveredJoules() {
+                return 0;
+            }
+
+            @Override
+            public void read(Report.Builder report) {}
+        };
+        var unit = DirectUnit.handingIn("u1", timed, owed, () -> 0);
         unit.receive(Downlink.newBuilder()
                 .setWelcome(Welcome.newBuilder()
                         .addShards(ShardHolders.getDefaultInstance())
@@ -100,6 +119,7 @@ class PoolJournalsTest {
         Report report = unit.report().orElseThrow().getReports(0);
         assertThat(report.getRecordsCount()).isEqualTo(3);
         assertThat(report.getWithdrawn()).isTrue();
+        assertThat(report.getRevertMs()).isEqualTo(17_000);
         assertThat(unit.drained()).isFalse();
 
         var command = Command.newBuilder()

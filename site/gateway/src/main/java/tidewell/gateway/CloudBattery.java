@@ -8,6 +8,8 @@ import tidewell.agent.Agent;
 import tidewell.agent.Inverter;
 import tidewell.gateway.api.Api;
 import tidewell.gateway.api.MakerFile;
+import tidewell.protocol.Commanding;
+import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.Report;
 
 /**
@@ -15,9 +17,6 @@ import tidewell.protocol.unit.Report;
  * from the readings, and what they cannot show between two of them is stated as doubt.
  */
 final class CloudBattery implements Inverter {
-    /** A released setpoint may show in readings for so long. */
-    private static final long SETTLE_MILLIS = 10_000;
-
     private static final double BEYOND_RATING = 1.25;
 
     /** Of the rating. A battery that gives more at rest does not stand idle. */
@@ -25,8 +24,7 @@ final class CloudBattery implements Inverter {
 
     private static final double LEAST_IDLE_WATTS = 200;
 
-    final Orders orders;
-
+    private final Orders orders;
     private final UnitRow row;
     private final MakerFile maker;
     private final LongSupplier clockMillis;
@@ -62,7 +60,7 @@ final class CloudBattery implements Inverter {
         this.complaints = complaints;
         stale = maker.isSlow() ? new StaleReadingDoubt(maker) : null;
         standsIdle = maker.settings().ownControl() == MakerFile.OwnControl.NONE;
-        baselineWatts = standsIdle ? 0 : Double.NaN;
+        baselineWatts = standsIdle ? 0 : orders.possible.baselineWatts();
         summedMillis = clockMillis.getAsLong();
     }
 
@@ -74,8 +72,8 @@ final class CloudBattery implements Inverter {
         long nowMillis = clockMillis.getAsLong();
         sum(nowMillis);
         double powerWatts = plausible(next.powerWatts());
-        boolean rests = orders.hasRested(
-                SETTLE_MILLIS + (stale == null ? 0 : maker.read().everyMillis()), requestMillis);
+        orders.read(next, requestMillis);
+        boolean rests = offsetWatts == 0 && !orders.possible.isOpen();
         boolean stated = maker.read().has("baseline_w");
         if (stated) {
             baselineWatts = plausible(next.baselineWatts());
@@ -83,6 +81,7 @@ final class CloudBattery implements Inverter {
             checkIdle(powerWatts);
             baselineWatts = standsIdle ? 0 : powerWatts;
         }
+        orders.standsAt(baselineWatts, !stated && !standsIdle);
         double nextWatts = powerWatts - baselineWatts;
         if (stale != null && !Double.isNaN(nextWatts)) {
             stale.read(isRead() ? deliveredWatts : nextWatts, nextWatts, nowMillis - askedMillis, requestMillis);
@@ -100,8 +99,13 @@ final class CloudBattery implements Inverter {
         return Math.abs(watts) <= BEYOND_RATING * row.ratedWatts() ? watts : Double.NaN;
     }
 
+    /** A battery that is this near to a power stands at it. */
+    static double idleWatts(int ratedWatts) {
+        return Math.max(LEAST_IDLE_WATTS, IDLE_SHARE * ratedWatts);
+    }
+
     private void checkIdle(double powerWatts) {
-        if (standsIdle && Math.abs(powerWatts) > Math.max(LEAST_IDLE_WATTS, IDLE_SHARE * row.ratedWatts())) {
+        if (standsIdle && Math.abs(powerWatts) > idleWatts(row.ratedWatts())) {
             standsIdle = false;
             complaints.accept("unit " + row.unit() + " works without a setpoint, in spite of own_control: none."
                     + " It proves no target until the gateway restarts");
@@ -130,10 +134,17 @@ final class CloudBattery implements Inverter {
             }
         }
         if (unreadSeconds > 0) {
-            uncountedUpJoules += BEYOND_RATING * orders.mayGiveWatts(1, summedMillis) * unreadSeconds;
-            uncountedDownJoules += BEYOND_RATING * orders.mayGiveWatts(-1, summedMillis) * unreadSeconds;
+            uncountedUpJoules +=
+                    BEYOND_RATING * orders.possible.mayGiveWatts(1, row.ratedWatts(), summedMillis) * unreadSeconds;
+            uncountedDownJoules +=
+                    BEYOND_RATING * orders.possible.mayGiveWatts(-1, row.ratedWatts(), summedMillis) * unreadSeconds;
         }
         summedMillis = nowMillis;
+    }
+
+    /** Of the newest reading. */
+    long askedMillis() {
+        return askedMillis;
     }
 
     boolean isRead() {
@@ -141,8 +152,12 @@ final class CloudBattery implements Inverter {
     }
 
     /** A load must not be given to a battery that would not show it, or whose owner has it back. */
-    boolean takesALoad() {
-        return isRead() && reading != null && !reading.withdrawn();
+    boolean takes(Command load, boolean apiTakesLoads) {
+        int watts = Commanding.isKeepAlive(load) ? offsetWatts : load.getSetpointW();
+        return isRead()
+                && reading != null
+                && !reading.withdrawn()
+                && (watts == 0 || orders.takes(watts, apiTakesLoads, clockMillis.getAsLong()));
     }
 
     @Override
@@ -167,7 +182,7 @@ final class CloudBattery implements Inverter {
 
     @Override
     public int revertMillis() {
-        return maker.revertMillis();
+        return orders.possible.revertMillis();
     }
 
     @Override

@@ -1,6 +1,5 @@
 package tidewell.gateway;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,7 +11,6 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import tidewell.agent.Agent;
-import tidewell.agent.DirectUnit;
 import tidewell.agent.Inverter;
 import tidewell.gateway.api.Api;
 import tidewell.gateway.api.MakerFile;
@@ -31,7 +29,7 @@ final class Gateway implements Links.Listener {
     private final LongSupplier clockMillis;
     private final Links links;
     private final Requests requests;
-    private final List<Orders> batteries = new ArrayList<>();
+    private final Map<String, Orders> batteries = new LinkedHashMap<>();
     private final Map<String, CloudPool> pools = new TreeMap<>();
     private final Map<String, Member> byId = new HashMap<>();
 
@@ -61,26 +59,30 @@ final class Gateway implements Links.Listener {
             var name = new SharedJournal.Name(row.pool(), row.unit());
             former.remove(name);
             SharedJournal.Account account = journal.account(name);
-            var orders = new Orders(row.id(), row.ratedWatts(), maker, journal, account, nowMillis);
+            var orders = new Orders(row.id(), row, maker, journal, nowMillis, parts.complaints());
             var battery = new CloudBattery(row, maker, orders, () -> nowMillis, parts.complaints());
             long turnMillis = nowMillis + (long) batteries.size() * Agent.REPORT_PERIOD_MILLIS / rows.size();
             var member = new Member(row.unit(), agent(battery, account, parts), battery, turnMillis);
             pool.apply(row.pool()).add(member);
             byId.put(row.id(), member);
-            batteries.add(orders);
+            batteries.put(row.id(), orders);
         }
+        var loadOfUnit = new HashMap<SharedJournal.Name, PossibleLoad>();
+        journal.loads()
+                .forEach((id, load) -> loadOfUnit.put(
+                        load.unit(),
+                        batteries.computeIfAbsent(
+                                        id, _ -> new Orders(id, null, maker, journal, nowMillis, parts.complaints()))
+                                .possible));
         for (SharedJournal.Name name : former) {
-            if (journal.account(name).owes()) {
-                Agent agent = agent(DirectUnit.absent(), journal.account(name), parts);
+            var battery = new FormerBattery(name, loadOfUnit.get(name), maker);
+            if (battery.mayBeLoaded() || journal.account(name).owes()) {
+                Agent agent = agent(battery, journal.account(name), parts);
                 agent.stop(nowMillis);
-                pool.apply(name.pool()).add(new Member(name.unit(), agent, null, nowMillis));
+                pool.apply(name.pool()).add(new Member(name.unit(), agent, battery, nowMillis));
             }
         }
-        journal.loadedIds().stream()
-                .filter(id -> !byId.containsKey(id))
-                .forEach(id -> batteries.add(new Orders(id, 0, maker, journal, null, nowMillis)));
-        List<String> ids = rows.stream().map(UnitRow::id).toList();
-        requests = new Requests(maker, parts.api(), batteries, ids, this::take, this::readClock, parts.complaints());
+        requests = new Requests(maker, batteries, this::take, this::readClock, parts);
         links = parts.links().apply(this);
     }
 
@@ -102,6 +104,8 @@ final class Gateway implements Links.Listener {
         Member member = byId.get(reading.id());
         if (member != null) {
             member.take(reading, requestMillis, nowMillis);
+        } else if (batteries.containsKey(reading.id())) {
+            batteries.get(reading.id()).read(reading, requestMillis);
         }
     }
 
@@ -145,6 +149,7 @@ final class Gateway implements Links.Listener {
     }
 
     boolean safeToExit() {
-        return journal.isDurable(stoppedMark) && batteries.stream().noneMatch(Orders::isLoaded);
+        return journal.isDurable(stoppedMark)
+                && batteries.values().stream().noneMatch(battery -> battery.awaitsRelease(nowMillis));
     }
 }

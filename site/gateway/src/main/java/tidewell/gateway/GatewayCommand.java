@@ -85,7 +85,8 @@ public final class GatewayCommand implements Subcommand, Callable<Integer> {
         String tls = maker.settings().tls();
         Credentials credentials = NodeLinks.follow(tls == null ? null : maker.beside(tls), complaints);
         var api = new HttpApi(maker, thread, clockMillis, complaints);
-        var journal = new SharedJournal(store, Executors.newSingleThreadExecutor(), thread, complaints);
+        var journal = new SharedJournal(
+                store, Executors.newSingleThreadExecutor(), thread, System::currentTimeMillis, complaints);
         var chance = new SecureRandom();
         // A maker may run several gateways, and a second connection would push the first out if it had the same id.
         String clientId = "gateway-" + Long.toHexString(chance.nextLong());
@@ -102,7 +103,8 @@ public final class GatewayCommand implements Subcommand, Callable<Integer> {
                         complaints));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             if (!stop(gateway, timer, LINGER_MILLIS + 2L * maker.commandDelayMillis())) {
-                complaints.accept("stopping, though some batteries are not released. The next start releases them");
+                complaints.accept(
+                        "stopping, though some batteries may still have a load. The next start releases them");
             }
         }));
         every(timer, Background.task("the gateway", gateway::tick));

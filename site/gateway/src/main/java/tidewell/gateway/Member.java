@@ -14,6 +14,8 @@ final class Member {
     /** A unit that cannot be read for so long still hands its records in. */
     private static final int UNREAD_MILLIS = 60_000;
 
+    private static final int LAST_REPORTS = 4;
+
     final String name;
     final Agent agent;
 
@@ -23,13 +25,28 @@ final class Member {
     /** Null if the unit has left this pool, and only hands in its records. */
     private final @Nullable CloudBattery battery;
 
+    private final @Nullable FormerBattery former;
+
     private long turnMillis;
     private long readMillis;
 
-    Member(String name, Agent agent, @Nullable CloudBattery battery, long turnMillis) {
+    /** The reports that it still owes the pool that it has left, to say that it has stopped. */
+    private int lastReports;
+
+    Member(String name, Agent agent, CloudBattery battery, long turnMillis) {
+        this(name, agent, battery, null, turnMillis);
+    }
+
+    Member(String name, Agent agent, FormerBattery former, long turnMillis) {
+        this(name, agent, null, former, turnMillis);
+    }
+
+    private Member(
+            String name, Agent agent, @Nullable CloudBattery battery, @Nullable FormerBattery former, long turnMillis) {
         this.name = name;
         this.agent = agent;
         this.battery = battery;
+        this.former = former;
         this.turnMillis = turnMillis;
         readMillis = turnMillis;
     }
@@ -37,7 +54,7 @@ final class Member {
     /** Its token and its receipt count even if it is refused. */
     void obey(long token, long stamp, Command command, boolean apiTakesLoads, long nowMillis) {
         boolean loads = command.getSetpointW() != 0 || Commanding.isKeepAlive(command);
-        boolean able = !loads || (apiTakesLoads && battery != null && battery.takesALoad());
+        boolean able = !loads || (battery != null && battery.takes(command, apiTakesLoads));
         agent.handle(
                 token,
                 stamp,
@@ -48,7 +65,7 @@ final class Member {
     void take(Api.Reading reading, long requestMillis, long nowMillis) {
         if (battery != null) {
             battery.take(reading, requestMillis);
-            agent.watchMeter(nowMillis);
+            agent.watchMeter(battery.askedMillis(), nowMillis);
             readMillis = battery.isRead() ? nowMillis : readMillis;
         }
     }
@@ -63,6 +80,7 @@ final class Member {
             return null;
         }
         turnMillis += Agent.REPORT_PERIOD_MILLIS * (1 + (nowMillis - turnMillis) / Agent.REPORT_PERIOD_MILLIS);
+        lastReports = former != null && former.mayBeLoaded() ? LAST_REPORTS : Math.max(0, lastReports - 1);
         return agent.takeTurn(nowMillis) && slot != NO_SLOT && speaks(nowMillis) ? agent.report(slot, nowMillis) : null;
     }
 
@@ -71,13 +89,12 @@ final class Member {
      * readings for a faulty meter, and keep the unit out for minutes after the API is back.
      */
     private boolean speaks(long nowMillis) {
-        if (battery != null && battery.isRead()) {
-            return true;
-        }
-        return (battery == null || nowMillis - readMillis > UNREAD_MILLIS) && !agent.drained();
+        return battery == null
+                ? !isDone()
+                : battery.isRead() || (nowMillis - readMillis > UNREAD_MILLIS && !agent.drained());
     }
 
     boolean isDone() {
-        return battery == null && agent.drained();
+        return former != null && !former.mayBeLoaded() && lastReports == 0 && agent.drained();
     }
 }

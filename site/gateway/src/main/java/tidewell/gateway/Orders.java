@@ -1,78 +1,100 @@
 package tidewell.gateway;
 
-import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tidewell.gateway.api.Api;
+import tidewell.agent.Agent;
+import tidewell.gateway.api.Api.Answer;
 import tidewell.gateway.api.Api.Order;
+import tidewell.gateway.api.Api.Reading;
+import tidewell.gateway.api.Backoff;
 import tidewell.gateway.api.MakerFile;
 import tidewell.gateway.journal.SharedJournal;
-import tidewell.protocol.Reverts;
-import tidewell.protocol.WriteBudget;
 
-/** What one battery should have, what it may have, and so what is to be written to it next. */
+/** What one battery should have, and so what is to be written to it next, and when. */
 final class Orders {
-    /** A battery that the API refuses is tried no more often. */
+    /** Of a battery that may go in a batch of any size. */
+    static final int ANY_BATCH = Integer.MAX_VALUE;
+
+    /** Of one that has failed when it was alone. */
+    static final int FAILS_ALONE = 0;
+
+    private static final long LONG_AGO = Long.MIN_VALUE / 2;
+    private static final long FAILED_MILLIS = 500;
     private static final long REFUSED_MILLIS = 2_000;
+    private static final long MOST_PAUSE_MILLIS = 15_000;
+
+    /** Before a release that the API has taken is sent a second time. */
+    private static final long REPEAT_MILLIS = 5_000;
+
+    private static final long MOST_REPEAT_MILLIS = 30_000;
+
+    /** So many in a row, with answers for others between them, are for this battery alone. */
+    private static final int OWN_WAITS = 2;
+
+    /** The write in flight, with what to go back to if the API does not act on it. */
+    private record Flight(Order before, long beforeMillis, long overtakenMillis, boolean confirmed, boolean spent) {}
+
+    final PossibleLoad possible;
 
     private final String id;
     private final MakerFile maker;
-    private final SharedJournal journal;
     private final SharedJournal.@Nullable Account account;
+    private final Consumer<String> complaints;
     private final Order release;
-    private final WriteBudget writes;
+    private final DaysWrites writes;
+    private final double marginWatts;
 
-    /** The last write had no answer. Its repeats are no further writes, until one has. */
-    private boolean unanswered;
+    /** Apart, so that a load which is refused does not hold up its release. */
+    private final Backoff loads = new Backoff();
+
+    private final Backoff releases = new Backoff();
+
+    /** Of releases that the API has taken, and no reading has borne out. */
+    private final Backoff repeats = new Backoff();
 
     private Order wanted;
+    private double baselineWatts;
+    private boolean guessed;
     private long holdEndsMillis;
     private long sendByMillis;
     private long token;
-    private long loadedMark;
 
     private Order last;
-    private long lastMillis;
+    private long lastMillis = LONG_AGO;
     /** The API has taken the last write. */
     private boolean confirmed = true;
 
     /** Until then a write before the last may still reach the battery, and undo it. */
-    private long overtakenUntilMillis = Long.MIN_VALUE;
+    private long overtakenUntilMillis = LONG_AGO;
 
-    /** Forgets the write in flight, for the case that it is not acted on. Null while there is none. */
-    private @Nullable Runnable undo;
+    private @Nullable Flight flight;
+    private long triedMillis = LONG_AGO;
+    private long freeMillis = LONG_AGO;
+    private int batchLimit = ANY_BATCH;
+    private int waits;
+    private boolean unread;
 
-    private long freeMillis = Long.MIN_VALUE;
-    private long releasedMillis = Long.MIN_VALUE / 2;
-    private long loadMillis;
-    private boolean loaded;
-    private boolean alone;
-
-    /** The furthest offsets that were written since it was last sure to have the last alone. */
-    private double lowestWatts;
-
-    private double highestWatts;
-
-    /** @param account null for a battery that is only to be released */
+    /** @param row null for a battery that has left the table, and is only to be released */
     Orders(
             String id,
-            double ratedWatts,
+            @Nullable UnitRow row,
             MakerFile maker,
             SharedJournal journal,
-            SharedJournal.@Nullable Account account,
-            long nowMillis) {
+            long nowMillis,
+            Consumer<String> complaints) {
         this.id = id;
         this.maker = maker;
-        this.journal = journal;
-        this.account = account;
-        writes = maker.writeBudget();
+        this.complaints = complaints;
+        account = row == null ? null : journal.account(new SharedJournal.Name(row.pool(), row.unit()));
+        marginWatts = CloudBattery.idleWatts(row == null ? 0 : row.ratedWatts());
+        possible = new PossibleLoad(id, row, maker, journal, nowMillis);
+        writes = new DaysWrites(id, maker, journal, nowMillis);
         wanted = last = release = new Order(id, 0, 0);
-        loaded = journal.loadedIds().contains(id);
-        lastMillis = loadMillis = loaded ? nowMillis : Long.MIN_VALUE / 2;
-        if (loaded) {
-            // Any load may have been on its way as the last process ended.
+        if (possible.owesRelease(nowMillis) && possible.releases() == 0) {
+            // A load may have been on its way as the last process ended, and not yet have been counted.
             confirmed = false;
-            lowestWatts = -ratedWatts;
-            highestWatts = ratedWatts;
+            overtakenUntilMillis = nowMillis + maker.writeDelayMillis();
+            writes.spend(nowMillis);
         }
     }
 
@@ -82,123 +104,224 @@ final class Orders {
         holdEndsMillis = nowMillis + holdMillis;
         sendByMillis = nowMillis + Math.min(holdMillis, maker.waitMillis());
         token = account == null ? 0 : account.token();
-        if (offsetWatts != 0 && journal.setLoaded(id, true)) {
-            loadedMark = journal.mark();
+    }
+
+    /** What the next load is added to. */
+    void standsAt(double watts, boolean isGuess) {
+        baselineWatts = watts;
+        guessed = isGuess;
+    }
+
+    boolean needsReadings() {
+        return account != null || possible.isOpen();
+    }
+
+    void read(Reading reading, long requestMillis) {
+        boolean wasUnread = unread;
+        unread = Double.isNaN(reading.powerWatts());
+        if (wasUnread && !unread) {
+            hurry();
         }
-        loaded |= offsetWatts != 0;
+        possible.read(reading, requestMillis);
+    }
+
+    /** The battery, or the whole API, is back. */
+    void hurry() {
+        loads.hurry();
+        releases.hurry();
+        repeats.hurry();
     }
 
     /** Null if nothing is to be written now. This is the check of the fence that comes just before a write. */
     @Nullable
     Order due(long nowMillis) {
-        if (!loaded || undo != null || nowMillis < freeMillis) {
+        if (flight != null) {
             return null;
         }
-        boolean mayBeOvertaken = lastMillis < overtakenUntilMillis;
-        boolean repeatIsDue = mayBeOvertaken && nowMillis >= overtakenUntilMillis;
         if (!wanted.isRelease() && nowMillis < holdEndsMillis && account != null) {
-            boolean written = confirmed && last.equals(wanted);
-            if (nowMillis < sendByMillis && token == account.token() && (!written || repeatIsDue || runsOutTooSoon())) {
-                return account.isTokenDurable() && journal.isDurable(loadedMark) ? wanted : null;
-            } else if (last.equals(wanted) || (confirmed && last.offsetWatts() == wanted.offsetWatts())) {
+            boolean fenced = nowMillis >= sendByMillis || token != account.token();
+            boolean inPlace = possible.hasTaken(wanted.offsetWatts());
+            if (!fenced && (inPlace ? isRewritten(nowMillis) : writes.waitMillis(nowMillis) == 0)) {
+                boolean admitted = possible.admit(wanted, baselineWatts, guessed) && account.isTokenDurable();
+                return admitted && isFree(loads, nowMillis) ? wanted : null;
+            } else if (inPlace || (fenced && last.equals(wanted))) {
                 return null;
             }
-            // It can no longer be written, and the load before it must not go on in its place.
-        } else if (confirmed && last.isRelease() && !mayBeOvertaken) {
-            loaded = false;
-            journal.setLoaded(id, false);
+            // It cannot be written, and the load before it must not go on in its place.
         }
-        return confirmed && last.isRelease() && !repeatIsDue ? null : release;
+        possible.pass(nowMillis);
+        return isReleaseDue(nowMillis) && isFree(releases, nowMillis) ? release : null;
     }
 
-    private boolean runsOutTooSoon() {
+    /** A load that the API has taken is written again to renew it, and to follow the baseline if writes are not short. */
+    private boolean isRewritten(long nowMillis) {
+        int movedWatts = Math.abs(wanted.powerWatts() - last.powerWatts());
+        return !confirmed
+                || isRepeatDue(nowMillis)
+                || runsOutBefore(holdEndsMillis)
+                || (writes.isLimited() ? movedWatts > marginWatts && writes.hasOneToSpare(nowMillis) : movedWatts > 0);
+    }
+
+    private boolean isReleaseDue(long nowMillis) {
+        boolean doubted = possible.beliesRelease() || possible.lacksReading(nowMillis);
+        return possible.owesRelease(nowMillis)
+                && (!isReleased() || isRepeatDue(nowMillis) || (doubted && nowMillis >= repeats.dueMillis()));
+    }
+
+    private boolean isReleased() {
+        return confirmed && last.isRelease();
+    }
+
+    private boolean mayBeOvertaken() {
+        return lastMillis < overtakenUntilMillis;
+    }
+
+    private boolean isRepeatDue(long nowMillis) {
+        return mayBeOvertaken() && nowMillis >= overtakenUntilMillis;
+    }
+
+    private boolean runsOutBefore(long millis) {
         Integer seconds = maker.settings().timerSeconds();
-        return seconds != null && lastMillis + 1_000L * seconds - maker.writeDelayMillis() < holdEndsMillis;
+        return seconds != null && lastMillis + 1_000L * seconds - maker.writeDelayMillis() < millis;
+    }
+
+    private boolean isFree(Backoff backoff, long millis) {
+        return millis >= Math.max(freeMillis, backoff.dueMillis());
+    }
+
+    /** Whether a load that is wanted now is in place, or can be expected to be written in time. */
+    boolean takes(int offsetWatts, boolean apiTakesLoads, long nowMillis) {
+        return (possible.hasTaken(offsetWatts) && !runsOutBefore(nowMillis + Agent.MAX_HOLD_MILLIS))
+                || (apiTakesLoads && isFree(loads, nowMillis + maker.waitMillis() - 1));
     }
 
     long sendByMillis() {
         return sendByMillis;
     }
 
-    /** The API has refused a batch that it was in, and may have done so for another's sake. */
-    boolean goesAlone() {
-        return alone;
+    long triedMillis() {
+        return triedMillis;
+    }
+
+    /** A batch that fails is halved, until the batteries that it failed for are alone. */
+    int batchLimit() {
+        return batchLimit;
+    }
+
+    /** The last such write has failed for this battery itself. */
+    boolean isFailing(Order order) {
+        return (order.isRelease() ? releases : loads).isFailing() || waits >= OWN_WAITS;
+    }
+
+    /** It is one more of a release that has failed, or has not been borne out. */
+    boolean isRetry(Order order) {
+        return order.isRelease() && (releases.isFailing() || (isReleased() && !mayBeOvertaken()));
     }
 
     void sent(Order order, long nowMillis) {
-        Order lastBefore = last;
-        long millisBefore = lastMillis;
-        long overtakenBefore = overtakenUntilMillis;
-        boolean confirmedBefore = confirmed;
-        undo = () -> {
-            last = lastBefore;
-            lastMillis = millisBefore;
-            overtakenUntilMillis = overtakenBefore;
-            confirmed = confirmedBefore;
-        };
-        if (!order.equals(last) || !confirmed) {
-            overtakenUntilMillis = lastMillis + maker.writeDelayMillis();
+        // An outage must not use up the day's writes, so the tries of what is always written count as one.
+        boolean spends = confirmed
+                || lastMillis == LONG_AGO
+                || !(order.isRelease() ? last.isRelease() : possible.hasTaken(order.offsetWatts()));
+        flight = new Flight(last, lastMillis, overtakenUntilMillis, confirmed, spends);
+        if (spends) {
+            writes.spend(nowMillis);
+        }
+        if (order.isRelease() && possible.beliesRelease()) {
+            complaints.accept("a battery shows its load after a release that the API took. It is released again");
+        }
+        if (!order.equals(last)) {
+            overtakenUntilMillis = Math.max(overtakenUntilMillis, lastMillis + maker.writeDelayMillis());
+        }
+        if (!order.isRelease()) {
+            possible.loadLeft(nowMillis);
         }
         last = order;
-        lastMillis = nowMillis;
-        loadMillis = order.isRelease() ? loadMillis : nowMillis;
+        triedMillis = lastMillis = nowMillis;
         confirmed = false;
-        lowestWatts = Math.min(lowestWatts, order.offsetWatts());
-        highestWatts = Math.max(highestWatts, order.offsetWatts());
     }
 
-    void answered(Api.Answer answer, int batch, long nowMillis) {
-        boolean failed = answer instanceof Api.Answer.Failed;
-        if (failed
-                ? !unanswered
-                : answer instanceof Api.Answer.Done done && !done.failedIds().contains(id)) {
-            writes.spend(nowMillis / 1e3);
-        }
-        unanswered = failed;
+    /** @param inOutage a failure then says nothing of this battery */
+    void answered(Answer answer, int batch, boolean inOutage, long nowMillis) {
+        Backoff backoff = last.isRelease() ? releases : loads;
+        waits = answer instanceof Answer.Wait ? waits : 0;
         switch (answer) {
-            case Api.Answer.Done done when done.failedIds().contains(id) -> refused(1, nowMillis);
-            case Api.Answer.Done _ -> {
+            case Answer.Done done
+            when done.failedIds().contains(id) -> {
+                undo(nowMillis);
+                batchLimit = ANY_BATCH;
+                backoff.failed(nowMillis, REFUSED_MILLIS, MOST_PAUSE_MILLIS);
+            }
+            case Answer.Done _ -> {
                 confirmed = true;
-                alone = false;
-                releasedMillis = last.isRelease() ? nowMillis : releasedMillis;
-                if (lastMillis >= overtakenUntilMillis) {
-                    lowestWatts = Math.min(0, last.offsetWatts());
-                    highestWatts = Math.max(0, last.offsetWatts());
+                batchLimit = ANY_BATCH;
+                backoff.succeeded();
+                mayHaveActed(nowMillis);
+            }
+            case Answer.Refused _ -> {
+                undo(nowMillis);
+                blame(backoff, batch, REFUSED_MILLIS, nowMillis);
+            }
+            case Answer.Wait waiting -> {
+                undo(nowMillis);
+                if (batch == 1 && waiting.millis() > 0) {
+                    waits++;
+                    freeMillis = nowMillis + waiting.millis();
                 }
             }
-            case Api.Answer.Refused _ -> refused(batch, nowMillis);
-            case Api.Answer.Wait _ -> Objects.requireNonNull(undo).run();
-            // It may still be on its way, so it counts as in flight.
-            case Api.Answer.Failed _ ->
+            case Answer.Failed _ -> {
+                // It may still be on its way, so it counts as in flight.
                 freeMillis = lastMillis + maker.settings().delayMillis();
+                mayHaveActed(nowMillis);
+                if (!inOutage) {
+                    blame(backoff, batch, FAILED_MILLIS, nowMillis);
+                }
+            }
         }
-        undo = null;
+        flight = null;
     }
 
-    private void refused(int batch, long nowMillis) {
-        Objects.requireNonNull(undo).run();
-        alone = true;
-        freeMillis = batch > 1 ? freeMillis : nowMillis + REFUSED_MILLIS;
+    private void mayHaveActed(long nowMillis) {
+        if (!last.isRelease()) {
+            possible.loadAnswered(last, confirmed, lastMillis);
+            repeats.succeeded();
+            return;
+        }
+        possible.releaseLeft();
+        if (confirmed) {
+            possible.releaseTaken(lastMillis);
+            repeats.failed(nowMillis, REPEAT_MILLIS, Math.max(MOST_REPEAT_MILLIS, writes.millisPerWrite()));
+        }
+    }
+
+    private void blame(Backoff backoff, int batch, long leastMillis, long nowMillis) {
+        batchLimit = batch == 1 || batchLimit == FAILS_ALONE ? FAILS_ALONE : Math.ceilDiv(batch, 2);
+        if (batchLimit == FAILS_ALONE) {
+            backoff.failed(nowMillis, leastMillis, MOST_PAUSE_MILLIS);
+        }
+    }
+
+    private void undo(long nowMillis) {
+        if (flight != null) {
+            possible.loadRefused();
+            last = flight.before();
+            lastMillis = flight.beforeMillis();
+            overtakenUntilMillis = flight.overtakenMillis();
+            confirmed = flight.confirmed();
+            if (flight.spent()) {
+                writes.refund(nowMillis);
+            }
+        }
     }
 
     /** How long a new load must wait for the day's writes. */
     int waitMillis(long nowMillis) {
-        return (int) Math.ceil(writes.waitSeconds(nowMillis / 1e3) * 1_000);
+        return writes.waitMillis(nowMillis);
     }
 
-    /** The API has not confirmed a release that nothing can overtake. */
-    boolean isLoaded() {
-        return loaded;
-    }
-
-    /** It has had no load for so long, and since its release can have arrived. */
-    boolean hasRested(long millis, long nowMillis) {
-        return !loaded && nowMillis - releasedMillis >= millis + maker.writeDelayMillis();
-    }
-
-    /** The furthest offset in the direction of the sign that the battery may be following. It has no sign. */
-    double mayGiveWatts(int sign, long nowMillis) {
-        boolean ranOut = nowMillis - loadMillis > Reverts.outlastMillis(maker.revertMillis(), maker.writeDelayMillis());
-        return ranOut ? 0 : sign > 0 ? highestWatts : -lowestWatts;
+    /** Whether a gateway that stops should wait for it. A slow API's next reading is too far off. */
+    boolean awaitsRelease(long nowMillis) {
+        return possible.owesRelease(nowMillis)
+                && (!isReleased() || mayBeOvertaken() || (!maker.isSlow() && possible.isShown(nowMillis)));
     }
 }

@@ -1,49 +1,103 @@
 package tidewell.gateway;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import tidewell.gateway.api.Api;
+import tidewell.gateway.api.Api.Answer;
+import tidewell.gateway.api.Api.Order;
 import tidewell.gateway.api.MakerFile;
 
-/** Decides which request is made next, as the {@link Throttle} allows: releases first, and then loads and readings in turn. */
+/** Decides which request is made next, as the {@link Throttle} allows. Each kind of request keeps its share of the rate. */
 final class Requests {
     /** Beyond one for each battery. An API whose pages do not end is not followed for ever. */
     private static final int SPARE_PAGES = 100;
 
-    /** The pages of all batteries, or the one of a single battery. */
-    private static final class Sweep {
-        Api.Page page;
-        long dueMillis;
-        long beganMillis;
+    /** Retries may wait out their whole time, so they get only this part of the requests in flight. */
+    private static final int RETRIES_PART = 4;
 
-        Sweep(String id, long dueMillis) {
-            page = Api.Page.first(id);
-            this.dueMillis = dueMillis;
+    /** What a lane does not use goes to the others. Of two that are level, the first goes first. */
+    private enum Lane {
+        RELEASES(4),
+        READINGS(2),
+        LOADS(2),
+        RELEASES_AGAIN(1),
+        READINGS_AGAIN(1);
+
+        final int shares;
+
+        Lane(int shares) {
+            this.shares = shares;
+        }
+
+        boolean reads() {
+            return this == READINGS || this == READINGS_AGAIN;
+        }
+
+        boolean retries() {
+            return this == RELEASES_AGAIN || this == READINGS_AGAIN;
+        }
+    }
+
+    /** The batteries that have a write due in one lane, by the size of batch that they may go in. The longest untried is first. */
+    private static final class Writes {
+        private static final Comparator<Orders> LONGEST_UNTRIED = Comparator.comparingLong(Orders::triedMillis);
+
+        final Map<Integer, Queue<Orders>> byLimit = new TreeMap<>(Comparator.reverseOrder());
+
+        void add(Orders battery) {
+            byLimit.computeIfAbsent(battery.batchLimit(), _ -> new PriorityQueue<>(LONGEST_UNTRIED))
+                    .add(battery);
+        }
+
+        List<Orders> take(int most, int mostFailing) {
+            Queue<Orders> group = byLimit.values().stream()
+                    .min(Comparator.comparing(Queue::element, LONGEST_UNTRIED))
+                    .orElseThrow();
+            int limit = group.element().batchLimit();
+            var batch = new ArrayList<Orders>();
+            while (!group.isEmpty()
+                    && batch.size() < Math.min(most, limit == Orders.FAILS_ALONE ? mostFailing : limit)) {
+                batch.add(group.remove());
+            }
+            byLimit.values().removeIf(Queue::isEmpty);
+            return batch;
         }
     }
 
     private final MakerFile maker;
     private final Api api;
-    private final List<Orders> batteries;
+    private final Map<String, Orders> batteries;
     private final ObjLongConsumer<Api.Reading> readings;
     private final LongSupplier clockMillis;
+    private final RandomGenerator chance;
     private final Consumer<String> complaints;
     private final Throttle throttle;
 
     /** Those with no request in flight. */
-    private final Queue<Sweep> sweeps = new PriorityQueue<>(Comparator.comparingLong(sweep -> sweep.dueMillis));
+    private final Queue<Sweep> sweeps = new PriorityQueue<>(Comparator.comparingLong(Sweep::dueMillis));
 
-    /** The batteries are gone through from here, so that all get their turn when requests are short. */
-    private int first;
+    private final Queue<Sweep> failingSweeps = new PriorityQueue<>(Comparator.comparingLong(Sweep::dueMillis));
+
+    /** Each request moves its lane on by the inverse of its shares, and the lane that is furthest behind goes next. */
+    private final double[] turns = new double[Lane.values().length];
+
+    private double turn;
+    private int retriesInFlight;
+
+    /** How many batteries that have failed alone go together. It doubles while they succeed, as after an outage of writes. */
+    private int failingBatch = 1;
 
     private boolean readLast;
     private long readyMillis;
@@ -52,25 +106,23 @@ final class Requests {
     /** @param readings is given each with the time of its request */
     Requests(
             MakerFile maker,
-            Api api,
-            List<Orders> batteries,
-            List<String> readIds,
+            Map<String, Orders> batteries,
             ObjLongConsumer<Api.Reading> readings,
             LongSupplier clockMillis,
-            Consumer<String> complaints) {
+            Gateway.Parts parts) {
         this.maker = maker;
-        this.api = api;
         this.batteries = batteries;
         this.readings = readings;
         this.clockMillis = clockMillis;
-        this.complaints = complaints;
+        api = parts.api();
+        chance = parts.chance();
+        complaints = parts.complaints();
         readyMillis = clockMillis.getAsLong();
-        throttle = new Throttle(
-                maker.settings().requestsPerMinute(), maker.settings().requestsAtOnce(), readyMillis);
-        if (maker.read().readsEachAlone()) {
-            readIds.forEach(id -> sweeps.add(new Sweep(id, readyMillis)));
-        } else if (maker.read().polls()) {
-            sweeps.add(new Sweep("", readyMillis));
+        throttle = new Throttle(maker, parts.journal(), readyMillis);
+        if (maker.read().polls()) {
+            (maker.read().readsEachAlone() ? batteries.keySet() : List.of(""))
+                    .forEach(id ->
+                            sweeps.add(new Sweep(id, maker, batteries.size() + SPARE_PAGES, readyMillis, complaints)));
         }
     }
 
@@ -86,13 +138,12 @@ final class Requests {
 
     void send() {
         long nowMillis = clockMillis.getAsLong();
-        var releases = new ArrayDeque<Integer>();
-        var loads = new ArrayDeque<Integer>();
-        for (int i = 0; i < batteries.size(); i++) {
-            int at = (first + i) % batteries.size();
-            Api.Order due = batteries.get(at).due(nowMillis);
+        var writes = new EnumMap<Lane, Writes>(Lane.class);
+        for (Orders battery : batteries.values()) {
+            Order due = battery.due(nowMillis);
             if (due != null) {
-                (due.isRelease() ? releases : loads).add(at);
+                Lane lane = !due.isRelease() ? Lane.LOADS : battery.isRetry(due) ? Lane.RELEASES_AGAIN : Lane.RELEASES;
+                writes.computeIfAbsent(lane, _ -> new Writes()).add(battery);
             }
         }
         if (!api.isReady()) {
@@ -100,97 +151,130 @@ final class Requests {
         }
         readyMillis = nowMillis;
         while (throttle.allows(nowMillis)) {
-            boolean readIsDue = !sweeps.isEmpty() && sweeps.element().dueMillis <= nowMillis;
-            if (!releases.isEmpty()) {
-                write(releases, maker.release().batch(), nowMillis);
-            } else if (readIsDue && (loads.isEmpty() || !readLast)) {
-                read(sweeps.remove(), nowMillis);
-                readLast = true;
-            } else if (!loads.isEmpty()) {
-                write(loads, maker.set().batch(), nowMillis);
-                readLast = false;
-            } else {
+            Lane lane = nextLane(writes, nowMillis);
+            if (lane == null) {
                 return;
+            }
+            turn = Math.max(turn, turns[lane.ordinal()]);
+            turns[lane.ordinal()] = turn + 1.0 / lane.shares;
+            retriesInFlight += lane.retries() ? 1 : 0;
+            readLast = lane.reads();
+            if (lane.reads()) {
+                read(lane, nowMillis);
+            } else {
+                int most = (lane == Lane.LOADS ? maker.set() : maker.release()).batch();
+                write(lane, Objects.requireNonNull(writes.get(lane)).take(most, failingBatch), nowMillis);
+                writes.values().removeIf(left -> left.byLimit.isEmpty());
             }
         }
     }
 
-    private void write(Queue<Integer> due, int batch, long nowMillis) {
-        var sent = new ArrayList<Orders>();
-        var orders = new ArrayList<Api.Order>();
-        long sendByMillis = Long.MAX_VALUE;
-        while (!due.isEmpty() && sent.size() < batch) {
-            Orders battery = batteries.get(due.element());
-            if (!sent.isEmpty() && (battery.goesAlone() || sent.getFirst().goesAlone())) {
-                break;
+    /** In an outage readings and writes take turns, since only one of the two may be back. */
+    private @Nullable Lane nextLane(Map<Lane, Writes> writes, long nowMillis) {
+        boolean mayRetry = retriesInFlight < Math.ceilDiv(maker.settings().requestsAtOnce(), RETRIES_PART);
+        Lane next = null;
+        double nextTurn = Double.POSITIVE_INFINITY;
+        for (Lane lane : Lane.values()) {
+            boolean due = lane.reads()
+                    ? !sweepsOf(lane).isEmpty() && sweepsOf(lane).element().dueMillis() <= nowMillis
+                    : writes.containsKey(lane);
+            double laneTurn = throttle.isOut() && lane.reads() != readLast
+                    ? Math.max(turn, turns[lane.ordinal()]) - 2
+                    : Math.max(turn, turns[lane.ordinal()]);
+            if (due && (mayRetry || !lane.retries()) && laneTurn < nextTurn) {
+                next = lane;
+                nextTurn = laneTurn;
             }
-            first = (due.remove() + 1) % batteries.size();
-            Api.Order order = Objects.requireNonNull(battery.due(nowMillis));
+        }
+        return next;
+    }
+
+    private Queue<Sweep> sweepsOf(Lane lane) {
+        return lane.retries() ? failingSweeps : sweeps;
+    }
+
+    private void write(Lane lane, List<Orders> batch, long nowMillis) {
+        var orders = new ArrayList<Order>();
+        long sendByMillis = Long.MAX_VALUE;
+        boolean failing = true;
+        for (Orders battery : batch) {
+            Order order = Objects.requireNonNull(battery.due(nowMillis));
+            failing &= battery.isFailing(order);
             battery.sent(order, nowMillis);
-            sent.add(battery);
             orders.add(order);
             sendByMillis = order.isRelease() ? sendByMillis : Math.min(sendByMillis, battery.sendByMillis());
         }
-        String what = orders.getFirst().isRelease() ? "a release" : "a setpoint";
+        String what = lane == Lane.LOADS ? "a setpoint" : "a release";
+        boolean failedAlone = batch.getFirst().batchLimit() == Orders.FAILS_ALONE;
+        var request = new Throttle.Request(nowMillis, false, batch.size() == 1, failing);
         throttle.sent();
         api.write(orders, sendByMillis, answer -> {
-            long answeredMillis = answered(answer, what);
-            sent.forEach(battery -> battery.answered(answer, sent.size(), answeredMillis));
-            if (answer instanceof Api.Answer.Done done && !done.failedIds().isEmpty()) {
+            long answeredMillis = answered(lane, request, answer, what);
+            batch.forEach(battery -> battery.answered(answer, batch.size(), throttle.isOut(), answeredMillis));
+            if (failedAlone && !(answer instanceof Answer.Wait)) {
+                failingBatch = answer instanceof Answer.Done ? Math.max(failingBatch, 2 * batch.size()) : 1;
+            }
+            if (answer instanceof Answer.Done done && !done.failedIds().isEmpty()) {
                 complaints.accept("the API did not take " + what + " for some batteries of a batch");
             }
         });
     }
 
-    private void read(Sweep sweep, long nowMillis) {
-        sweep.beganMillis = sweep.page.number() == 1 ? nowMillis : sweep.beganMillis;
+    private void read(Lane lane, long nowMillis) {
+        Sweep sweep = take(sweepsOf(lane), nowMillis);
+        Api.Page page = sweep.next(nowMillis);
+        boolean alone = maker.read().readsEachAlone();
+        var request = new Throttle.Request(nowMillis, true, alone, sweep.isFailing());
         throttle.sent();
-        api.read(sweep.page, answer -> {
-            long answeredMillis = answered(answer, "a reading");
-            Optional<Api.Page> next = Optional.empty();
-            if (answer instanceof Api.Answer.Done done) {
+        api.read(page, answer -> {
+            long answeredMillis = answered(lane, request, answer, "a reading");
+            if (answer instanceof Answer.Done done) {
                 done.readings().forEach(reading -> readings.accept(reading, nowMillis));
                 heardMillis = Math.max(heardMillis, nowMillis);
-                next = done.next();
-            } else if (!(answer instanceof Api.Answer.Refused)
-                    && (sweep.page.number() > 1 || answer instanceof Api.Answer.Wait)) {
-                next = Optional.of(sweep.page);
             }
-            goOn(sweep, next, answeredMillis);
+            sweep.answered(answer, answeredMillis);
+            if (!alone || Objects.requireNonNull(batteries.get(page.id())).needsReadings()) {
+                (sweep.isRetry() ? failingSweeps : sweeps).add(sweep);
+            }
         });
     }
 
-    private void goOn(Sweep sweep, Optional<Api.Page> next, long nowMillis) {
-        boolean endless = next.filter(page -> page.number() > batteries.size() + SPARE_PAGES)
-                .isPresent();
-        if (endless) {
-            complaints.accept("the API's pages do not end. Check read.next");
+    /** Neighbours in the table often fail together, so an outage is tried with any battery. */
+    private Sweep take(Queue<Sweep> waiting, long nowMillis) {
+        if (!throttle.isOut()) {
+            return waiting.remove();
         }
-        if (next.isPresent() && !endless) {
-            sweep.page = next.get();
-        } else {
-            if (nowMillis - sweep.beganMillis > maker.freshMillis()) {
-                complaints.accept(
-                        "a round of readings took so long that some were overdue. Raise read.every_ms, or ask for larger pages");
-            }
-            sweep.page = Api.Page.first(sweep.page.id());
-            sweep.dueMillis = sweep.beganMillis + maker.read().everyMillis();
-        }
-        sweeps.add(sweep);
+        List<Sweep> due =
+                waiting.stream().filter(sweep -> sweep.dueMillis() <= nowMillis).toList();
+        Sweep sweep = due.get(chance.nextInt(due.size()));
+        waiting.remove(sweep);
+        return sweep;
     }
 
-    private long answered(Api.Answer answer, String what) {
+    private long answered(Lane lane, Throttle.Request request, Answer answer, String what) {
         String cause = switch (answer) {
-            case Api.Answer.Done _ -> "";
-            case Api.Answer.Wait waiting -> waiting.cause();
-            case Api.Answer.Refused refused -> refused.cause();
-            case Api.Answer.Failed failed -> failed.cause();
+            case Answer.Done _ -> "";
+            case Answer.Wait waiting -> waiting.cause();
+            case Answer.Refused refused -> refused.cause();
+            case Answer.Failed failed -> failed.cause();
         };
         if (!cause.isEmpty()) {
             complaints.accept("the API was asked for " + what + ": " + cause);
         }
         long nowMillis = clockMillis.getAsLong();
-        throttle.answered(answer, nowMillis);
+        retriesInFlight -= lane.retries() ? 1 : 0;
+        if (throttle.answered(request, answer, nowMillis)) {
+            batteries.values().forEach(Orders::hurry);
+            hurry(sweeps, nowMillis);
+            hurry(failingSweeps, nowMillis);
+        }
         return nowMillis;
+    }
+
+    private static void hurry(Queue<Sweep> waiting, long nowMillis) {
+        List<Sweep> all = List.copyOf(waiting);
+        waiting.clear();
+        all.forEach(sweep -> sweep.hurry(nowMillis));
+        waiting.addAll(all);
     }
 }

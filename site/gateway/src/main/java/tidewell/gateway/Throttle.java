@@ -1,11 +1,22 @@
 package tidewell.gateway;
 
-import tidewell.gateway.api.Api;
+import tidewell.gateway.api.Api.Answer;
+import tidewell.gateway.api.MakerFile;
+import tidewell.gateway.journal.SharedJournal;
 
-/** Says when a request may be made: within the rate, not before a Retry-After, and slowly after any pause. */
+/**
+ * Says when a request may be made: within the rate, not before a Retry-After, and slowly after any pause. Only what fails for
+ * different requests counts against the whole API.
+ */
 final class Throttle {
-    /** So many failures in a row are an outage, in which one request at a time tries the API. */
+    /** @param failing it had failed before, by itself */
+    record Request(long sentMillis, boolean reads, boolean ofOneBattery, boolean failing) {}
+
+    /** So many failures in a row are an outage, in which one request at a time tries the API. One must be a reading's. */
     private static final int OUTAGE_FAILURES = 3;
+
+    /** A limit may be one battery's own, so what is said to its request holds up the others no longer than this. */
+    private static final long MOST_SHARED_WAIT_MILLIS = 60_000;
 
     private static final long LEAST_PAUSE_MILLIS = 500;
     private static final long MOST_PAUSE_MILLIS = 4_000;
@@ -17,6 +28,8 @@ final class Throttle {
     private static final double BURST_MILLIS = 200;
     private static final double MINUTE_MILLIS = 60_000;
 
+    private final SharedJournal journal;
+    private final boolean polls;
     private final int mostAtOnce;
     private final double perMilli;
     private final double burst;
@@ -26,15 +39,24 @@ final class Throttle {
     private long pausedUntilMillis = Long.MIN_VALUE / 2;
     private long returnedMillis = Long.MIN_VALUE / 2;
     private long pauseMillis = LEAST_PAUSE_MILLIS;
+
+    /** When the last request left that the API has answered, and the failures of those that left after it. */
+    private long answeredMillis = Long.MIN_VALUE;
+
     private int failures;
+    private boolean readingFailed;
     private int inFlight;
 
-    Throttle(int perMinute, int mostAtOnce, long nowMillis) {
-        this.mostAtOnce = mostAtOnce;
+    Throttle(MakerFile maker, SharedJournal journal, long nowMillis) {
+        this.journal = journal;
+        polls = maker.read().polls();
+        mostAtOnce = maker.settings().requestsAtOnce();
+        int perMinute = maker.settings().requestsPerMinute();
         // The burst is part of the budget, so that no minute has more.
         burst = Math.max(1, perMinute * BURST_MILLIS / MINUTE_MILLIS);
         perMilli = (perMinute - burst) / MINUTE_MILLIS;
         creditMillis = nowMillis;
+        pause(journal.pausedForMillis(), nowMillis);
     }
 
     boolean allows(long nowMillis) {
@@ -52,29 +74,50 @@ final class Throttle {
         inFlight++;
     }
 
-    void answered(Api.Answer answer, long nowMillis) {
+    /** Says whether that ends an outage which had lasted for more than one try. */
+    boolean answered(Request request, Answer answer, long nowMillis) {
         inFlight--;
-        if (answer instanceof Api.Answer.Wait waiting) {
-            pause(waiting.millis(), nowMillis);
-        } else if (!(answer instanceof Api.Answer.Failed)) {
-            returnedMillis = isOut() ? Math.max(returnedMillis, nowMillis) : returnedMillis;
-            failures = 0;
-            pauseMillis = LEAST_PAUSE_MILLIS;
-        } else if (++failures >= OUTAGE_FAILURES && nowMillis >= pausedUntilMillis) {
-            pause(pauseMillis, nowMillis);
+        if (answer instanceof Answer.Wait waiting) {
+            long millis = !request.ofOneBattery()
+                    ? waiting.millis()
+                    : request.failing() ? 0 : Math.min(waiting.millis(), MOST_SHARED_WAIT_MILLIS);
+            if (nowMillis + millis > Math.max(nowMillis, pausedUntilMillis)) {
+                pause(millis, nowMillis);
+                journal.keepPause(millis);
+            }
+            return false;
+        } else if (answer instanceof Answer.Failed) {
+            failed(request, nowMillis);
+            return false;
+        }
+        boolean returns = pauseMillis > 2 * LEAST_PAUSE_MILLIS;
+        returnedMillis = returns ? Math.max(returnedMillis, nowMillis) : returnedMillis;
+        answeredMillis = Math.max(answeredMillis, request.sentMillis());
+        failures = 0;
+        readingFailed = false;
+        pauseMillis = LEAST_PAUSE_MILLIS;
+        return returns;
+    }
+
+    private void failed(Request request, long nowMillis) {
+        if (request.sentMillis() > answeredMillis && !request.failing()) {
+            failures++;
+            readingFailed |= request.reads();
+        }
+        if (isOut() && request.sentMillis() >= pausedUntilMillis) {
+            pausedUntilMillis = nowMillis + pauseMillis;
             pauseMillis = Math.min(2 * pauseMillis, MOST_PAUSE_MILLIS);
         }
     }
 
     private void pause(long millis, long nowMillis) {
         if (millis > 0) {
-            pausedUntilMillis = Math.max(pausedUntilMillis, nowMillis + millis);
-            returnedMillis = pausedUntilMillis;
+            returnedMillis = pausedUntilMillis = nowMillis + millis;
         }
     }
 
-    private boolean isOut() {
-        return failures >= OUTAGE_FAILURES;
+    boolean isOut() {
+        return failures >= OUTAGE_FAILURES && (readingFailed || !polls);
     }
 
     /** Whether a write may be expected to leave by then. */

@@ -175,7 +175,10 @@ class GatewayTest {
         List<World.Request> after = world.requests.stream()
                 .filter(request -> request.millis() > upMillis)
                 .toList();
-        assertThat(after.subList(0, 100))
+        assertThat(after.subList(0, 150))
+                .as("two in three are releases, and the rest are readings")
+                .filteredOn(request -> !request.orders().isEmpty())
+                .hasSizeGreaterThanOrEqualTo(100)
                 .allMatch(request -> request.orders().size() == 1
                         && request.orders().getFirst().isRelease());
         assertThat(after)
@@ -341,6 +344,18 @@ class GatewayTest {
                 .containsExactly(2_000, doubtWatts);
     }
 
+    @Test
+    void aReadingIsDatedByItsRequest() throws IOException {
+        world.answerMillis = 2_000;
+        start("delay_ms: 500", "delay_ms: 3000");
+        world.pass(4_000);
+
+        for (int step = 1; step <= 40; step++) {
+            world.keep(100 * step, 2_000);
+            assertThat(world.report(0).getMeterAgeMs()).isGreaterThanOrEqualTo(2_000);
+        }
+    }
+
     private static String[] slow(int everyMillis, int writesPerDay) {
         return new String[] {
             "every_ms: 500", "every_ms: " + everyMillis,
@@ -363,7 +378,7 @@ class GatewayTest {
 
         assertThat(world.watts()).containsOnly(0);
         assertThat(world.complaints).isEmpty();
-        assertThat(world.report(0).getCommandDelayMs()).isEqualTo(61_000);
+        assertThat(world.report(0).getCommandDelayMs()).isEqualTo(120_500);
     }
 
     @Test

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 import tidewell.gateway.api.Api;
 import tidewell.gateway.api.Api.Answer;
 import tidewell.gateway.api.HttpApi;
-import tidewell.testkit.ExpectedToFail;
 
 /** What the API's own sockets see of a request that has had no answer. */
 @Tag("slow")
@@ -84,7 +83,6 @@ class GivenUpRequestTest {
 
     /** After an orderly close the sender's system would go on sending what it has not got through. */
     @Test
-    @ExpectedToFail("I305")
     void itsConnectionIsReset() throws IOException {
         CompletableFuture<Answer> answer = read(api("http"));
         try (Socket link = accept()) {
@@ -97,7 +95,6 @@ class GivenUpRequestTest {
 
     /** One request of HTTP/2 cannot be taken back without ending all that share its connection. */
     @Test
-    @ExpectedToFail("I306")
     void noConnectionIsOfferedForHttp2() throws IOException {
         CompletableFuture<Answer> answer = read(api("https"));
         try (Socket link = accept()) {
@@ -109,7 +106,6 @@ class GivenUpRequestTest {
     }
 
     @Test
-    @ExpectedToFail("I306")
     void theConnectionsThatStoodIdleBesideItAreNotUsedAgain() throws IOException {
         Api api = api("http");
         CompletableFuture<Answer> first = read(api);

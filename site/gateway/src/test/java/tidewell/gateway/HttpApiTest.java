@@ -42,7 +42,6 @@ import tidewell.gateway.api.Api.Order;
 import tidewell.gateway.api.Api.Page;
 import tidewell.gateway.api.Extension;
 import tidewell.gateway.api.HttpApi;
-import tidewell.testkit.ExpectedToFail;
 
 @Tag("slow")
 class HttpApiTest {
@@ -209,7 +208,6 @@ class HttpApiTest {
     }
 
     @Test
-    @ExpectedToFail("I304")
     void oneBatteryThatGets401SpendsOneToken() throws Exception {
         Api api = api();
         cloud.stubFor(post("/v1/commands")
@@ -227,7 +225,6 @@ class HttpApiTest {
     }
 
     @Test
-    @ExpectedToFail("I302")
     void aReleaseThatFindsNothingToDeleteIsTaken() throws Exception {
         Api api = api();
         answer(aResponse().withStatus(404));
@@ -238,14 +235,13 @@ class HttpApiTest {
     }
 
     @Test
-    @ExpectedToFail("I310")
     void usualSpellingsAreReadAndAnyOtherIsLogged() throws Exception {
         Api api = api("  id: /id", "  id: /id\n  time: /at\n  withdrawn: /own");
         String soon = LocalDateTime.now(ZoneOffset.UTC).plusMinutes(10).format(DateTimeFormatter.ISO_LOCAL_DATE_TIME);
         answer(okJson("""
                 {"data": [
-                  {"id": 1, "online": 1, "at": "%s+0000", "kw": 1, "own": 1},
-                  {"id": 2, "online": "True", "at": "%s +00", "kw": 1, "own": "false"},
+                  {"id": 1, "online": 1, "at": "%s+0000", "kw": 1, "soc": 1, "own": 1},
+                  {"id": 2, "online": "True", "at": "%s +00", "kw": 1, "soc": null, "own": "false"},
                   {"id": 3, "online": 0, "at": "never", "kw": "-"}]}""".formatted(soon, soon.replace('T', ' '))));
         assertThat(powers(api)).containsExactly("-1000.0 true", "-1000.0 false", "NaN false");
         assertThat(complaints).isEmpty();

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.gateway.api.Api.Answer;
 import tidewell.gateway.api.Api.Order;
-import tidewell.testkit.ExpectedToFail;
 
 /** What fails for some batteries, or for one page, stops no other. */
 class OneFailureTest {
@@ -54,7 +53,6 @@ class OneFailureTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 1_000})
-    @ExpectedToFail("I304")
     void batteriesWhoseWritesFailStopNoOther(int batch) throws IOException {
         start("batch: 1000", "batch: " + batch);
         world.keep(2_000, 4_000);
@@ -67,7 +65,6 @@ class OneFailureTest {
     }
 
     @Test
-    @ExpectedToFail("I304")
     void offlineBatteriesThatTheApiListsDoNotTakeTheRate() throws IOException {
         world = new World(400);
         start();
@@ -80,7 +77,6 @@ class OneFailureTest {
     }
 
     @Test
-    @ExpectedToFail("I304")
     void batteriesWhoseOwnReadingsFailStopNoOther() throws IOException {
         world = new World(60);
         start(World.with(READ_ALONE, "requests_per_minute: 3000", "requests_per_minute: 12000"));
@@ -92,7 +88,6 @@ class OneFailureTest {
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
-    @ExpectedToFail("I304")
     void aPageThatFailsStopsNoOther(int number) throws IOException {
         world = new World(100);
         start();
@@ -103,7 +98,6 @@ class OneFailureTest {
     }
 
     @Test
-    @ExpectedToFail("I304")
     void anHoursWaitForOneBatteryHoldsUpTheOthersForAMinute() throws IOException {
         start(ONE_BY_ONE);
         world.keep(2_000, 4_000);
@@ -118,7 +112,6 @@ class OneFailureTest {
     }
 
     @Test
-    @ExpectedToFail("I304")
     void readingsGoOnWhileManyAreReleased() throws IOException {
         world = new World(100);
         start(ONE_BY_ONE);
@@ -150,7 +143,6 @@ class OneFailureTest {
     }
 
     @Test
-    @ExpectedToFail("I309")
     void aWaitEndsNoLoadThatNeedsNoWrite() throws IOException {
         start("every_ms: 500", "every_ms: 60000");
         world.keep(2_000, 50_000);
@@ -164,7 +156,6 @@ class OneFailureTest {
     }
 
     @Test
-    @ExpectedToFail("I309")
     void aWaitOutlivesARestart() throws IOException {
         start();
         world.fault = _ -> Optional.of(new Answer.Wait(300_000, "status 429"));

@@ -6,6 +6,7 @@ import static tidewell.gateway.World.TAKEN;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.gateway.api.Api.Answer;
 import tidewell.gateway.api.Api.Order;
-import tidewell.testkit.ExpectedToFail;
+import tidewell.gateway.journal.FileStore;
 
 /** A battery may be loaded until a reading from after its release shows otherwise, or its timer has passed. */
 class PossibleLoadTest {
@@ -40,7 +41,6 @@ class PossibleLoadTest {
 
     @ParameterizedTest
     @CsvSource({"none, 0", "unknown, 700"})
-    @ExpectedToFail("I300")
     void aRestartTakesNoLoadForTheBaseline(String ownControl, int ownWatts) throws IOException {
         String[] file = {"own_control: none", "own_control: " + ownControl};
         world.ownWatts = ownWatts;
@@ -60,7 +60,6 @@ class PossibleLoadTest {
 
     @ParameterizedTest
     @CsvSource({"none, 0, false", "unknown, 700, false", "none, 0, true", "unknown, 700, true"})
-    @ExpectedToFail("I301")
     void aReleaseThatIsConfirmedAndLostIsShownAndSentAgain(String ownControl, int ownWatts, boolean restarts)
             throws IOException {
         String[] file = World.with(LONG_TIMER, "own_control: none", "own_control: " + ownControl);
@@ -87,7 +86,6 @@ class PossibleLoadTest {
     }
 
     @Test
-    @ExpectedToFail("I301")
     void aBatteryThatWasOfflineForItsReleaseGetsItOnItsReturn() throws IOException {
         start(3, NO_TIMER);
         world.keep(2_000, 20_000);
@@ -100,7 +98,6 @@ class PossibleLoadTest {
     }
 
     @Test
-    @ExpectedToFail("I301")
     void aLoadThatHadNoAnswerAndLandsAfterItsReleaseIsReleasedAgain() throws IOException {
         start(3, LONG_TIMER);
         world.fault = orders -> Optional.<Answer>of(new Answer.Failed("it acted"))
@@ -126,7 +123,6 @@ class PossibleLoadTest {
     }
 
     @Test
-    @ExpectedToFail("I302")
     void onceItsTimerHasPassedNoReleaseIsOwed() throws IOException {
         start(3);
         world.keep(2_000, 4_000);
@@ -140,7 +136,6 @@ class PossibleLoadTest {
     }
 
     @Test
-    @ExpectedToFail("I303")
     void aUnitThatHasLeftTheTableStatesItsTimesAndIsNotStoppedWhileItMayBeLoaded() throws IOException {
         start(3, LONG_TIMER);
         world.keep(2_000, 4_000);
@@ -157,8 +152,33 @@ class PossibleLoadTest {
         assertThat(world.report(2).getWithdrawn()).isTrue();
     }
 
+    /** Under token 7, b0 has a load, b1 has just been released, and b2 has had none. */
     @Test
-    @ExpectedToFail("I301")
+    void aJournalOfTheFirstVersionOpensWhole() throws IOException {
+        for (byte[] batch : new FileStore(Path.of("src/test/resources/0.8.0.journal")).read()) {
+            world.append(batch);
+        }
+        World.Battery loaded = world.batteries.getFirst();
+        loaded.watts = 2_000;
+        loaded.untilMillis = Long.MAX_VALUE;
+
+        start(3);
+        world.token = 6;
+        world.command(0, 2, 3_000, 4_000);
+        world.pass(2_000);
+        assertThat(world.watts()).containsOnly(0);
+        assertThat(world.orders()).isNotEmpty().allMatch(order -> order.id().equals("b0"));
+        assertThat(List.of(world.records("north", 0), world.records("north", 1)))
+                .allMatch(records -> records.size() == 1);
+
+        world.pass(15_000);
+        start(3);
+        world.token = 7;
+        world.keep(3_000, 6_000);
+        assertThat(world.watts()).containsOnly(3_000);
+    }
+
+    @Test
     void aStopIsNotSafeWhileTheReadingsShowALoad() throws IOException {
         start(3, LONG_TIMER);
         world.keep(2_000, 4_000);
@@ -174,7 +194,6 @@ class PossibleLoadTest {
     }
 
     @Test
-    @ExpectedToFail("I307")
     void aMovingBaselineSpendsNoWriteThatTheDayLacks() throws IOException {
         start(3, "timer_s: 15", "timer_s: 3600\nwrites_per_day: 48", "  id: /id", "  id: /id\n  baseline_w: /own");
         for (int step = 0; step < 300; step++) {
@@ -188,7 +207,6 @@ class PossibleLoadTest {
     }
 
     @Test
-    @ExpectedToFail("I307")
     void aRestartGivesNoNewWrites() throws IOException {
         for (int boot = 0; boot < 20; boot++) {
             start(3, "timer_s: 15", "timer_s: 3600\nwrites_per_day: 48");
@@ -200,7 +218,6 @@ class PossibleLoadTest {
     }
 
     @Test
-    @ExpectedToFail("I308")
     void aReleaseThatASlowApiReordersLandsWithinTheStatedDelay() throws IOException {
         start(3, "timer_s: 15", "timer_s: 600\nwrite_delay_ms: 30000");
         world.arrivalMillis = () -> world.orders().size() == 2 * 3 ? 1_000 : 29_000;

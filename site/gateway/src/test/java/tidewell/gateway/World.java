@@ -61,6 +61,9 @@ final class World implements Api, Links, Store {
         int inFlight;
         boolean offline;
 
+        /** Those that reached it. */
+        final List<Request> writes = new ArrayList<>();
+
         /** Its power from each time on, as far back as a reading can be. */
         final NavigableMap<Long, Integer> past = new TreeMap<>();
     }
@@ -128,12 +131,18 @@ final class World implements Api, Links, Store {
         List<UnitRow> rows = IntStream.range(0, units)
                 .mapToObj(i -> new UnitRow("u" + i, pool, "b" + i, 5_000, 5_000))
                 .toList();
-        var journal = new SharedJournal(this, write -> inThisBoot(syncMillis, write), Runnable::run, complaints::add);
+        var journal = new SharedJournal(
+                this, write -> inThisBoot(syncMillis, write), Runnable::run, () -> nowMillis, complaints::add);
         gateway = Optional.of(new Gateway(
                 maker,
                 rows,
                 List.of("node:1"),
                 new Gateway.Parts(this, _ -> this, journal, () -> nowMillis, chance, complaints::add)));
+    }
+
+    void kill() {
+        boot++;
+        gateway = Optional.empty();
     }
 
     private void after(long millis, Runnable action) {
@@ -259,6 +268,7 @@ final class World implements Api, Links, Store {
             mostInFlight = Math.max(mostInFlight, ++battery.inFlight);
             after(answerMillis, () -> battery.inFlight--);
             if (!battery.offline && failure.map(answer -> acts(answer, order)).orElse(true)) {
+                battery.writes.add(new Request(nowMillis, List.of(order)));
                 after(arrivalMillis.getAsLong(), () -> {
                     battery.watts = order.powerWatts();
                     battery.untilMillis = order.isRelease() ? 0 : nowMillis + timerMillis;

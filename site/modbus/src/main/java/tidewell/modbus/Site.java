@@ -58,7 +58,7 @@ final class Site implements AutoCloseable {
 
     /** Before the start. */
     void handIn(FileJournal journal) {
-        var former = DirectUnit.handingIn(caller.unit(), journal, clockMillis);
+        var former = DirectUnit.handingIn(caller.unit(), inverter, journal, clockMillis);
         debts.add(new Debt(
                 journal,
                 former,

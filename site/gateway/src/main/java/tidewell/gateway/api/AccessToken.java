@@ -2,10 +2,12 @@ package tidewell.gateway.api;
 
 import java.io.IOException;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +21,17 @@ final class AccessToken {
     private static final long TIMEOUT_MILLIS = 10_000;
     private static final long LEAST_PAUSE_MILLIS = 1_000;
     private static final long MOST_PAUSE_MILLIS = 8_000;
+    private static final long MOST_REPLACING_PAUSE_MILLIS = 60_000;
     private static final long USUAL_LIFE_SECONDS = 3_600;
     private static final long LONGEST_LIFE_SECONDS = 366 * 86_400L;
     private static final double RENEWED_SHARE = 0.75;
+
+    /** What a refusal is put down to. The token has then been replaced, or is about to be. */
+    enum Blame {
+        TOKEN,
+        REQUEST,
+        API
+    }
 
     private final MakerFile maker;
     private final MakerFile.OAuth oauth;
@@ -35,6 +45,14 @@ final class AccessToken {
     private long quietUntilMillis = Long.MIN_VALUE;
     private long pauseMillis = LEAST_PAUSE_MILLIS;
     private boolean fetching;
+
+    /** The batteries and pages that the API has turned away, and has not served since. */
+    private final Set<String> denied = new HashSet<>();
+
+    private long acceptedMillis = Long.MIN_VALUE / 2;
+
+    /** While no token is accepted, each is kept for twice as long as the last. */
+    private final Backoff replacing = new Backoff();
 
     AccessToken(
             MakerFile maker, MakerFile.OAuth oauth, Http http, LongSupplier clockMillis, Consumer<String> complaints) {
@@ -56,12 +74,33 @@ final class AccessToken {
         return Optional.ofNullable(nowMillis < endsMillis ? token : null);
     }
 
-    /** Other requests may still come back refused for one that has been replaced. */
-    synchronized void refused(String used) {
-        if (used.equals(token)) {
-            token = null;
-            dueMillis = Long.MIN_VALUE;
+    /** @param subjects the batteries or the page that the request was for */
+    synchronized void accepted(Collection<String> subjects) {
+        subjects.forEach(denied::remove);
+        acceptedMillis = clockMillis.getAsLong();
+        replacing.succeeded();
+    }
+
+    /**
+     * An API may turn one battery away as it does a dead token. So the token is blamed once for each, and beyond that only while
+     * no request gets through.
+     *
+     * @param unauthorized it was a 401, and not a 403
+     */
+    synchronized Blame refused(String used, Collection<String> subjects, boolean unauthorized) {
+        long nowMillis = clockMillis.getAsLong();
+        boolean first = unauthorized && denied.addAll(subjects);
+        if (!used.equals(token)) {
+            return unauthorized ? Blame.TOKEN : Blame.REQUEST;
+        } else if (!first && nowMillis - acceptedMillis <= maker.freshMillis()) {
+            return Blame.REQUEST;
+        } else if (nowMillis < replacing.dueMillis()) {
+            return Blame.API;
         }
+        replacing.failed(nowMillis, LEAST_PAUSE_MILLIS, MOST_REPLACING_PAUSE_MILLIS);
+        token = null;
+        dueMillis = Long.MIN_VALUE;
+        return Blame.TOKEN;
     }
 
     private void fetch() {
@@ -69,10 +108,10 @@ final class AccessToken {
         long waitMillis = 0;
         String cause;
         try {
-            HttpResponse<byte[]> response = http.send(request(), TIMEOUT_MILLIS);
-            waitMillis = Http.retryAfterMillis(response).orElse(0);
-            cause = "it answered with status " + response.statusCode();
-            if (response.statusCode() == 200) {
+            Http.Response response = http.send(request(), TIMEOUT_MILLIS);
+            waitMillis = response.retryAfterMillis().orElse(0);
+            cause = "it answered with status " + response.status();
+            if (response.status() == 200) {
                 JsonNode json = JsonMapper.shared().readTree(response.body());
                 String given = json.path("access_token").asString("");
                 if (given.matches("[\\x21-\\x7E]+")) {

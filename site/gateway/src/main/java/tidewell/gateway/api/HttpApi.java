@@ -5,7 +5,6 @@ import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -27,12 +27,18 @@ public final class HttpApi implements Api {
     private static final long USUAL_WAIT_MILLIS = 1_000;
     private static final long STREAM_PAUSE_MILLIS = 3_000;
 
+    /**
+     * @param subjects the batteries or the page that it is for
+     * @param releasesOne then there may be nothing to find
+     */
+    private record Call(String method, String path, String body, List<String> subjects, boolean releasesOne) {}
+
     private final MakerFile maker;
     private final String base;
     private final Executor thread;
     private final LongSupplier clockMillis;
     private final Consumer<String> complaints;
-    private final Http http = new Http();
+    private final Http http;
     private final Map<String, String> headers = new HashMap<>();
     private final Optional<AccessToken> token;
     private final Extension extension;
@@ -43,6 +49,8 @@ public final class HttpApi implements Api {
         this.thread = thread;
         this.clockMillis = clockMillis;
         this.complaints = complaints;
+        // One more is for the token.
+        http = new Http(maker.settings().requestsAtOnce() + 1);
         base = maker.settings().url().text().replaceAll("/+$", "");
         maker.settings().headerFiles().forEach((name, file) -> {
             try {
@@ -93,7 +101,7 @@ public final class HttpApi implements Api {
     private void streamOnce(Consumer<Reading> readings) {
         try {
             extension.stream(item -> {
-                Reading reading = maker.read().reading(JSON.readTree(item), oldest());
+                Reading reading = maker.read().reading(JSON.readTree(item), recent());
                 thread.execute(() -> readings.accept(reading));
             });
         } catch (Exception failure) {
@@ -102,8 +110,8 @@ public final class HttpApi implements Api {
         }
     }
 
-    private Instant oldest() {
-        return Instant.now().minusMillis(maker.freshMillis());
+    private ReadForm.Check recent() {
+        return new ReadForm.Check(Instant.now(), maker.freshMillis(), complaints);
     }
 
     @Override
@@ -114,22 +122,26 @@ public final class HttpApi implements Api {
     @Override
     public void read(Page page, Consumer<Answer> done) {
         ReadForm form = maker.read();
+        List<String> subject = List.of(page.id().isEmpty() ? "page " + page.number() : "reading " + page.id());
         start(
                 () -> ask(
-                        "GET",
-                        form.path(page),
-                        "",
+                        new Call("GET", form.path(page), "", subject, false),
                         Long.MAX_VALUE,
-                        body -> form.answer(JSON.readTree(body), page, oldest())),
+                        body -> form.answer(JSON.readTree(body), page, recent())),
                 done);
     }
 
     @Override
     public void write(List<Order> orders, long sendByMillis, Consumer<Answer> done) {
         WriteForm form = orders.getFirst().isRelease() ? maker.release() : maker.set();
+        List<String> subjects =
+                orders.stream().map(order -> "write " + order.id()).toList();
+        boolean releasesOne = orders.size() == 1 && orders.getFirst().isRelease();
         start(
                 () -> ask(
-                        form.method(), form.path(orders), form.body(orders), sendByMillis, body -> written(form, body)),
+                        new Call(form.method(), form.path(orders), form.body(orders), subjects, releasesOne),
+                        sendByMillis,
+                        body -> written(form, body)),
                 done);
     }
 
@@ -161,12 +173,12 @@ public final class HttpApi implements Api {
         }
     }
 
-    private Answer ask(String method, String path, String body, long sendByMillis, Function<byte[], Answer> reader)
-            throws Exception {
-        var builder = HttpRequest.newBuilder(URI.create(base + path))
+    private Answer ask(Call call, long sendByMillis, Function<byte[], Answer> reader) throws Exception {
+        String body = call.body();
+        var builder = HttpRequest.newBuilder(URI.create(base + call.path()))
                 .header("Accept", "application/json")
                 .method(
-                        method,
+                        call.method(),
                         body.isEmpty()
                                 ? HttpRequest.BodyPublishers.noBody()
                                 : HttpRequest.BodyPublishers.ofString(body));
@@ -180,22 +192,29 @@ public final class HttpApi implements Api {
         if (token.isPresent() != bearer.isPresent() || clockMillis.getAsLong() >= sendByMillis) {
             return new Answer.Wait(0, "");
         }
-        HttpResponse<byte[]> response;
+        Http.Response response;
         try {
             response = http.send(request, maker.settings().delayMillis());
         } catch (IOException failure) {
             return new Answer.Failed(String.valueOf(failure.getMessage()));
         }
-        int status = response.statusCode();
+        int status = response.status();
         String cause = "it answered with status " + status;
-        OptionalLong waitMillis = Http.retryAfterMillis(response);
+        OptionalLong waitMillis = response.retryAfterMillis();
         if (status / 100 == 2) {
+            token.ifPresent(kept -> kept.accepted(call.subjects()));
             return reader.apply(response.body());
         } else if (status == 429 || (status == 503 && waitMillis.isPresent())) {
             return new Answer.Wait(Math.max(waitMillis.orElse(0), USUAL_WAIT_MILLIS), cause);
-        } else if (status == 401 && bearer.isPresent()) {
-            token.orElseThrow().refused(bearer.get());
-            return new Answer.Wait(0, cause);
+        } else if ((status == 404 || status == 410) && call.releasesOne()) {
+            // It has no setpoint to end. The readings check that, as they do any release.
+            return new Answer.Done(List.of(), Optional.empty(), Set.of());
+        } else if ((status == 401 || status == 403) && bearer.isPresent()) {
+            return switch (token.orElseThrow().refused(bearer.get(), call.subjects(), status == 401)) {
+                case TOKEN -> new Answer.Wait(0, cause);
+                case REQUEST -> new Answer.Refused(cause);
+                case API -> new Answer.Failed(cause);
+            };
         }
         // A wrong key is no fault of one battery's, and must slow all requests.
         return status / 100 == 4 && status != 401 && status != 408

@@ -29,6 +29,9 @@ public record MakerFile(Path folder, Settings settings, ReadForm read, WriteForm
     /** A timer may count whole seconds, and its battery takes a moment to fall. */
     private static final int TIMER_SLACK_MILLIS = 2_000;
 
+    /** A battery takes a moment to follow a write, and a cloud takes another to show that. */
+    private static final int SETTLE_MILLIS = 10_000;
+
     public enum OwnControl {
         UNKNOWN,
         NONE
@@ -160,8 +163,14 @@ public record MakerFile(Path folder, Settings settings, ReadForm read, WriteForm
         return Math.max(settings.delayMillis(), settings.writeDelayMillis());
     }
 
+    /** A write that an earlier one may overtake is repeated once that must have landed, and then takes as long again. */
     public int commandDelayMillis() {
-        return waitMillis() + writeDelayMillis();
+        return TURN_MILLIS + 2 * writeDelayMillis();
+    }
+
+    /** From when a battery has a write until every reading that is asked for shows it. */
+    public int settleMillis() {
+        return Math.max(SETTLE_MILLIS + (isSlow() ? read.everyMillis() : 0), read.has("time") ? freshMillis() : 0);
     }
 
     /** A new one, for one battery. */

@@ -18,7 +18,11 @@ import tidewell.common.Durable;
  * is dropped, and other damage is refused.
  */
 public record FileStore(Path file) implements Store {
-    private static final byte[] HEADER = "tidewell gateway journal 1\n".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] HEADER = "tidewell gateway journal 2\n".getBytes(StandardCharsets.US_ASCII);
+
+    /** Version 2 only adds kinds of entry. */
+    private static final byte[] FIRST_HEADER = "tidewell gateway journal 1\n".getBytes(StandardCharsets.US_ASCII);
+
     private static final int MARK = 0xF7A1_D3E5;
     private static final int FRAME_BYTES = 3 * Integer.BYTES;
 
@@ -28,7 +32,8 @@ public record FileStore(Path file) implements Store {
             return List.of();
         }
         byte[] bytes = Files.readAllBytes(file);
-        if (!Arrays.equals(HEADER, Arrays.copyOf(bytes, HEADER.length))) {
+        byte[] header = Arrays.copyOf(bytes, HEADER.length);
+        if (!Arrays.equals(HEADER, header) && !Arrays.equals(FIRST_HEADER, header)) {
             throw new IOException(file + " is not a gateway's journal of this version");
         }
         var batches = new ArrayList<byte[]>();

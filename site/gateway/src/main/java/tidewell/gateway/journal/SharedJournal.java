@@ -9,7 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,16 +17,20 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import tidewell.agent.Journal;
 import tidewell.agent.MemoryJournal;
 import tidewell.protocol.unit.DeliveryRecord;
 
 /**
- * The journals of all a gateway's units, and which batteries may have a load. A sync for each record would take too long, so a
+ * The journals of all a gateway's units, the batteries that may have a load, and what it must wait for. A sync for each record would take too long, so a
  * change only goes into memory, and {@link #flush} writes all of them with one sync, on another thread. The gateway sends
  * no report and no load until what it rests on has been written. All calls come from the gateway's thread.
  */
 public final class SharedJournal {
+    /** The {@code revertMillis} of a load whose timer was not kept. No timer is so short. */
+    public static final int UNKNOWN_TIMER = 1;
+
     /** Of each unit: over half an hour of commands at the highest rate. */
     private static final int MAX_RECORDS = 4_096;
 
@@ -41,8 +45,23 @@ public final class SharedJournal {
     private static final int RECORD = 3;
     private static final int NOTE = 4;
     private static final int FORGET = 5;
+    private static final int LOAD = 8;
+    private static final int NO_LOAD = 9;
+    private static final int COUNTDOWN = 10;
+
+    // Only in version 1.
     private static final int LOADED = 6;
     private static final int RELEASED = 7;
+
+    /** No battery has this id. */
+    private static final String WHOLE_API = "";
+
+    /** Only the wall clock outlives a reboot. If it is set back, no wait grows by that. */
+    private record Countdown(long fromMillis, long millis) {
+        long leftMillis(long wallMillis) {
+            return Math.clamp(fromMillis + millis - wallMillis, 0, millis);
+        }
+    }
 
     public record Name(String pool, String unit) {}
 
@@ -53,9 +72,11 @@ public final class SharedJournal {
     private final Store store;
     private final Executor disk;
     private final Executor thread;
+    private final LongSupplier wallMillis;
     private final Consumer<String> complaints;
     private final Map<Name, Account> accounts = new LinkedHashMap<>();
-    private final Set<String> loadedIds = new HashSet<>();
+    private final Map<String, LoadEntry> loads = new LinkedHashMap<>();
+    private final Map<String, Countdown> countdowns = new HashMap<>();
     private final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
     private final DataOutputStream entries = new DataOutputStream(unwritten);
 
@@ -71,7 +92,10 @@ public final class SharedJournal {
     private boolean failed;
 
     /** @param thread the gateway's */
-    public SharedJournal(Store store, Executor disk, Executor thread, Consumer<String> complaints) throws IOException {
+    public SharedJournal(
+            Store store, Executor disk, Executor thread, LongSupplier wallMillis, Consumer<String> complaints)
+            throws IOException {
+        this.wallMillis = wallMillis;
         this.store = store;
         this.disk = disk;
         this.thread = thread;
@@ -92,8 +116,12 @@ public final class SharedJournal {
             case RECORD -> numbered.get(in.readInt()).append(DeliveryRecord.parseDelimitedFrom(in));
             case NOTE -> numbered.get(in.readInt()).note(DeliveryRecord.parseDelimitedFrom(in));
             case FORGET -> numbered.get(in.readInt()).forgetThrough(in.readLong());
-            case LOADED -> loadedIds.add(in.readUTF());
-            case RELEASED -> loadedIds.remove(in.readUTF());
+            case LOAD -> loads.put(in.readUTF(), LoadEntry.read(in));
+            case NO_LOAD -> loads.remove(in.readUTF());
+            case COUNTDOWN -> countdowns.put(in.readUTF(), new Countdown(in.readLong(), in.readLong()));
+            case LOADED -> loads.put(in.readUTF(), LoadEntry.unknown(UNKNOWN_TIMER));
+            // It is owed nothing, but readings may still show its load.
+            case RELEASED -> loads.put(in.readUTF(), LoadEntry.unknown(0));
             default -> throw new IOException("it has an entry of a newer release");
         }
         // The first flush writes everything anew.
@@ -116,17 +144,62 @@ public final class SharedJournal {
     }
 
     /** The batteries that may have a load, by the maker's ids. */
-    public Set<String> loadedIds() {
-        return Collections.unmodifiableSet(loadedIds);
+    public Map<String, LoadEntry> loads() {
+        return Collections.unmodifiableMap(loads);
     }
 
-    /** Says whether that is a change. */
-    public boolean setLoaded(String id, boolean loaded) {
-        boolean changes = loaded ? loadedIds.add(id) : loadedIds.remove(id);
-        if (changes) {
-            add(loaded ? LOADED : RELEASED, out -> out.writeUTF(id));
-        }
-        return changes;
+    public void keepLoad(String id, LoadEntry load) {
+        loads.put(id, load);
+        write(id, load);
+    }
+
+    private void write(String id, LoadEntry load) {
+        add(LOAD, out -> {
+            out.writeUTF(id);
+            load.write(out);
+        });
+    }
+
+    public void forgetLoad(String id) {
+        loads.remove(id);
+        add(NO_LOAD, out -> out.writeUTF(id));
+    }
+
+    /** How long it takes until that battery has saved up all the writes that it can. */
+    public long writesFullInMillis(String id) {
+        return leftMillis(id);
+    }
+
+    public void keepWrites(String id, long fullInMillis) {
+        countDown(id, fullInMillis);
+    }
+
+    /** How long the API still takes no request. */
+    public long pausedForMillis() {
+        return leftMillis(WHOLE_API);
+    }
+
+    public void keepPause(long millis) {
+        countDown(WHOLE_API, millis);
+    }
+
+    private long leftMillis(String id) {
+        Countdown countdown = countdowns.get(id);
+        return countdown == null ? 0 : countdown.leftMillis(wallMillis.getAsLong());
+    }
+
+    private void countDown(String id, long millis) {
+        var countdown = new Countdown(wallMillis.getAsLong(), millis);
+        countdowns.put(id, countdown);
+        write(id, countdown);
+    }
+
+    private void write(String id, Countdown countdown) {
+        add(COUNTDOWN, out -> {
+            out.writeUTF(id);
+            out.writeLong(countdown.fromMillis());
+            out.writeLong(countdown.millis());
+        });
     }
 
     private void add(int kind, Entry entry) {
@@ -162,7 +235,9 @@ public final class SharedJournal {
         } else if (anew) {
             unwritten.reset();
             accounts.values().forEach(Account::writeAll);
-            loadedIds.forEach(id -> add(LOADED, out -> out.writeUTF(id)));
+            loads.forEach(this::write);
+            countdowns.values().removeIf(countdown -> countdown.leftMillis(wallMillis.getAsLong()) == 0);
+            countdowns.forEach(this::write);
         }
         byte[] batch = unwritten.toByteArray();
         unwritten.reset();
