@@ -257,7 +257,7 @@ final class PossibleLoad {
     }
 
     boolean owesRelease(long nowMillis) {
-        return nowMillis < timerEndsMillis();
+        return entry != null && entry.revertMillis() != 0 && nowMillis < timerEndsMillis();
     }
 
     /** A reading from after the last release still shows a load. */

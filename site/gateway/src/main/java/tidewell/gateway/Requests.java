@@ -91,7 +91,7 @@ final class Requests {
     private final Queue<Sweep> failingSweeps = new PriorityQueue<>(Comparator.comparingLong(Sweep::dueMillis));
 
     /** Each request moves its lane on by the inverse of its shares, and the lane that is furthest behind goes next. */
-    private final double[] turns = new double[Lane.values().length];
+    private final Map<Lane, Double> turns = new EnumMap<>(Lane.class);
 
     private double turn;
     private int retriesInFlight;
@@ -155,8 +155,8 @@ final class Requests {
             if (lane == null) {
                 return;
             }
-            turn = Math.max(turn, turns[lane.ordinal()]);
-            turns[lane.ordinal()] = turn + 1.0 / lane.shares;
+            turn = turnOf(lane);
+            turns.put(lane, turn + 1.0 / lane.shares);
             retriesInFlight += lane.retries() ? 1 : 0;
             readLast = lane.reads();
             if (lane.reads()) {
@@ -178,15 +178,19 @@ final class Requests {
             boolean due = lane.reads()
                     ? !sweepsOf(lane).isEmpty() && sweepsOf(lane).element().dueMillis() <= nowMillis
                     : writes.containsKey(lane);
-            double laneTurn = throttle.isOut() && lane.reads() != readLast
-                    ? Math.max(turn, turns[lane.ordinal()]) - 2
-                    : Math.max(turn, turns[lane.ordinal()]);
+            // No two lanes are more than one turn apart.
+            double laneTurn = turnOf(lane) - (throttle.isOut() && lane.reads() != readLast ? 2 : 0);
             if (due && (mayRetry || !lane.retries()) && laneTurn < nextTurn) {
                 next = lane;
                 nextTurn = laneTurn;
             }
         }
         return next;
+    }
+
+    /** A lane that has had nothing to send saves nothing up. */
+    private double turnOf(Lane lane) {
+        return Math.max(turn, turns.getOrDefault(lane, 0.0));
     }
 
     private Queue<Sweep> sweepsOf(Lane lane) {

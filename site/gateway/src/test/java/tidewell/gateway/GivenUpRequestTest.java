@@ -12,7 +12,14 @@ import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -28,6 +35,8 @@ class GivenUpRequestTest {
     private static final int PATIENCE_MILLIS = 20_000;
     private static final byte[] EMPTY_PAGE =
             "HTTP/1.1 200 OK\r\nContent-Length: 12\r\n\r\n{\"data\": []}".getBytes(StandardCharsets.US_ASCII);
+
+    private static final byte[] NO_SETTINGS = {0, 0, 0, 4, 0, 0, 0, 0, 0};
 
     @TempDir
     Path folder;
@@ -82,27 +91,61 @@ class GivenUpRequestTest {
     }
 
     /** After an orderly close the sender's system would go on sending what it has not got through. */
+    private static void assertIsReset(Socket link) {
+        assertThatThrownBy(() -> link.getInputStream().transferTo(OutputStream.nullOutputStream()))
+                .isInstanceOf(SocketException.class)
+                .hasMessageContaining("reset");
+    }
+
     @Test
     void itsConnectionIsReset() throws IOException {
         CompletableFuture<Answer> answer = read(api("http"));
         try (Socket link = accept()) {
-            assertThatThrownBy(() -> link.getInputStream().transferTo(OutputStream.nullOutputStream()))
-                    .isInstanceOf(SocketException.class)
-                    .hasMessageContaining("reset");
+            assertIsReset(link);
         }
         assertThat(answer.join()).isInstanceOf(Answer.Failed.class);
     }
 
-    /** One request of HTTP/2 cannot be taken back without ending all that share its connection. */
+    /** Ending its stream alone would leave its bytes in the connection, and later requests behind them. */
     @Test
-    void noConnectionIsOfferedForHttp2() throws IOException {
-        CompletableFuture<Answer> answer = read(api("https"));
-        try (Socket link = accept()) {
-            byte[] header = link.getInputStream().readNBytes(5);
-            byte[] hello = link.getInputStream().readNBytes((header[3] & 0xFF) << 8 | (header[4] & 0xFF));
-            assertThat(new String(hello, StandardCharsets.ISO_8859_1)).doesNotContain("\2h2\10http/1.1");
+    void soItIsWithHttp2AndTheNextRequestHasANewOne() throws Exception {
+        SSLContext usual = SSLContext.getDefault();
+        SSLContext own = trustingItself();
+        SSLContext.setDefault(own);
+        try {
+            Api api = api("https");
+            for (int request = 0; request < 2; request++) {
+                CompletableFuture<Answer> answer = read(api);
+                try (Socket link = accept()) {
+                    var tls = (SSLSocket) own.getSocketFactory().createSocket(link, null, false);
+                    tls.setHandshakeApplicationProtocolSelector((_, _) -> "h2");
+                    assertThat(head(tls)).startsWith("PRI * HTTP/2.0");
+                    tls.getOutputStream().write(NO_SETTINGS);
+                    assertIsReset(link);
+                }
+                assertThat(answer.join()).isInstanceOf(Answer.Failed.class);
+            }
+        } finally {
+            SSLContext.setDefault(usual);
         }
-        assertThat(answer.join()).isInstanceOf(Answer.Failed.class);
+    }
+
+    private SSLContext trustingItself() throws Exception {
+        Path file = folder.resolve("mock.p12");
+        char[] password = "mock-only".toCharArray();
+        var command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(), "-keystore", file.toString()));
+        command.addAll(
+                List.of("-genkeypair -keyalg EC -dname CN=mock -ext san=ip:127.0.0.1 -storepass mock-only".split(" ")));
+        assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+        KeyStore store = KeyStore.getInstance(file.toFile(), password);
+        var keys = KeyManagerFactory.getInstance("PKIX");
+        keys.init(store, password);
+        var trust = TrustManagerFactory.getInstance("PKIX");
+        trust.init(store);
+        var context = SSLContext.getInstance("TLS");
+        context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+        return context;
     }
 
     @Test

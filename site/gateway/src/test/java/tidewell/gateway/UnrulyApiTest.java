@@ -50,6 +50,8 @@ class UnrulyApiTest {
         ANY_AT_RANDOM
     }
 
+    private static final List<Fault> FAULTS = List.of(Fault.values());
+
     @TempDir
     Path folder;
 
@@ -122,14 +124,14 @@ class UnrulyApiTest {
         }
 
         private void phase() throws IOException {
-            Fault fault = Fault.values()[chance.nextInt(Fault.values().length)];
+            Fault fault = FAULTS.get(chance.nextInt(FAULTS.size()));
             int spoilt = chance.nextInt(3) == 0 ? UNITS : 1 + chance.nextInt(4);
             int first = chance.nextInt(UNITS - spoilt + 1);
             IntPredicate struck = unit -> unit >= first && unit < first + spoilt;
             story.add(fault + " for " + spoilt + " from " + first + " at " + (world.nowMillis - beganMillis));
             spoil(fault, struck);
             for (int step = chance.nextInt(1, 6); step > 0; step--) {
-                steer(1_000 * chance.nextInt(-3, 4), STEP_MILLIS * chance.nextInt(1, 10));
+                steer(1_000 * chance.nextInt(-3, 4), (long) STEP_MILLIS * chance.nextInt(1, 10));
                 if (chance.nextInt(6) == 0) {
                     restart();
                 }
@@ -182,8 +184,7 @@ class UnrulyApiTest {
                 case CONFIRMS_FALSELY -> World.TAKEN.filter(_ -> ids.size() == batch);
                 case WAITS ->
                     all ? Optional.of(new Answer.Wait(1_000L * chance.nextInt(1, 10), "status 429")) : World.DOWN;
-                case ANY_AT_RANDOM ->
-                    answer(Fault.values()[chance.nextInt(Fault.values().length - 1)], ids, batch, all);
+                case ANY_AT_RANDOM -> answer(FAULTS.get(chance.nextInt(FAULTS.size() - 1)), ids, batch, all);
             };
         }
 

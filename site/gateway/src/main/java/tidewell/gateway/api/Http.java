@@ -1,5 +1,6 @@
 package tidewell.gateway.api;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.ProxySelector;
 import java.net.http.HttpRequest;
@@ -17,29 +18,31 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Flow;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
+import org.apache.hc.client5.http.async.methods.AbstractBinResponseConsumer;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
-import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
-import org.apache.hc.client5.http.impl.classic.HttpClients;
-import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
-import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.impl.async.CloseableHttpAsyncClient;
+import org.apache.hc.client5.http.impl.async.HttpAsyncClients;
+import org.apache.hc.client5.http.impl.nio.PoolingAsyncClientConnectionManager;
+import org.apache.hc.client5.http.impl.nio.PoolingAsyncClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.impl.routing.SystemDefaultRoutePlanner;
-import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.Header;
-import org.apache.hc.core5.http.HttpEntity;
-import org.apache.hc.core5.http.io.SocketConfig;
-import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.HttpResponse;
+import org.apache.hc.core5.http.nio.support.AsyncRequestBuilder;
+import org.apache.hc.core5.reactor.IOReactorConfig;
 import org.apache.hc.core5.util.TimeValue;
+import org.apache.hc.core5.util.Timeout;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one request within a time and a size. It follows no redirect, repeats nothing, and its failures name nothing that was sent.
  *
- * <p>A request that is given up must not arrive later. So each has a connection of HTTP/1.1 to itself, which is reset when it is
- * closed, even by a kill. The JDK's client can do neither.
+ * <p>A request that is given up must not arrive later. So each has a connection to itself, with HTTP/2 too, which is reset when
+ * it is closed, even by a kill. The JDK's client can do neither.
  */
 final class Http {
     private static final int MAX_ANSWER_BYTES = 32 << 20;
@@ -50,25 +53,34 @@ final class Http {
 
     record Response(int status, OptionalLong retryAfterMillis, byte[] body) {}
 
-    private final PoolingHttpClientConnectionManager connections;
-    private final CloseableHttpClient client;
+    /** No request waits longer. */
+    private static final Timeout MOST_CONNECTING = Timeout.ofSeconds(10);
 
-    Http(int mostAtOnce) {
-        connections = PoolingHttpClientConnectionManagerBuilder.create()
+    private static final int THREADS = 2;
+
+    private final PoolingAsyncClientConnectionManager connections;
+    private final CloseableHttpAsyncClient client;
+
+    /** Its callers bound the requests in flight. */
+    Http() {
+        connections = PoolingAsyncClientConnectionManagerBuilder.create()
                 .useSystemProperties()
-                .setMaxConnTotal(mostAtOnce)
-                .setMaxConnPerRoute(mostAtOnce)
-                .setDefaultSocketConfig(SocketConfig.custom()
-                        .setSoLinger(TimeValue.ZERO_MILLISECONDS)
-                        .build())
+                .setMaxConnTotal(Integer.MAX_VALUE)
+                .setMaxConnPerRoute(Integer.MAX_VALUE)
+                .setMessageMultiplexing(false)
                 .setDefaultConnectionConfig(ConnectionConfig.custom()
-                        .setValidateAfterInactivity(TimeValue.ZERO_MILLISECONDS)
+                        .setConnectTimeout(MOST_CONNECTING)
                         .build())
                 .build();
-        client = HttpClients.custom()
+        client = HttpAsyncClients.custom()
                 .setConnectionManager(connections)
+                .setIOReactorConfig(IOReactorConfig.custom()
+                        .setIoThreadCount(THREADS)
+                        .setSoLinger(TimeValue.ZERO_MILLISECONDS)
+                        .build())
                 .setRoutePlanner(new SystemDefaultRoutePlanner(ProxySelector.getDefault()))
                 .setDefaultRequestConfig(RequestConfig.custom()
+                        .setHardCancellationEnabled(true)
                         .setAuthenticationEnabled(false)
                         .setProtocolUpgradeEnabled(false)
                         .build())
@@ -76,26 +88,23 @@ final class Http {
                 .disableAutomaticRetries()
                 .disableRedirectHandling()
                 .disableCookieManagement()
-                .disableContentCompression()
                 .build();
+        client.start();
     }
 
     /** An {@link Extension} signs a request in the JDK's form. */
     Response send(HttpRequest request, long timeoutMillis) throws IOException {
-        var sent = new HttpUriRequestBase(request.method(), request.uri());
+        var sent = AsyncRequestBuilder.create(request.method()).setUri(request.uri());
         request.headers().map().forEach((name, values) -> values.forEach(value -> sent.addHeader(name, value)));
-        var answer = new FutureTask<>(() -> {
-            request.bodyPublisher()
-                    .filter(body -> body.contentLength() != 0)
-                    .ifPresent(body -> sent.setEntity(new ByteArrayEntity(bytes(body), null)));
-            connections.closeIdle(MOST_IDLE);
-            return client.execute(sent, Http::response);
-        });
-        Thread.startVirtualThread(answer);
+        request.bodyPublisher()
+                .filter(body -> body.contentLength() != 0)
+                .ifPresent(body -> sent.setEntity(bytes(body), null));
+        connections.closeIdle(MOST_IDLE);
+        Future<Response> answer = client.execute(sent.build(), new Reader(), null);
         try {
             return answer.get(timeoutMillis, TimeUnit.MILLISECONDS);
         } catch (TimeoutException | InterruptedException late) {
-            sent.cancel();
+            answer.cancel(true);
             // What has lost this connection may have lost the others too.
             connections.closeIdle(TimeValue.ZERO_MILLISECONDS);
             throw new IOException("no answer came within " + timeoutMillis + " ms", late);
@@ -131,17 +140,43 @@ final class Http {
         return whole.getBody().toCompletableFuture().join();
     }
 
-    private static Response response(ClassicHttpResponse response) throws IOException {
-        HttpEntity entity = response.getEntity();
-        byte[] body = entity == null ? new byte[0] : entity.getContent().readNBytes(MAX_ANSWER_BYTES + 1);
-        if (body.length > MAX_ANSWER_BYTES) {
-            throw new IOException("the answer is too long");
+    private static final class Reader extends AbstractBinResponseConsumer<Response> {
+        private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+        private int status;
+        private OptionalLong retryAfterMillis = OptionalLong.empty();
+
+        @Override
+        protected void start(HttpResponse response, @Nullable ContentType type) {
+            status = response.getCode();
+            retryAfterMillis = retryAfterMillis(response);
         }
-        return new Response(response.getCode(), retryAfterMillis(response), body);
+
+        @Override
+        protected int capacityIncrement() {
+            return MAX_ANSWER_BYTES;
+        }
+
+        @Override
+        protected void data(ByteBuffer part, boolean last) throws IOException {
+            if (body.size() + part.remaining() > MAX_ANSWER_BYTES) {
+                throw new IOException("the answer is too long");
+            }
+            byte[] bytes = new byte[part.remaining()];
+            part.get(bytes);
+            body.writeBytes(bytes);
+        }
+
+        @Override
+        protected Response buildResult() {
+            return new Response(status, retryAfterMillis, body.toByteArray());
+        }
+
+        @Override
+        public void releaseResources() {}
     }
 
     /** In seconds or as a date. A date is counted from the server's own, since the clocks may differ. */
-    private static OptionalLong retryAfterMillis(ClassicHttpResponse response) {
+    private static OptionalLong retryAfterMillis(HttpResponse response) {
         String after = header(response, "Retry-After").orElse("").strip();
         try {
             long seconds = after.matches("\\d{1,18}")
@@ -154,7 +189,7 @@ final class Http {
         }
     }
 
-    private static Optional<String> header(ClassicHttpResponse response, String name) {
+    private static Optional<String> header(HttpResponse response, String name) {
         return Optional.ofNullable(response.getFirstHeader(name)).map(Header::getValue);
     }
 

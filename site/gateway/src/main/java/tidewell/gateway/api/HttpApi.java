@@ -38,7 +38,7 @@ public final class HttpApi implements Api {
     private final Executor thread;
     private final LongSupplier clockMillis;
     private final Consumer<String> complaints;
-    private final Http http;
+    private final Http http = new Http();
     private final Map<String, String> headers = new HashMap<>();
     private final Optional<AccessToken> token;
     private final Extension extension;
@@ -49,8 +49,6 @@ public final class HttpApi implements Api {
         this.thread = thread;
         this.clockMillis = clockMillis;
         this.complaints = complaints;
-        // One more is for the token.
-        http = new Http(maker.settings().requestsAtOnce() + 1);
         base = maker.settings().url().text().replaceAll("/+$", "");
         maker.settings().headerFiles().forEach((name, file) -> {
             try {

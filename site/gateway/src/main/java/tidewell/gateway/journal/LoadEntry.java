@@ -9,7 +9,7 @@ import tidewell.gateway.journal.SharedJournal.Name;
  * What the journal keeps of a battery that may have a load: all that it takes to tell, after a restart, when that has ended.
  *
  * @param unit the last that loaded it
- * @param revertMillis the longest timer of its loads
+ * @param revertMillis the longest timer of its loads, or 0 if they have ended and only readings may still show them
  * @param baselineWatts from before the first load, or NaN
  * @param offsets of the loads that it may follow
  * @param powers the same with the baseline
