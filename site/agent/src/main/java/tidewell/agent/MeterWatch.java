@@ -20,6 +20,9 @@ final class MeterWatch {
     private int watts;
     private int gaps;
     private long shownMillis;
+    /** From asking for the value until it was shown. It may be of any moment in between. */
+    private int awaitedMillis;
+
     private boolean sawChange;
     private int spanMillis = UNKNOWN;
     private int doubts;
@@ -30,23 +33,24 @@ final class MeterWatch {
         shownMillis = nowMillis;
     }
 
-    void see(int nowWatts, long nowMillis) {
+    void see(int nowWatts, long askedMillis, long nowMillis) {
         if (nowWatts != watts) {
             if (sawChange && nowMillis - shownMillis <= LONGEST_SPAN_MILLIS + Agent.LOOK_PERIOD_MILLIS) {
                 learn((int) (nowMillis - shownMillis));
             }
             watts = nowWatts;
             shownMillis = nowMillis;
+            awaitedMillis = Math.clamp(nowMillis - askedMillis, 0, LONGEST_SPAN_MILLIS);
             sawChange = true;
         }
     }
 
     /** The reading in the report is one more look. */
     void date(Report.Builder report, long nowMillis) {
-        see(report.getDeliveredW(), nowMillis);
+        see(report.getDeliveredW(), nowMillis, nowMillis);
         report.setMeterAgeMs(Math.clamp(nowMillis - shownMillis, 0, Integer.MAX_VALUE));
         if (spanMillis != UNKNOWN) {
-            report.setMeterSpanMs(spanMillis <= CURRENT_MILLIS ? 0 : spanMillis);
+            report.setMeterSpanMs(Math.max(spanMillis <= CURRENT_MILLIS ? 0 : spanMillis, awaitedMillis));
         }
     }
 

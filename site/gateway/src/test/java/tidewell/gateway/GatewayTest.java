@@ -346,14 +346,24 @@ class GatewayTest {
 
     @Test
     void aReadingIsDatedByItsRequest() throws IOException {
-        world.answerMillis = 2_000;
         start("delay_ms: 500", "delay_ms: 3000");
-        world.pass(4_000);
-
-        for (int step = 1; step <= 40; step++) {
-            world.keep(100 * step, 2_000);
-            assertThat(world.report(0).getMeterAgeMs()).isGreaterThanOrEqualTo(2_000);
+        for (int step = 1; step <= 20; step++) {
+            world.ownWatts = 10 * step;
+            world.pass(500);
         }
+
+        world.answerMillis = 2_500;
+        world.ownWatts = 0;
+        long changedMillis = world.nowMillis;
+        while (world.report(0).getDeliveredW() != 0) {
+            world.pass(Gateway.TICK_MILLIS);
+        }
+
+        Report report = world.report(0);
+        long askedMillis = report.getClockMs() - report.getMeterAgeMs() - world.answerMillis;
+        assertThat(askedMillis).isGreaterThanOrEqualTo(changedMillis);
+        assertThat(report.getClockMs() - report.getMeterAgeMs() - report.getMeterSpanMs())
+                .isLessThanOrEqualTo(askedMillis);
     }
 
     private static String[] slow(int everyMillis, int writesPerDay) {

@@ -3,6 +3,10 @@ package tidewell.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.tomakehurst.wiremock.WireMockServer;
+import com.github.tomakehurst.wiremock.client.WireMock;
+import com.github.tomakehurst.wiremock.core.WireMockConfiguration;
+import com.github.tomakehurst.wiremock.verification.LoggedRequest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -55,12 +59,16 @@ class GivenUpRequestTest {
     }
 
     private Api api(String scheme) throws IOException {
+        return api(scheme, server.getLocalPort());
+    }
+
+    private Api api(String scheme, int port) throws IOException {
         String example = Files.readString(Path.of("../../examples/gateway/maker.yaml"));
         return new HttpApi(
                 World.maker(
                         folder,
                         example.substring(example.indexOf("url: "), example.indexOf("requests_per_minute")),
-                        "url: " + scheme + "://127.0.0.1:" + server.getLocalPort() + "\n",
+                        "url: " + scheme + "://127.0.0.1:" + port + "\n",
                         "delay_ms: 500",
                         "delay_ms: 4000"),
                 Runnable::run,
@@ -126,6 +134,36 @@ class GivenUpRequestTest {
                 assertThat(answer.join()).isInstanceOf(Answer.Failed.class);
             }
         } finally {
+            SSLContext.setDefault(usual);
+        }
+    }
+
+    @Test
+    void aWriteThatIsAnsweredGoesWholeOverHttp2() throws Exception {
+        SSLContext usual = SSLContext.getDefault();
+        SSLContext.setDefault(trustingItself());
+        var cloud = new WireMockServer(WireMockConfiguration.options()
+                .bindAddress("127.0.0.1")
+                .httpDisabled(true)
+                .dynamicHttpsPort()
+                .keystorePath(folder.resolve("mock.p12").toString())
+                .keystoreType("PKCS12")
+                .keystorePassword("mock-only")
+                .keyManagerPassword("mock-only"));
+        try {
+            cloud.start();
+            cloud.stubFor(WireMock.any(WireMock.anyUrl()).willReturn(WireMock.okJson("{}")));
+            var answer = new CompletableFuture<Answer>();
+            api("https", cloud.httpsPort()).write(List.of(new Api.Order("b1", 0, 0)), Long.MAX_VALUE, answer::complete);
+
+            assertThat(answer.join()).isInstanceOf(Answer.Done.class);
+            LoggedRequest got = cloud.getAllServeEvents().getFirst().getRequest();
+            assertThat(List.of(got.getProtocol(), got.getBodyAsString()))
+                    .containsExactly("HTTP/2.0", "{\"commands\": [{\"id\": \"b1\"}]}");
+            assertThat(got.getHeader("Content-Length")).isEqualTo("28");
+            assertThat(got.getHeader("Content-Type")).isEqualTo("application/json");
+        } finally {
+            cloud.stop();
             SSLContext.setDefault(usual);
         }
     }

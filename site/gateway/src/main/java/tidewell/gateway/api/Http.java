@@ -30,9 +30,13 @@ import org.apache.hc.client5.http.impl.nio.PoolingAsyncClientConnectionManager;
 import org.apache.hc.client5.http.impl.nio.PoolingAsyncClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.impl.routing.SystemDefaultRoutePlanner;
 import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.EntityDetails;
 import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpHeaders;
+import org.apache.hc.core5.http.HttpMessage;
 import org.apache.hc.core5.http.HttpResponse;
 import org.apache.hc.core5.http.nio.support.AsyncRequestBuilder;
+import org.apache.hc.core5.http.protocol.HttpContext;
 import org.apache.hc.core5.reactor.IOReactorConfig;
 import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
@@ -84,12 +88,20 @@ final class Http {
                         .setAuthenticationEnabled(false)
                         .setProtocolUpgradeEnabled(false)
                         .build())
+                .addRequestInterceptorLast(Http::stateLength)
                 .setUserAgent("tidewell-gateway")
                 .disableAutomaticRetries()
                 .disableRedirectHandling()
                 .disableCookieManagement()
                 .build();
         client.start();
+    }
+
+    /** HTTP/2 does not need it, but a proxy in front of the API may. */
+    private static void stateLength(HttpMessage request, @Nullable EntityDetails body, HttpContext context) {
+        if (body != null) {
+            request.setHeader(HttpHeaders.CONTENT_LENGTH, body.getContentLength());
+        }
     }
 
     /** An {@link Extension} signs a request in the JDK's form. */
