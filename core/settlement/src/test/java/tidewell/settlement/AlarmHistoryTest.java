@@ -17,6 +17,7 @@ import tidewell.protocol.log.LoggedAlarm;
 import tidewell.settlement.export.AlarmTable;
 import tidewell.settlement.export.CsvExport;
 import tidewell.settlement.query.Selection;
+import tidewell.testkit.ExpectedToFail;
 
 /** Three ledgers, of which the first coordinates. */
 class AlarmHistoryTest {
@@ -89,16 +90,57 @@ class AlarmHistoryTest {
     @Test
     void aLoadThatNoCoordinatorRenewedIsAnAlarmThoughNoNodeRaisedIt() throws IOException {
         revise(2, 1, 50_000, 14_000);
-        revise(3, 2, 50_000, 20_000);
+        revise(3, 2, 50_000, 14_000);
         revise(4, 2, 0, 20_000);
         revise(5, 3, 70_000, 0);
-        assertThat(rows(0)).as("a quick failover, one coordinator, and no load").isEmpty();
+        assertThat(rows(0)).as("a quick failover, a short gap, and no load").isEmpty();
 
         books.replicas.pass(16_000);
         books.replicas.restart(0);
         revise(6, 4, 70_000, 5_000);
 
         assertThat(rows(1)).singleElement().asString().contains(",ended,critical,no_coordinator,,70,");
+    }
+
+    @Test
+    @ExpectedToFail("S303")
+    void soIsOneThatTheSameCoordinatorTookUpAgain() throws IOException {
+        revise(2, 1, 50_000, 30_000);
+        revise(3, 1, 0, 3_000);
+
+        assertThat(rows(1)).singleElement().asString().contains(",ended,critical,no_coordinator,,50,");
+    }
+
+    @Test
+    @ExpectedToFail("S303")
+    void itEndsWhenACoordinatorIsBackAndNotWithTheNextTarget() {
+        revise(2, 1, 50_000, 25_000);
+        books.replicas.restart(0);
+        long backMicros = books.replicas.time.wallMicros();
+        books.replicas.pass(60_000);
+        List<LoggedAlarm> before = books.replicas.ledger(1).alarms();
+        revise(3, 2, 50_000, 3_000);
+
+        assertThat(books.replicas.ledger(1).alarms())
+                .isEqualTo(before)
+                .singleElement()
+                .satisfies(lapse -> assertThat(lapse.getEndUs()).isBetween(backMicros, backMicros + 3_000_000));
+    }
+
+    /** After a restart of all nodes the target is dropped, and the coordinator raises an alarm for that. */
+    @Test
+    @ExpectedToFail("S303")
+    void aCoordinatorThatWasSoonBackAndHadNothingToFollowLeavesNone() throws IOException {
+        revise(2, 1, 50_000, 5_000);
+        var dropped = alarm(7, LoggedAlarm.Cause.SHORT, 50_000).setStartUs(books.replicas.time.wallMicros());
+        show(dropped);
+        show(dropped.setEndUs(books.replicas.time.wallMicros()));
+        books.replicas.pass(60_000);
+        books.replicas.restart(0);
+        books.replicas.pass(3_000);
+        revise(3, 2, 50_000, 3_000);
+
+        assertThat(rows(1)).hasSize(2).noneMatch(row -> row.contains("no_coordinator"));
     }
 
     private void revise(long epoch, long token, long watts, long thenMillis) {
