@@ -17,7 +17,6 @@ import tidewell.protocol.log.LoggedAlarm;
 import tidewell.settlement.export.AlarmTable;
 import tidewell.settlement.export.CsvExport;
 import tidewell.settlement.query.Selection;
-import tidewell.testkit.ExpectedToFail;
 
 /** Three ledgers, of which the first coordinates. */
 class AlarmHistoryTest {
@@ -103,7 +102,6 @@ class AlarmHistoryTest {
     }
 
     @Test
-    @ExpectedToFail("S303")
     void soIsOneThatTheSameCoordinatorTookUpAgain() throws IOException {
         revise(2, 1, 50_000, 30_000);
         revise(3, 1, 0, 3_000);
@@ -112,7 +110,6 @@ class AlarmHistoryTest {
     }
 
     @Test
-    @ExpectedToFail("S303")
     void itEndsWhenACoordinatorIsBackAndNotWithTheNextTarget() {
         revise(2, 1, 50_000, 25_000);
         books.replicas.restart(0);
@@ -129,7 +126,6 @@ class AlarmHistoryTest {
 
     /** After a restart of all nodes the target is dropped, and the coordinator raises an alarm for that. */
     @Test
-    @ExpectedToFail("S303")
     void aCoordinatorThatWasSoonBackAndHadNothingToFollowLeavesNone() throws IOException {
         revise(2, 1, 50_000, 5_000);
         var dropped = alarm(7, LoggedAlarm.Cause.SHORT, 50_000).setStartUs(books.replicas.time.wallMicros());

@@ -39,13 +39,13 @@ final class AlarmClerk {
 
     /** On every replica, since any may come to lead. */
     void revised(Entry revision) {
-        lapses.revised(revision);
+        lapses.revised(revision.getAllocation());
     }
 
     /** A snapshot skips revisions, which is no lapse. */
     void restored(Optional<Entry> lastRevision) {
         lapses = new Lapses();
-        lastRevision.ifPresent(lapses::revised);
+        lastRevision.ifPresent(this::revised);
     }
 
     void acknowledge(long alarm, Acknowledgement acknowledgement) {
@@ -74,7 +74,7 @@ final class AlarmClerk {
         for (AlarmEvent event : events) {
             after = after.with(event.getAlarm());
         }
-        lapses.unlogged(after, clock.wallMicros()).ifPresent(lapse -> events.add(event(AlarmEvent.Kind.ENDED, lapse)));
+        lapses.unlogged(after, clock).ifPresent(lapse -> events.add(event(AlarmEvent.Kind.ENDED, lapse)));
         while (!waiting.isEmpty()) {
             Wanted wanted = waiting.removeFirst();
             after.find(wanted.alarm)

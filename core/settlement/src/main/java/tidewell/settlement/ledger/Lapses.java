@@ -1,56 +1,85 @@
 package tidewell.settlement.ledger;
 
 import java.util.Optional;
+import tidewell.protocol.Clock;
 import tidewell.protocol.Commanding;
-import tidewell.protocol.log.Entry;
+import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.ClockEcho;
 import tidewell.protocol.log.LoggedAlarm;
 
 /**
- * Finds, from the log alone, a time in which a loaded pool had no coordinator. The nodes that raised that alarm may all have been
- * lost since, and if all were down, none did.
+ * Finds a time in which a loaded pool had no coordinator, by the age of its last revision. The nodes that raised that alarm may
+ * all have been lost since, and if all were down or stood still, none did. It ends with the next sign of a coordinator: a
+ * revision, or this replica's own turn to write to the record.
  */
 final class Lapses {
     /** Half as long again as any command lasts. */
     private static final long LAPSED_MICROS = Commanding.LONGEST_HOLD_MILLIS * 1_500L;
 
+    /** A coordinator that follows a load makes a revision sooner than this. */
+    private static final long REVISED_MICROS = 3_000_000;
+
     /** A replica that reads its log again, or leads much later, finds lapses that have long been logged. */
     private static final long NEWS_MICROS = 60_000_000;
 
-    private long token;
-    private long revisedMicros;
-    private long allocatedWatts;
+    /** The last revision, if it had a load and no lapse has been found after it. */
+    private Optional<Allocation> loaded = Optional.empty();
+
+    private long ledMillis = Long.MIN_VALUE / 2_000;
     private Optional<LoggedAlarm> newest = Optional.empty();
 
     /** Takes each revision, in order. */
-    void revised(Entry entry) {
-        long nowMicros = entry.getAllocation().getProposedUs();
-        if (allocatedWatts != 0 && entry.getToken() != token && nowMicros - revisedMicros > LAPSED_MICROS) {
-            newest = Optional.of(LoggedAlarm.newBuilder()
-                    .setId(revisedMicros / 1_000)
-                    .setCause(LoggedAlarm.Cause.NO_COORDINATOR)
-                    .setCritical(true)
-                    .setWatts(allocatedWatts)
-                    .setDetail("no coordinator renewed the units' commands")
-                    .setStartUs(revisedMicros)
-                    .setEndUs(nowMicros)
-                    .build());
+    void revised(Allocation revision) {
+        if (loaded.filter(before -> microsBetween(before, revision) > LAPSED_MICROS).isPresent()) {
+            endsAt(revision.getProposedUs());
         }
-        token = entry.getToken();
-        revisedMicros = nowMicros;
-        allocatedWatts = entry.getAllocation().getAllocatedW();
+        loaded = Optional.of(revision)
+                .filter(_ -> Math.abs(revision.getAllocatedW()) > revision.getPhase().getBandW());
     }
 
-    /** The one that has just ended, unless some alarm already stands for it. */
-    Optional<LoggedAlarm> unlogged(RecentAlarms logged, long nowMicros) {
+    /** One process has a clock that is never set. */
+    private static long microsBetween(Allocation before, Allocation after) {
+        if (before.getEchoesCount() > 0 && after.getEchoesCount() > 0) {
+            ClockEcho first = before.getEchoes(0);
+            ClockEcho second = after.getEchoes(0);
+            if (first.getProcessId() == second.getProcessId()) {
+                return (second.getClockMs() - first.getClockMs()) * 1_000;
+            }
+        }
+        return after.getProposedUs() - before.getProposedUs();
+    }
+
+    private void endsAt(long endMicros) {
+        newest = loaded.map(last -> LoggedAlarm.newBuilder()
+                .setId(last.getProposedUs() / 1_000)
+                .setCause(LoggedAlarm.Cause.NO_COORDINATOR)
+                .setCritical(true)
+                .setWatts(last.getAllocatedW())
+                .setDetail("no coordinator renewed the units' commands")
+                .setStartUs(last.getProposedUs())
+                .setEndUs(Math.max(last.getProposedUs(), endMicros))
+                .build());
+        loaded = Optional.empty();
+    }
+
+    /** At each of a coordinator's turns: the one that has just ended, unless some alarm already stands for it. */
+    Optional<LoggedAlarm> unlogged(RecentAlarms logged, Clock clock) {
+        long nowMicros = clock.wallMicros();
+        boolean back = (clock.nowMillis() - ledMillis) * 1_000 > LAPSED_MICROS;
+        ledMillis = clock.nowMillis();
+        if (back && loaded.filter(last -> nowMicros - last.getProposedUs() > LAPSED_MICROS).isPresent()) {
+            endsAt(nowMicros);
+        }
         newest = newest.filter(lapse -> nowMicros - lapse.getEndUs() < NEWS_MICROS
                 && logged.all().stream().noneMatch(alarm -> standsFor(alarm, lapse)));
         return newest;
     }
 
+    /** Any other cause is a coordinator's word, so one was there after the last revision, and has said why it made no more. */
     private static boolean standsFor(LoggedAlarm alarm, LoggedAlarm lapse) {
+        long afterMicros = alarm.getStartUs() - lapse.getStartUs();
+        long earliestMicros = alarm.getCause() == LoggedAlarm.Cause.NO_COORDINATOR ? -LAPSED_MICROS : REVISED_MICROS;
         return alarm.getId() == lapse.getId()
-                || (alarm.getCause() == LoggedAlarm.Cause.NO_COORDINATOR
-                        && alarm.getCritical()
-                        && Math.abs(alarm.getStartUs() - lapse.getStartUs()) <= LAPSED_MICROS);
+                || (alarm.getCritical() && earliestMicros <= afterMicros && afterMicros <= LAPSED_MICROS);
     }
 }
