@@ -6,9 +6,10 @@ Found by: the sweep of 0.8.0 (history 4 and 5, tools 7).
 
 **Cause.** `Lapses` found and ended a lapse only by the next revision, and only if that had another token. A paused coordinator keeps its token, and a restarted one makes no revision for a dropped target.
 
-**Fix.** A lapse is the age of the last loaded revision at the next sign of a coordinator, whatever its token. That sign is a revision, or a new coordinator's first turn at the record. A critical alarm that a coordinator raised within the 15 s shows that there was one, also to a later successor, so no new entry or field is needed.
+**Fix.** A lapse is the age of the last loaded revision at the next sign of a coordinator, whatever its token. That sign is a revision, or a new coordinator's first turn at the record. A coordinator that is in office at the 15th second knows that there is none. A later successor knows so from any alarm that was logged under a newer token, so no new entry or field is needed.
+The first attempt went by critical alarms that began within the 15 s. The script of tools 7 still failed, since a dropped target raises only a warning.
 Two revisions of one process are compared by its monotonic clock, so a step of the wall clock makes no lapse. A sum of setpoints under a band is no load, since a pool may come to rest with a few watts left.
 
-**Tests.** `AlarmHistoryTest`: `soIsOneThatTheSameCoordinatorTookUpAgain`, `itEndsWhenACoordinatorIsBackAndNotWithTheNextTarget` and `aCoordinatorThatWasSoonBackAndHadNothingToFollowLeavesNone`. An older test there required that 20 s with no command under one token leave no row, which was the bug. It now has 14 s.
+**Tests.** `AlarmHistoryTest`: `soIsOneThatTheSameCoordinatorTookUpAgain`, `itEndsWhenACoordinatorIsBackAndNotWithTheNextTarget` and `aCoordinatorThatWasSoonBackAndHadNothingToFollowLeavesNone`.
 
-**Cost.** A coordinator that is too busy to revise for 15 s, and has no critical alarm, is now listed as a lapse too. If a second outage follows a short restart before any target, the history has the time under the restart's alarm.
+**Cost.** If a second outage follows a short restart before any target, the history has the time under the restart's alarm.

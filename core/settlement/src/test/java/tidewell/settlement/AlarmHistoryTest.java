@@ -89,10 +89,10 @@ class AlarmHistoryTest {
     @Test
     void aLoadThatNoCoordinatorRenewedIsAnAlarmThoughNoNodeRaisedIt() throws IOException {
         revise(2, 1, 50_000, 14_000);
-        revise(3, 2, 50_000, 14_000);
+        revise(3, 2, 50_000, 20_000);
         revise(4, 2, 0, 20_000);
         revise(5, 3, 70_000, 0);
-        assertThat(rows(0)).as("a quick failover, a short gap, and no load").isEmpty();
+        assertThat(rows(0)).as("a quick failover, one coordinator, and no load").isEmpty();
 
         books.replicas.pass(16_000);
         books.replicas.restart(0);
@@ -103,7 +103,8 @@ class AlarmHistoryTest {
 
     @Test
     void soIsOneThatTheSameCoordinatorTookUpAgain() throws IOException {
-        revise(2, 1, 50_000, 30_000);
+        revise(2, 1, 50_000, 0);
+        books.replicas.standStill(30_000);
         revise(3, 1, 0, 3_000);
 
         assertThat(rows(1)).singleElement().asString().contains(",ended,critical,no_coordinator,,50,");
@@ -111,7 +112,8 @@ class AlarmHistoryTest {
 
     @Test
     void itEndsWhenACoordinatorIsBackAndNotWithTheNextTarget() {
-        revise(2, 1, 50_000, 25_000);
+        revise(2, 1, 50_000, 0);
+        books.replicas.standStill(25_000);
         books.replicas.restart(0);
         long backMicros = books.replicas.time.wallMicros();
         books.replicas.pass(60_000);
@@ -128,7 +130,7 @@ class AlarmHistoryTest {
     @Test
     void aCoordinatorThatWasSoonBackAndHadNothingToFollowLeavesNone() throws IOException {
         revise(2, 1, 50_000, 5_000);
-        var dropped = alarm(7, LoggedAlarm.Cause.SHORT, 50_000).setStartUs(books.replicas.time.wallMicros());
+        var dropped = alarm(7, LoggedAlarm.Cause.AT_RISK, 50_000).setStartUs(books.replicas.time.wallMicros());
         show(dropped);
         show(dropped.setEndUs(books.replicas.time.wallMicros()));
         books.replicas.pass(60_000);
@@ -137,6 +139,16 @@ class AlarmHistoryTest {
         revise(3, 2, 50_000, 3_000);
 
         assertThat(rows(1)).hasSize(2).noneMatch(row -> row.contains("no_coordinator"));
+    }
+
+    @Test
+    void norIsThereOneIfItRaisedNoAlarm() throws IOException {
+        revise(2, 1, 50_000, 5_000);
+        books.replicas.restart(0);
+        books.replicas.pass(60_000);
+        revise(3, 2, 50_000, 3_000);
+
+        assertThat(rows(1)).isEmpty();
     }
 
     private void revise(long epoch, long token, long watts, long thenMillis) {

@@ -44,6 +44,7 @@ final class Replicas {
     private final CutRule rule;
     Duration retention;
     private int disks;
+    private boolean still;
 
     final VirtualTime time = new VirtualTime(START_MICROS);
     /** Those that the log has now. */
@@ -166,13 +167,19 @@ final class Replicas {
         time.pass(millis);
     }
 
+    /** The coordinator has no turn meanwhile. */
+    synchronized void standStill(long millis) {
+        still = true;
+        time.pass(millis);
+        still = false;
+    }
+
     private SegmentFolder newDisk() {
         return new SegmentFolder(root.resolve("disk" + disks++).resolve(log));
     }
 
     private void propose() {
-        ledger(0)
-                .proposal()
+        (still ? Optional.<ByteString>empty() : ledger(0).proposal())
                 .ifPresent(step ->
                         commit(Entry.newBuilder().setLedger(asCutThen(step)).build()));
         time.schedule(this::propose, 1_000);

@@ -39,13 +39,19 @@ final class AlarmClerk {
 
     /** On every replica, since any may come to lead. */
     void revised(Entry revision) {
-        lapses.revised(revision.getAllocation());
+        lapses.revised(revision);
+    }
+
+    /** On every replica too: an entry of this token has changed the logged alarms. */
+    void logged(long token) {
+        lapses.alarmLogged(token);
     }
 
     /** A snapshot skips revisions, which is no lapse. */
-    void restored(Optional<Entry> lastRevision) {
+    void restored(Optional<Entry> lastRevision, RecentAlarms logged) {
         lapses = new Lapses();
-        lastRevision.ifPresent(this::revised);
+        lastRevision.ifPresent(lapses::revised);
+        lapses.alarmsRestored(logged);
     }
 
     void acknowledge(long alarm, Acknowledgement acknowledgement) {

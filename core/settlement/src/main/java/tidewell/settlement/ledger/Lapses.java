@@ -5,6 +5,7 @@ import tidewell.protocol.Clock;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.ClockEcho;
+import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.LoggedAlarm;
 
 /**
@@ -16,25 +17,41 @@ final class Lapses {
     /** Half as long again as any command lasts. */
     private static final long LAPSED_MICROS = Commanding.LONGEST_HOLD_MILLIS * 1_500L;
 
-    /** A coordinator that follows a load makes a revision sooner than this. */
-    private static final long REVISED_MICROS = 3_000_000;
+    /** A coordinator has a turn at the record each second. */
+    private static final long LONGEST_TURN_MILLIS = 3_000;
 
     /** A replica that reads its log again, or leads much later, finds lapses that have long been logged. */
     private static final long NEWS_MICROS = 60_000_000;
 
-    /** The last revision, if it had a load and no lapse has been found after it. */
+    /** The last revision, if it had a load and no later coordinator is known. */
     private Optional<Allocation> loaded = Optional.empty();
 
-    private long ledMillis = Long.MIN_VALUE / 2_000;
+    private long token;
+    private long ledMillis = Long.MIN_VALUE / 2;
     private Optional<LoggedAlarm> newest = Optional.empty();
 
     /** Takes each revision, in order. */
-    void revised(Allocation revision) {
-        if (loaded.filter(before -> microsBetween(before, revision) > LAPSED_MICROS).isPresent()) {
+    void revised(Entry entry) {
+        Allocation revision = entry.getAllocation();
+        token = entry.getToken();
+        if (loaded.filter(before -> microsBetween(before, revision) > LAPSED_MICROS)
+                .isPresent()) {
             endsAt(revision.getProposedUs());
         }
         loaded = Optional.of(revision)
-                .filter(_ -> Math.abs(revision.getAllocatedW()) > revision.getPhase().getBandW());
+                .filter(_ ->
+                        Math.abs(revision.getAllocatedW()) > revision.getPhase().getBandW());
+    }
+
+    /** A later coordinator has logged news of an alarm. It would have logged the lapse with that, if there was one. */
+    void alarmLogged(long byToken) {
+        loaded = loaded.filter(_ -> byToken == token);
+    }
+
+    /** A snapshot does not say who logged them. */
+    void alarmsRestored(RecentAlarms logged) {
+        loaded = loaded.filter(last -> logged.all().stream()
+                .allMatch(alarm -> Math.max(alarm.getStartUs(), alarm.getEndUs()) < last.getProposedUs()));
     }
 
     /** One process has a clock that is never set. */
@@ -59,27 +76,29 @@ final class Lapses {
                 .setStartUs(last.getProposedUs())
                 .setEndUs(Math.max(last.getProposedUs(), endMicros))
                 .build());
-        loaded = Optional.empty();
     }
 
     /** At each of a coordinator's turns: the one that has just ended, unless some alarm already stands for it. */
     Optional<LoggedAlarm> unlogged(RecentAlarms logged, Clock clock) {
         long nowMicros = clock.wallMicros();
-        boolean back = (clock.nowMillis() - ledMillis) * 1_000 > LAPSED_MICROS;
-        ledMillis = clock.nowMillis();
-        if (back && loaded.filter(last -> nowMicros - last.getProposedUs() > LAPSED_MICROS).isPresent()) {
-            endsAt(nowMicros);
+        if (loaded.filter(last -> nowMicros - last.getProposedUs() > LAPSED_MICROS)
+                .isPresent()) {
+            if (clock.nowMillis() - ledMillis > LONGEST_TURN_MILLIS) {
+                endsAt(nowMicros);
+            }
+            // Otherwise this one was in office in time, and has had nothing to follow.
+            loaded = Optional.empty();
         }
+        ledMillis = clock.nowMillis();
         newest = newest.filter(lapse -> nowMicros - lapse.getEndUs() < NEWS_MICROS
                 && logged.all().stream().noneMatch(alarm -> standsFor(alarm, lapse)));
         return newest;
     }
 
-    /** Any other cause is a coordinator's word, so one was there after the last revision, and has said why it made no more. */
     private static boolean standsFor(LoggedAlarm alarm, LoggedAlarm lapse) {
-        long afterMicros = alarm.getStartUs() - lapse.getStartUs();
-        long earliestMicros = alarm.getCause() == LoggedAlarm.Cause.NO_COORDINATOR ? -LAPSED_MICROS : REVISED_MICROS;
         return alarm.getId() == lapse.getId()
-                || (alarm.getCritical() && earliestMicros <= afterMicros && afterMicros <= LAPSED_MICROS);
+                || (alarm.getCause() == LoggedAlarm.Cause.NO_COORDINATOR
+                        && alarm.getCritical()
+                        && Math.abs(alarm.getStartUs() - lapse.getStartUs()) <= LAPSED_MICROS);
     }
 }
