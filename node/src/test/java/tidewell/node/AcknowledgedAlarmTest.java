@@ -37,12 +37,12 @@ class AcknowledgedAlarmTest extends BackupFixture {
         }
         for (String pool : POOLS) {
             Eventually.holds(
-                    "it is logged as dark",
-                    () -> read("/v1/pools/" + pool + "/alarms.csv").contains(",critical,dark,"));
+                    "it is logged as dark, and its units have had time to report",
+                    () -> read("/v1/pools/" + pool + "/alarms.csv").contains(",critical,dark,maker acme,"));
         }
         Eventually.holds(
                 "one incident has both",
-                () -> succeed(new AlarmsCommand(), "list").matches("(?s).*CRITICAL.*a, b:.*"));
+                () -> succeed(new AlarmsCommand(), "list").matches("(?s).*CRITICAL.*acme.*a, b:.*"));
         String id = incidents(1).path(0).path("id").asString();
         assertThat(succeed(new AlarmsCommand(), "list"))
                 .contains(id + "  CRITICAL  dark (maker acme), up to 20.0 kW  standing", "not acknowledged");

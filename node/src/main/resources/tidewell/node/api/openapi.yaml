@@ -1726,6 +1726,7 @@ components:
         answering: {type: integer}
         silent: {type: integer}
         set_aside: {type: integer, description: Those of the answering units that are given no load.}
+        awaited: {type: integer, description: "Those of the silent units that have not had 15 s to report, since they joined the pool or its nodes came back."}
     PoolView:
       type: object
       description: Power is positive for upward regulation, whatever the sign convention of the pool.

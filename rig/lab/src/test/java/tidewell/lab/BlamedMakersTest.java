@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import tidewell.dispatch.status.Attention;
 import tidewell.planner.model.Figures;
 import tidewell.protocol.log.Unit;
-import tidewell.testkit.ExpectedToFail;
 
 /** A maker has an outage only if its units have had time to report. Findings, alerts and the history of alarms all go by that. */
 @Tag("slow")
@@ -38,22 +37,21 @@ class BlamedMakersTest {
     }
 
     @Test
-    @ExpectedToFail("S304")
     void notOneThatIsTheLastToLinkAfterARestart() {
-        assertThat(blamed(pool("events: [%s, {at_s: 30, do: silence, units: {maker: m2}, for_s: 9}]".formatted(RESTART))))
+        assertThat(blamed(
+                        pool("events: [%s, {at_s: 30, do: silence, units: {maker: m2}, for_s: 9}]".formatted(RESTART))))
                 .isEmpty();
     }
 
     @Test
-    @ExpectedToFail("S304")
     void butOneThatStaysAwayAndNoOther() {
-        assertThat(blamed(pool("events: [%s, {at_s: 30, do: silence, units: {maker: m2}, for_s: 40}]".formatted(RESTART))))
+        assertThat(blamed(pool(
+                        "events: [%s, {at_s: 30, do: silence, units: {maker: m2}, for_s: 40}]".formatted(RESTART))))
                 .containsExactly("m2");
     }
 
     /** So does a group that returns from a test. */
     @Test
-    @ExpectedToFail("S304")
     void notOneWhoseUnitsHaveJustJoined() {
         Hearing run = pool("events: [{at_s: 20, do: silence, units: {maker: m2}, for_s: 14}]");
         stand(run, Unit.Standing.RETIRED);
@@ -63,6 +61,8 @@ class BlamedMakersTest {
     }
 
     private static void stand(Hearing run, Unit.Standing standing) {
-        run.trial.cluster.amend(unit -> !unit.getMaker().equals("m2") ? unit : unit.toBuilder().setStanding(standing).build());
+        run.trial.cluster.amend(unit -> !unit.getMaker().equals("m2")
+                ? unit
+                : unit.toBuilder().setStanding(standing).build());
     }
 }

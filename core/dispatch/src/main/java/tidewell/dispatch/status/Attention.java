@@ -102,14 +102,14 @@ public final class Attention {
         }
         // One unit is a dropout, even where it is all that a pool has of its maker.
         return out.stream()
-                .filter(maker -> maker.silent() > 1)
-                .max(Comparator.comparingInt(Figures.Maker::silent))
+                .filter(maker -> maker.overdue() > 1)
+                .max(Comparator.comparingInt(Figures.Maker::overdue))
                 .map(maker -> "maker " + maker.name())
                 .orElse("");
     }
 
     public static boolean hasOutage(Figures.Maker maker) {
-        return areMany(maker.silent(), maker.answering() + maker.silent());
+        return areMany(maker.overdue(), maker.answering() + maker.silent());
     }
 
     /** Whether so many of a maker's units point to a fault of the maker. */

@@ -31,6 +31,7 @@ public final class PoolFigures {
 
     private final BaselineKeeper baseline;
     private final SumWholeness wholeness = new SumWholeness();
+    private final AwaitedUnits awaited = new AwaitedUnits();
     private Figures figures = Figures.NONE;
     private MeterSumQuality quality = MeterSumQuality.SILENT;
     private long enrolmentVersion = -1;
@@ -81,6 +82,7 @@ public final class PoolFigures {
 
     private void take(Figures newer, long version, long nowMillis, long agingFromMillis) {
         figures = newer;
+        awaited.follow(newer, !areKnown(nowMillis), nowMillis);
         if (Shards.isBeingSplit(state.settings())) {
             wholeness.unitsAreLeaving(nowMillis);
         }
@@ -105,7 +107,8 @@ public final class PoolFigures {
 
     /** While they are not known, no unit counts as answering. */
     Figures current(long nowMillis) {
-        return areKnown(nowMillis) ? figures : PoolPlanner.allSilent(figures);
+        boolean known = areKnown(nowMillis);
+        return awaited.markIn(known ? figures : PoolPlanner.allSilent(figures), known, nowMillis);
     }
 
     MeterSumQuality quality(long nowMillis) {

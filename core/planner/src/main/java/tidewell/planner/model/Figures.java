@@ -133,6 +133,24 @@ public record Figures(
                 ahead);
     }
 
+    public Figures with(List<Maker> otherMakers) {
+        return new Figures(
+                units,
+                answering,
+                deliveredWatts,
+                baselineWatts,
+                heldWatts,
+                up,
+                down,
+                otherMakers,
+                suspects,
+                uncoveredWatts,
+                unread,
+                unreadWatts,
+                unheardBaseline,
+                announced);
+    }
+
     /** How many units' readings delivery is the sum of. */
     public int read() {
         return answering - unread;
@@ -253,10 +271,29 @@ public record Figures(
         }
     }
 
-    /** One maker's units, by state. Those set aside are among the answering, but are given no load. */
-    public record Maker(String name, int answering, int silent, int setAside) {
+    /**
+     * One maker's units, by state.
+     *
+     * @param setAside those of the answering that are given no load
+     * @param awaited those of the silent that have not had time to report
+     */
+    public record Maker(String name, int answering, int silent, int setAside, int awaited) {
+        public Maker(String name, int answering, int silent, int setAside) {
+            this(name, answering, silent, setAside, 0);
+        }
+
+        /** Those that are silent, and should not be. */
+        public int overdue() {
+            return silent - awaited;
+        }
+
         public Maker plus(Maker other) {
-            return new Maker(name, answering + other.answering, silent + other.silent, setAside + other.setAside);
+            return new Maker(
+                    name,
+                    answering + other.answering,
+                    silent + other.silent,
+                    setAside + other.setAside,
+                    awaited + other.awaited);
         }
     }
 }
