@@ -22,6 +22,8 @@ final class AcmeInverter implements Bus {
     static final int MODE = 0x200;
     static final int POWER = 0x202;
 
+    private record Shown(long beat, int[] words) {}
+
     private static final int MINUTES = 0x210;
     private static final double LOSS = 0.03;
 
@@ -40,6 +42,11 @@ final class AcmeInverter implements Bus {
 
     long delayMillis = 200;
     long meterLagMillis;
+
+    /** Between two refreshes of its own powers, and of its site meter. With 0 each reading is new. */
+    long powerEveryMillis;
+
+    long meterEveryMillis;
     double rampWattsPerSecond = 5_000;
     /** 0 for as long as it is told. */
     long timerMillis;
@@ -47,6 +54,7 @@ final class AcmeInverter implements Bus {
     /** Its power registers mean what the site is to import. */
     boolean holdsTheGrid;
 
+    private final Map<Integer, Shown> shown = new TreeMap<>();
     private boolean connected;
     private long writtenMillis;
 
@@ -130,6 +138,12 @@ final class AcmeInverter implements Bus {
             case 12 -> new int[] {chargePermille, 50, fault};
             default -> new int[0];
         };
+        long everyMillis = address < 110 ? powerEveryMillis : address < 120 ? meterEveryMillis : 0;
+        if (everyMillis > 0) {
+            var fresh = new Shown(nowMillis / everyMillis, block);
+            block = shown.merge(address / 10, fresh, (old, _) -> old.beat() == fresh.beat() ? old : fresh)
+                    .words();
+        }
         if (address % 10 + count > block.length) {
             throw new Refusal("illegal address", 2);
         }

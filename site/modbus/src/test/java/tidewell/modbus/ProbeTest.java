@@ -21,6 +21,7 @@ import tidewell.modbus.probe.Probe;
 import tidewell.modbus.profile.Profile;
 import tidewell.modbus.sunspec.SunSpecDriver;
 import tidewell.protocol.Reverts;
+import tidewell.testkit.ExpectedToFail;
 
 class ProbeTest {
     @TempDir
@@ -148,6 +149,16 @@ class ProbeTest {
         assertThatThrownBy(() -> whole(right, wrong)).hasMessageContaining(cause);
         assertThat(device.isSteered()).isFalse();
         assertThat(device.nowMillis).isLessThan(1_000L * seconds);
+    }
+
+    @Test
+    @ExpectedToFail("I312")
+    void aSetpointForTheGridNeedsASiteMeterThatShowsALoad() {
+        device.holdsTheGrid = true;
+        device.meterLagMillis = 20_000;
+
+        assertThatThrownBy(() -> whole(ProfileDriverTest.FOR_THE_GRID)).hasMessageContaining("needs both readings");
+        assertThat(device.isSteered()).isFalse();
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.agent.Agent;
 import tidewell.agent.MemoryJournal;
@@ -21,11 +22,19 @@ import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.Counters;
 import tidewell.protocol.unit.Report;
+import tidewell.testkit.ExpectedToFail;
 
 /** The whole agent on a profile, in virtual time. */
 @SuppressWarnings("NullAway.Init") // Each test starts the agent with a profile of its own.
 class ProfileDriverTest {
     static final String[] NO_RELEASE = {"release:\n  - {mode: 0}\n", "", "steered_if: {mode: 7}\n", ""};
+
+    static final String[] FOR_THE_GRID = {
+        "setpoint: battery", "setpoint: ac",
+        "0x202, type: uint32", "0x202, type: int32",
+        "power: power_w", "power: grid_w",
+        "power: -power_w", "power: grid_w"
+    };
 
     private static final String[] IN_FLASH = {
         "timer_s: 60", "timer_s: 60\nflash_writes_per_day: 24",
@@ -159,15 +168,44 @@ class ProfileDriverTest {
     @Test
     void aSetpointForTheGridIsWorkedOutFromTheHouse() throws Exception {
         device.holdsTheGrid = true;
-        start(
-                "setpoint: battery", "setpoint: ac",
-                "0x202, type: uint32", "0x202, type: int32",
-                "power: power_w", "power: grid_w",
-                "power: -power_w", "power: grid_w");
+        start(FOR_THE_GRID);
         for (int watts : List.of(2_000, -1_500)) {
             keep(watts, 8_000);
             assertDelivers(watts);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000, 1000", "2500, 0", "0, 2500", "1000, 3000"})
+    @ExpectedToFail("I312")
+    void aSetpointForTheGridCountsNoStepTwiceWhicheverReadingIsLate(int powerEveryMillis, int meterEveryMillis)
+            throws Exception {
+        device.holdsTheGrid = true;
+        device.powerEveryMillis = powerEveryMillis;
+        device.meterEveryMillis = meterEveryMillis;
+        start(FOR_THE_GRID);
+
+        for (int step = 0; step < 30; step++) {
+            int watts = step < 10 || step % 2 == 0 ? 1_500 : 500;
+            keep(watts, 2_000);
+            assertThat(device.deliveredWatts()).as("step %d", step).isBetween(-50.0, watts + 100.0);
+            assertThat(report.getWithdrawn() || device.deliveredWatts() > watts - 300)
+                    .as("step %d", step)
+                    .isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_300, -700})
+    void aSetpointForTheGridOutlastsAStepOfTheHouse(int houseWatts) throws Exception {
+        device.holdsTheGrid = true;
+        start(FOR_THE_GRID);
+        keep(1_500, 20_000);
+
+        device.houseWatts = houseWatts;
+        keep(1_500, 40_000);
+
+        assertDelivers(1_500);
     }
 
     @Test
