@@ -90,9 +90,10 @@ public sealed class AgentCommand implements Subcommand, Callable<Integer> permit
         }
         try (var folder = new ProbeFolder(probeFolder())) {
             ProbeFolder.Passed known = folder.passed(site.setup()).orElseGet(() -> unprobed(profile));
+            int settleMillis = site.settleMillis(known.settleMillis());
             serve(
-                    site.profileDriver(known.revertMillis(), folder.flashFile(), clockMillis, complaints),
-                    site.settleMillis(known.settleMillis()));
+                    site.profileDriver(known.revertMillis(), settleMillis, folder.flashFile(), clockMillis, complaints),
+                    settleMillis);
         }
         return 0;
     }

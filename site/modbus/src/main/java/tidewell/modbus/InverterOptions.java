@@ -228,10 +228,14 @@ final class InverterOptions {
     }
 
     Driver profileDriver(
-            int revertMillis, @Nullable Path flashFile, LongSupplier clockMillis, Consumer<String> complaints) {
+            int revertMillis,
+            int settleMillis,
+            @Nullable Path flashFile,
+            LongSupplier clockMillis,
+            Consumer<String> complaints) {
         return new ProfileDriver(
                 profile().orElseThrow(),
-                new ProfileDriver.Facts(revertMillis, 1_000 * ratedKw, timeoutMillis()),
+                new ProfileDriver.Facts(revertMillis, 1_000 * ratedKw, timeoutMillis(), settleMillis),
                 Objects.requireNonNull(bus),
                 new FlashBudget(flashFile, profile().orElseThrow(), InstantSource.system()),
                 clockMillis,

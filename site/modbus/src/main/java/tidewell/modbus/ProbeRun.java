@@ -86,12 +86,14 @@ record ProbeRun(InverterOptions site, LongSupplier clockMillis, PrintWriter out,
         return new Probe(
                 profile == null
                         ? site.sunSpecDriver(clockMillis, complaints)
-                        : site.profileDriver(profile.revertMillis(), flashFile, clockMillis, complaints),
+                        : site.profileDriver(
+                                profile.revertMillis(), Probe.MOST_APART_MILLIS, flashFile, clockMillis, complaints),
                 meterBus == null ? null : new SiteMeter(meterBus, complaints),
                 new Probe.Expected(
                         timerSeconds == null ? 0 : 1_000L * timerSeconds,
                         profile != null && profile.setsItsTimer(),
-                        profile != null && meterBus == null),
+                        profile != null && meterBus == null,
+                        profile != null && profile.holdsTheGrid()),
                 clockMillis,
                 Thread::sleep,
                 this::say);

@@ -180,7 +180,7 @@ final class AcmeInverter implements Bus {
     ProfileDriver driver(Profile profile, Path folder, Consumer<String> complaints) {
         return new ProfileDriver(
                 profile,
-                new ProfileDriver.Facts(profile.revertMillis(), Double.NaN, 400),
+                new ProfileDriver.Facts(profile.revertMillis(), Double.NaN, 400, 5_000),
                 this,
                 new FlashBudget(folder.resolve("flash.yaml"), profile, () -> Instant.ofEpochMilli(nowMillis)),
                 () -> nowMillis,

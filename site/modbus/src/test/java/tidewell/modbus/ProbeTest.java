@@ -21,7 +21,6 @@ import tidewell.modbus.probe.Probe;
 import tidewell.modbus.profile.Profile;
 import tidewell.modbus.sunspec.SunSpecDriver;
 import tidewell.protocol.Reverts;
-import tidewell.testkit.ExpectedToFail;
 
 class ProbeTest {
     @TempDir
@@ -36,7 +35,7 @@ class ProbeTest {
         return new Probe(
                 device.driver(profile, folder, said::add),
                 null,
-                new Probe.Expected(60_000, profile.setsItsTimer(), true),
+                new Probe.Expected(60_000, profile.setsItsTimer(), true, profile.holdsTheGrid()),
                 () -> device.nowMillis,
                 pause,
                 said::add);
@@ -152,7 +151,6 @@ class ProbeTest {
     }
 
     @Test
-    @ExpectedToFail("I312")
     void aSetpointForTheGridNeedsASiteMeterThatShowsALoad() {
         device.holdsTheGrid = true;
         device.meterLagMillis = 20_000;
@@ -191,7 +189,7 @@ class ProbeTest {
         var probe = new Probe(
                 new SunSpecDriver(inverter, true, () -> inverter.nowMillis, said::add),
                 null,
-                new Probe.Expected(0, false, false),
+                new Probe.Expected(0, false, false, false),
                 () -> inverter.nowMillis,
                 millis -> {
                     for (long passed = 0; passed < millis; passed += 20) {

@@ -22,7 +22,6 @@ import tidewell.protocol.Stamp;
 import tidewell.protocol.unit.Command;
 import tidewell.protocol.unit.Counters;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 /** The whole agent on a profile, in virtual time. */
 @SuppressWarnings("NullAway.Init") // Each test starts the agent with a profile of its own.
@@ -177,7 +176,6 @@ class ProfileDriverTest {
 
     @ParameterizedTest
     @CsvSource({"3000, 1000", "2500, 0", "0, 2500", "1000, 3000"})
-    @ExpectedToFail("I312")
     void aSetpointForTheGridCountsNoStepTwiceWhicheverReadingIsLate(int powerEveryMillis, int meterEveryMillis)
             throws Exception {
         device.holdsTheGrid = true;

@@ -23,6 +23,9 @@ import tidewell.protocol.Reverts;
 
 /** Reads a site, and then tries a small load each way and the inverter's timer. It fails with the cause, in plain words. */
 public final class Probe implements Driver.Steering {
+    /** How much later than the other one reading may show a step, if a setpoint is worked out from both. */
+    public static final int MOST_APART_MILLIS = 8_000;
+
     private static final long WATCH_MILLIS = 3_000;
     private static final long SLOWEST_LOOK_MILLIS = 1_000;
     private static final long REWRITE_MILLIS = 2_000;
@@ -50,8 +53,9 @@ public final class Probe implements Driver.Steering {
      *
      * @param setsItsTimer the timer is as long as the profile says, and not as the installer has set it
      * @param timerMillis 0 if it has none
+     * @param holdsTheGrid its setpoint is what the site is to import
      */
-    public record Expected(long timerMillis, boolean setsItsTimer, boolean importIsPositive) {}
+    public record Expected(long timerMillis, boolean setsItsTimer, boolean importIsPositive, boolean holdsTheGrid) {}
 
     private final Driver driver;
     private final @Nullable SiteMeter siteMeter;
@@ -192,8 +196,13 @@ public final class Probe implements Driver.Steering {
     private void judge(Response response, String name) throws IOException {
         double gain = response.gain(this::controlledWatts);
         String asked = "asked for %.0f W more of %s".formatted(Math.abs(response.stepWatts()), name);
+        boolean apart = !showsOnTheSiteMeter(response) || meterLagMillis(response) > MOST_APART_MILLIS;
         if (gain < -GAIN_ERROR) {
             throw new IOException(asked + ", it went the other way. Its setpoint or its reading has the wrong sign");
+        } else if (expected.holdsTheGrid() && apart && gain > GAIN_ERROR) {
+            throw new IOException(("%s, its site meter and its own power did not show that within %s s of each other."
+                            + " A setpoint for the grid needs both readings. Check the meter and the battery's monitor")
+                    .formatted(asked, seconds(MOST_APART_MILLIS)));
         } else if (Math.abs(gain - 1) > GAIN_ERROR) {
             throw new IOException(
                     "%s, it gave %.0f W. Check that it allows remote control and charging from the grid, and the scale"

@@ -144,6 +144,11 @@ public record Profile(
         return allParts().anyMatch(Write.Part::isTimer);
     }
 
+    /** Its setpoint is what the site is to import. */
+    public boolean holdsTheGrid() {
+        return allParts().anyMatch(part -> part.variable() == Write.Variable.GRID_W);
+    }
+
     Stream<Write.Part> allParts() {
         return parts(List.of(take, discharge, charge, release));
     }

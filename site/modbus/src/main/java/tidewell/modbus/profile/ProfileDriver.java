@@ -27,8 +27,9 @@ public final class ProfileDriver implements Driver {
      *
      * @param ratedWatts as its installer gives it, or NaN
      * @param timeoutMillis in which all requests of a setpoint must have left
+     * @param settleMillis in which its readings show a write
      */
-    public record Facts(int revertMillis, double ratedWatts, int timeoutMillis) {}
+    public record Facts(int revertMillis, double ratedWatts, int timeoutMillis, int settleMillis) {}
 
     /** What was last done to it, which stands in where no register shows that. */
     private enum Stage {
@@ -47,6 +48,7 @@ public final class ProfileDriver implements Driver {
     private final LongSupplier clockMillis;
     private final Consumer<String> complaints;
     private final RegisterImage image;
+    private final HousePower house;
     private final List<Block> quickBlocks;
     private final List<Block> slowBlocks;
 
@@ -73,6 +75,7 @@ public final class ProfileDriver implements Driver {
         this.complaints = complaints;
         writtenMillis = clockMillis.getAsLong();
         image = new RegisterImage(bus, profile.settings().singleWrites());
+        house = new HousePower(facts.settleMillis());
         List<Register> quick = Stream.concat(registersOf(true), profile.steeredIf().keySet().stream())
                 .toList();
         quickBlocks = RegisterImage.blocks(quick.stream());
@@ -97,7 +100,7 @@ public final class ProfileDriver implements Driver {
             bus.connect();
         }
         read(slowBlocks);
-        read(quickBlocks);
+        readPowers();
         Optional<String> unmet = unmet(profile.requires());
         if (unmet.isPresent()) {
             throw new IOException(unmet.get() + ". Change that in its settings");
@@ -113,6 +116,13 @@ public final class ProfileDriver implements Driver {
         }
     }
 
+    private void readPowers() throws IOException {
+        read(quickBlocks);
+        if (profile.holdsTheGrid()) {
+            house.see(value(Quantity.AC_W), value(Quantity.GRID_W), isEnabled(), clockMillis.getAsLong());
+        }
+    }
+
     /** Only a probe can, since that takes a load. */
     @Override
     public void tryTimer(Steering steering, Pause pause) {}
@@ -120,7 +130,7 @@ public final class ProfileDriver implements Driver {
     @Override
     public boolean refresh(Steering steering) throws IOException {
         if (isConnected()) {
-            read(quickBlocks);
+            readPowers();
         } else {
             forget();
             inspect();
@@ -289,7 +299,7 @@ public final class ProfileDriver implements Driver {
     private double value(Write.Variable variable, double watts) {
         return switch (variable) {
             case POWER_W -> watts;
-            case GRID_W -> value(Quantity.GRID_W) + value(Quantity.AC_W) - watts;
+            case GRID_W -> Double.isNaN(value(Quantity.GRID_W)) ? Double.NaN : house.watts() - watts;
             case MAX_CHARGE_W -> value(Quantity.MAX_CHARGE_W);
             case MAX_DISCHARGE_W -> value(Quantity.MAX_DISCHARGE_W);
         };
