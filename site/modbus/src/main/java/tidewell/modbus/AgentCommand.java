@@ -92,7 +92,7 @@ public sealed class AgentCommand implements Subcommand, Callable<Integer> permit
             ProbeFolder.Passed known = folder.passed(site.setup()).orElseGet(() -> unprobed(profile));
             int settleMillis = site.settleMillis(known.settleMillis());
             serve(
-                    site.profileDriver(known.revertMillis(), settleMillis, folder.flashFile(), clockMillis, complaints),
+                    site.profileDriver(known.revertMillis(), settleMillis, folder, clockMillis, complaints),
                     settleMillis);
         }
         return 0;

@@ -5,7 +5,6 @@ import static picocli.CommandLine.Help.Visibility.ALWAYS;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Objects;
 import java.util.Optional;
@@ -21,7 +20,9 @@ import tidewell.common.TextFiles;
 import tidewell.modbus.driver.Bus;
 import tidewell.modbus.driver.Driver;
 import tidewell.modbus.driver.ModbusTcp;
+import tidewell.modbus.probe.ProbeFolder;
 import tidewell.modbus.profile.FlashBudget;
+import tidewell.modbus.profile.FoundSettings;
 import tidewell.modbus.profile.Profile;
 import tidewell.modbus.profile.ProfileDriver;
 import tidewell.modbus.sunspec.SunSpecDriver;
@@ -157,7 +158,11 @@ final class InverterOptions {
         } else if (profile != null && !profile.showsItsRating() && Double.isNaN(ratedKw)) {
             throw new InputException("the profile " + profileName + " reads no rating. Give --rated-kw.");
         }
-        bus = new ModbusTcp(inverterAddress(), modbusId(), timeoutMillis());
+        bus = new ModbusTcp(
+                inverterAddress(),
+                modbusId(),
+                timeoutMillis(),
+                profile == null ? 0 : profile.settings().connectPauseMillis());
     }
 
     private static void checkRange(String option, int value, int min, int max) {
@@ -230,14 +235,17 @@ final class InverterOptions {
     Driver profileDriver(
             int revertMillis,
             int settleMillis,
-            @Nullable Path flashFile,
+            @Nullable ProbeFolder folder,
             LongSupplier clockMillis,
             Consumer<String> complaints) {
         return new ProfileDriver(
                 profile().orElseThrow(),
                 new ProfileDriver.Facts(revertMillis, 1_000 * ratedKw, timeoutMillis(), settleMillis),
                 Objects.requireNonNull(bus),
-                new FlashBudget(flashFile, profile().orElseThrow(), InstantSource.system()),
+                new FlashBudget(
+                        folder == null ? null : folder.flashFile(), profile().orElseThrow(), InstantSource.system()),
+                new FoundSettings(
+                        folder == null ? null : folder.foundFile(), profile().orElseThrow()),
                 clockMillis,
                 complaints);
     }
@@ -248,7 +256,7 @@ final class InverterOptions {
         InetSocketAddress meterAddress =
                 meterServer == null ? inverterAddress() : address("--site-meter", meterServer, MODBUS_PORT);
         if (!meterAddress.equals(inverterAddress())) {
-            return new ModbusTcp(meterAddress, meterId == null ? 1 : meterId, timeoutMillis());
+            return new ModbusTcp(meterAddress, meterId == null ? 1 : meterId, timeoutMillis(), 0);
         }
         return meterId == null ? null : Objects.requireNonNull(bus).beside(meterId);
     }

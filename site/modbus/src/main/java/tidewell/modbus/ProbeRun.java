@@ -31,7 +31,7 @@ record ProbeRun(InverterOptions site, LongSupplier clockMillis, PrintWriter out,
 
     boolean load(Path folderPath, String unit, String pool) throws IOException, InterruptedException {
         try (var folder = new ProbeFolder(folderPath)) {
-            Probe probe = probe(folder.flashFile());
+            Probe probe = probe(folder);
             Findings found;
             try {
                 probe.read();
@@ -79,7 +79,7 @@ record ProbeRun(InverterOptions site, LongSupplier clockMillis, PrintWriter out,
         }
     }
 
-    private Probe probe(@Nullable Path flashFile) {
+    private Probe probe(@Nullable ProbeFolder folder) {
         Bus meterBus = site.meterBus();
         Profile profile = site.profile().orElse(null);
         Integer timerSeconds = profile == null ? null : profile.settings().timerSeconds();
@@ -87,7 +87,7 @@ record ProbeRun(InverterOptions site, LongSupplier clockMillis, PrintWriter out,
                 profile == null
                         ? site.sunSpecDriver(clockMillis, complaints)
                         : site.profileDriver(
-                                profile.revertMillis(), Probe.MOST_APART_MILLIS, flashFile, clockMillis, complaints),
+                                profile.revertMillis(), Probe.MOST_APART_MILLIS, folder, clockMillis, complaints),
                 meterBus == null ? null : new SiteMeter(meterBus, complaints),
                 new Probe.Expected(
                         timerSeconds == null ? 0 : 1_000L * timerSeconds,

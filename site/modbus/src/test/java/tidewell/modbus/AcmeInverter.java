@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import tidewell.modbus.driver.Bus;
 import tidewell.modbus.profile.FlashBudget;
+import tidewell.modbus.profile.FoundSettings;
 import tidewell.modbus.profile.Profile;
 import tidewell.modbus.profile.ProfileDriver;
 
@@ -183,6 +184,7 @@ final class AcmeInverter implements Bus {
                 new ProfileDriver.Facts(profile.revertMillis(), Double.NaN, 400, 5_000),
                 this,
                 new FlashBudget(folder.resolve("flash.yaml"), profile, () -> Instant.ofEpochMilli(nowMillis)),
+                new FoundSettings(folder.resolve("found.yaml"), profile),
                 () -> nowMillis,
                 complaints);
     }

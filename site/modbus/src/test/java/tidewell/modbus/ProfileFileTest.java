@@ -52,6 +52,7 @@ class ProfileFileTest {
             '{mode: 0}' | '{mode: 70000}' | 36 | does not fit
             '{mode: 0}' | '{power: power_w}' | 36 | a release has no setpoint
             '{mode: 0}' | '{power: max_charge_w}' | 36 | read has no max_charge_w
+            '{minutes: timer_s}' | '{minutes: as_found}' | 30 | what a release puts back
             '{mode: 0}' | '{}' | 36 | a step writes
             'take:' | 'set:' | 29 | either set
             """)

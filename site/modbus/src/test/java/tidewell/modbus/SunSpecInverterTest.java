@@ -48,7 +48,7 @@ class SunSpecInverterTest {
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start());
         int port = Integer.parseInt(servers.getLast().inputReader().readLine());
-        return new ModbusTcp(InetSocketAddress.createUnresolved("127.0.0.1", port), 1, 5_000);
+        return new ModbusTcp(InetSocketAddress.createUnresolved("127.0.0.1", port), 1, 5_000, 0);
     }
 
     private ModbusInverter polled(Bus bus) throws IOException {

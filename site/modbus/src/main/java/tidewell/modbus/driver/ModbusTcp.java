@@ -30,10 +30,13 @@ public final class ModbusTcp implements Bus, AutoCloseable {
     private final InetSocketAddress server;
     private final int deviceId;
     private final int timeoutMillis;
+    private final int connectPauseMillis;
     private @Nullable Line line;
     private int transaction;
 
-    public ModbusTcp(InetSocketAddress server, int deviceId, int timeoutMillis) {
+    /** @param connectPauseMillis for a server that drops what comes in the first moments of a connection */
+    public ModbusTcp(InetSocketAddress server, int deviceId, int timeoutMillis, int connectPauseMillis) {
+        this.connectPauseMillis = connectPauseMillis;
         this.server = server;
         this.deviceId = deviceId;
         this.timeoutMillis = timeoutMillis;
@@ -53,6 +56,13 @@ public final class ModbusTcp implements Bus, AutoCloseable {
             socket.setSoLinger(true, 0);
             socket.setTcpNoDelay(true);
             socket.connect(new InetSocketAddress(server.getHostString(), server.getPort()), timeoutMillis);
+            if (connectPauseMillis > 0) {
+                Thread.sleep(connectPauseMillis);
+            }
+        } catch (InterruptedException stopped) {
+            socket.close();
+            Thread.currentThread().interrupt();
+            throw new IOException("it was stopped", stopped);
         } catch (IOException problem) {
             socket.close();
             throw new IOException("no connection: " + problem.getMessage(), problem);

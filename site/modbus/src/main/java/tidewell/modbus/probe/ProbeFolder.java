@@ -12,7 +12,7 @@ import tidewell.common.Range;
 import tidewell.common.TextFiles;
 import tidewell.common.Yaml;
 
-/** What is known of one inverter: whether it has passed a probe, and how its flash has been used. One process has it at a time. */
+/** What is known of one inverter: whether it has passed a probe, how its flash has been used, and the settings that it is owed. One process has it at a time. */
 public final class ProbeFolder implements AutoCloseable {
     /** @param setup the profile and options that it passed with */
     public record Passed(
@@ -34,6 +34,10 @@ public final class ProbeFolder implements AutoCloseable {
 
     public Path flashFile() {
         return folder.resolve("flash.yaml");
+    }
+
+    public Path foundFile() {
+        return folder.resolve("found.yaml");
     }
 
     private Path passedFile() {

@@ -56,6 +56,7 @@ public record Profile(
             @Default("502") @Range(min = 1, max = 65_535) int port,
             @Default("1") @Range(max = 255) int modbusId,
             @Default("400") @Range(min = 10, max = 2_000) int timeoutMillis,
+            @Default("0") @Range(max = 2_000) int connectPauseMillis,
             @Default("high_first") WordOrder wordOrder,
             @Default("true") boolean singleWrites,
             Controlled setpoint,
@@ -82,7 +83,12 @@ public record Profile(
         RATED_W,
         MAX_CHARGE_W,
         MAX_DISCHARGE_W,
-        CAPACITY_WH;
+        CAPACITY_WH,
+        CHARGE_LIMIT_W,
+        DISCHARGE_LIMIT_W,
+        LEAST_CHARGE_PCT,
+        MOST_CHARGE_PCT,
+        OWN_GRID_W;
 
         boolean isPower() {
             return this == AC_W || this == BATTERY_W || this == SUN_W || this == GRID_W;

@@ -45,12 +45,16 @@ public final class ProfileDriver implements Driver {
     private final Facts facts;
     private final Bus bus;
     private final FlashBudget budget;
+    private final FoundSettings owners;
     private final LongSupplier clockMillis;
     private final Consumer<String> complaints;
     private final RegisterImage image;
     private final HousePower house;
     private final List<Block> quickBlocks;
     private final List<Block> slowBlocks;
+
+    /** What tells a mode of the owner's from a setpoint. It is empty if nothing does. */
+    private final List<Block> modeBlocks;
 
     private Stage stage = Stage.UNKNOWN;
     private long writtenMillis;
@@ -60,17 +64,22 @@ public final class ProfileDriver implements Driver {
 
     private int looks;
 
+    /** As the last release had it. */
+    private double releasedGridWatts = Double.NaN;
+
     public ProfileDriver(
             Profile profile,
             Facts facts,
             Bus bus,
             FlashBudget budget,
+            FoundSettings owners,
             LongSupplier clockMillis,
             Consumer<String> complaints) {
         this.profile = profile;
         this.facts = facts;
         this.bus = bus;
         this.budget = budget;
+        this.owners = owners;
         this.clockMillis = clockMillis;
         this.complaints = complaints;
         writtenMillis = clockMillis.getAsLong();
@@ -82,9 +91,14 @@ public final class ProfileDriver implements Driver {
         slowBlocks = RegisterImage.blocks(Stream.of(
                         registersOf(false),
                         profile.requires().keySet().stream(),
+                        owners.registers().stream(),
                         profile.allParts().map(Write.Part::register).filter(Register::flash))
                 .flatMap(registers -> registers)
                 .filter(register -> !quick.contains(register)));
+        modeBlocks = profile.requires().isEmpty() || profile.steeredIf().isEmpty()
+                ? List.of()
+                : RegisterImage.blocks(
+                        Stream.concat(profile.requires().keySet().stream(), profile.steeredIf().keySet().stream()));
     }
 
     private Stream<Register> registersOf(boolean powers) {
@@ -160,7 +174,7 @@ public final class ProfileDriver implements Driver {
             return facts.ratedWatts();
         }
         return profile.read().getOrDefault(quantity, List.of()).stream()
-                .mapToDouble(term -> term.sign() * image.get(term.register()))
+                .mapToDouble(term -> term.sign() * owners.value(term.register(), image))
                 .reduce(Double::sum)
                 .orElse(Double.NaN);
     }
@@ -205,6 +219,14 @@ public final class ProfileDriver implements Driver {
         if (!slowBlocks.isEmpty()) {
             looks = (looks + 1) % slowBlocks.size();
             image.read(slowBlocks.get(looks));
+        }
+        if (stage == Stage.FREE) {
+            owners.forgetIfBack(image);
+            double ownWatts = value(Quantity.OWN_GRID_W);
+            if (!Double.isNaN(ownWatts) && ownWatts != releasedGridWatts) {
+                // The copy that a release leaves would hide the owner's new setting.
+                sendAll(profile.release());
+            }
         }
         hindrance().ifPresent(cause -> complaints.accept("the inverter is withdrawn: " + cause));
     }
@@ -267,6 +289,7 @@ public final class ProfileDriver implements Driver {
                         taken ? Stream.empty() : profile.take().stream(),
                         (watts < 0 ? profile.charge() : profile.discharge()).stream())
                 .toList();
+        owners.keep(image);
         stage = Stage.STEERED;
         for (Write write : writes) {
             writtenMillis = clockMillis.getAsLong();
@@ -282,7 +305,8 @@ public final class ProfileDriver implements Driver {
     private void send(Write write, double watts) throws IOException {
         var values = new LinkedHashMap<Register, Double>();
         for (Write.Part part : write.parts()) {
-            double value = part.factor() * (part.variable() == null ? 1 : value(part.variable(), watts));
+            double value =
+                    part.factor() * (part.variable() == null ? 1 : value(part.variable(), part.register(), watts));
             if (Double.isNaN(value)) {
                 throw new IOException(
                         "it does not show what register " + part.register().name() + " is to get");
@@ -296,10 +320,13 @@ public final class ProfileDriver implements Driver {
         }
     }
 
-    private double value(Write.Variable variable, double watts) {
+    private double value(Write.Variable variable, Register register, double watts) {
         return switch (variable) {
             case POWER_W -> watts;
             case GRID_W -> Double.isNaN(value(Quantity.GRID_W)) ? Double.NaN : house.watts() - watts;
+            // A load must end even if that is not shown.
+            case OWN_GRID_W -> Double.isNaN(value(Quantity.OWN_GRID_W)) ? 0 : value(Quantity.OWN_GRID_W);
+            case AS_FOUND -> owners.value(register, image);
             case MAX_CHARGE_W -> value(Quantity.MAX_CHARGE_W);
             case MAX_DISCHARGE_W -> value(Quantity.MAX_DISCHARGE_W);
         };
@@ -333,12 +360,26 @@ public final class ProfileDriver implements Driver {
         }
         if (byTimer) {
             set(steering.restWatts(), 0);
-        } else {
+        } else if (!hasItsOwnersMode()) {
             sendAll(profile.release());
         }
         stage = byTimer ? Stage.WAITING : Stage.FREE;
         taken = false;
         budget.save();
+        if (!byTimer) {
+            owners.forgetIfBack(image);
+        }
+    }
+
+    /** A release may be owed for minutes, in which the timer ends the setpoint and the owner chooses a mode that it would undo. */
+    private boolean hasItsOwnersMode() throws IOException {
+        try {
+            read(modeBlocks);
+        } catch (Bus.Refusal _) {
+            // It may still take the release.
+            return false;
+        }
+        return !modeBlocks.isEmpty() && isTakenBack() && !isEnabled();
     }
 
     /** Any one of them may free the battery, so a refusal holds up none of the others. */
@@ -355,6 +396,7 @@ public final class ProfileDriver implements Driver {
         if (refused != null) {
             throw refused;
         }
+        releasedGridWatts = value(Quantity.OWN_GRID_W);
     }
 
     @Override

@@ -42,17 +42,26 @@ record ProfileLimits(ToDoubleFunction<Quantity> values) implements Limits {
 
     @Override
     public OptionalDouble dischargeWatts(double sunWatts) {
-        return DoubleStream.concat(
-                        known(Quantity.MAX_DISCHARGE_W),
-                        rating(Quantity.RATED_W).map(watts -> Math.clamp(watts - sunWatts, 0, watts)))
-                .min();
+        return charge() <= values.applyAsDouble(Quantity.LEAST_CHARGE_PCT)
+                ? OptionalDouble.of(0)
+                : DoubleStream.concat(
+                                known(Quantity.MAX_DISCHARGE_W, Quantity.DISCHARGE_LIMIT_W),
+                                rating(Quantity.RATED_W).map(watts -> Math.clamp(watts - sunWatts, 0, watts)))
+                        .min();
     }
 
     @Override
     public OptionalDouble chargeWatts(double offGridWatts) {
-        return DoubleStream.concat(
-                        known(Quantity.MAX_CHARGE_W), rating(Quantity.RATED_W).map(watts -> watts + offGridWatts))
-                .min();
+        return rating(Quantity.MOST_CHARGE_PCT).anyMatch(most -> charge() >= most)
+                ? OptionalDouble.of(0)
+                : DoubleStream.concat(
+                                known(Quantity.MAX_CHARGE_W, Quantity.CHARGE_LIMIT_W),
+                                rating(Quantity.RATED_W).map(watts -> watts + offGridWatts))
+                        .min();
+    }
+
+    private double charge() {
+        return chargePercent().orElse(Double.NaN);
     }
 
     private DoubleStream known(Quantity... quantities) {

@@ -261,6 +261,10 @@ final class ProfileReader {
         var part = new Write.Part(register, sign(value), variable, false);
         if (part.isSetpoint() && use == Use.RELEASE) {
             throw value.error("a release has no setpoint. Write a number.");
+        } else if (variable == Variable.AS_FOUND) {
+            if (use != Use.RELEASE || sign(value) < 0) {
+                throw value.error("as_found is what a release puts back, with no minus. Write a number.");
+            }
         } else if (variable != Variable.POWER_W && !quantities.containsKey(Quantity.valueOf(variable.name()))) {
             throw value.error("read has no " + word(variable) + ". Add it there.");
         } else if (variable == Variable.GRID_W && settings.setpoint() != Profile.Controlled.AC) {
@@ -268,7 +272,8 @@ final class ProfileReader {
         }
         List<Integer> signs = switch (variable) {
             case POWER_W -> use == Use.BOTH_WAYS ? List.of(1, -1) : List.of(use == Use.CHARGE ? -1 : 1);
-            case GRID_W -> List.of(1, -1);
+            case GRID_W, OWN_GRID_W -> List.of(1, -1);
+            case AS_FOUND -> List.of();
             case MAX_CHARGE_W, MAX_DISCHARGE_W -> List.of(1);
         };
         if (!signs.stream().allMatch(sign -> register.holds(sign * part.factor() * register.scale()))) {

@@ -11,6 +11,10 @@ record Write(List<Write.Part> parts) {
         POWER_W,
         /** What the site imports once the inverter has that setpoint. */
         GRID_W,
+        /** What the owner has the site import. */
+        OWN_GRID_W,
+        /** What the register held before the first setpoint. */
+        AS_FOUND,
         MAX_CHARGE_W,
         MAX_DISCHARGE_W
     }

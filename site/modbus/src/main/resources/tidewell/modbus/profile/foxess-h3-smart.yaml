@@ -19,12 +19,17 @@ registers:
   remote_control: {address: 46001, type: uint16, sources: [evcc, marlor]}
   timeout: {address: 46002, type: uint16, sources: [evcc, marlor]}
   power: {address: 46003, type: int32, sources: [evcc, marlor]}
+  # Remote control does not stop at the owner's highest charge.
+  most_charge: {address: 46610, type: uint16, sources: [marlor, tony]}
+  least_charge: {address: 46611, type: uint16, sources: [marlor, tony]}
 
 read:
   ac_w: ac
   battery_w: battery
   grid_w: -export
   charge_pct: charge
+  least_charge_pct: least_charge
+  most_charge_pct: most_charge
 
 # The power goes first too, so that no older one takes effect.
 take:

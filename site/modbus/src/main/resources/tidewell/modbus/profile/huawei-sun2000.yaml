@@ -2,6 +2,8 @@
 maker: huawei
 met_hardware: false
 timeout_ms: 2000
+# A dongle drops what comes in the first second of a connection.
+connect_pause_ms: 1000
 setpoint: battery
 timer_s: 60
 # No source says whether the four settings below are kept in flash, and none writes them often.

@@ -6,7 +6,7 @@ port: 1502
 word_order: low_first
 setpoint: battery
 # It has no timer_s. Its timer ends the command, but no source says that it lifts the two limits, which would then cap the
-# battery's own control for ever. For the same reason it has no steered_if, so each start of the agent lifts them.
+# battery's own control for ever. For the same reason it has no steered_if, so each start of the agent puts back what is owed.
 # SolarEdge is quoted as warning that changing its Modbus settings again and again may damage the flash.
 flash_writes_per_day: 96
 
@@ -40,6 +40,8 @@ read:
   max_charge_w: max_charge
   max_discharge_w: max_discharge
   capacity_wh: capacity
+  charge_limit_w: charge_limit
+  discharge_limit_w: discharge_limit
 
 # Its timer returns to the default command, which must be self-consumption.
 requires: {control_mode: 4, default_command: 7}
@@ -54,5 +56,6 @@ charge:
   - {command: 3}
 release:
   - {command: 7}
-  - {charge_limit: max_charge_w}
-  - {discharge_limit: max_discharge_w}
+  - {charge_limit: as_found}
+  - {discharge_limit: as_found}
+  - {timeout: as_found}

@@ -9,6 +9,7 @@ sources:
   victron: https://github.com/victronenergy/dbus_modbustcp/blob/205bf75/attributes.csv
   evcc: https://github.com/evcc-io/evcc/blob/bf828a7511fc/templates/definition/meter/victron-energy.yaml
   openwb: https://github.com/openWB/core/tree/d6a31f0d65/packages/modules/devices/victron/victron
+  hass: https://github.com/sfstar/hass-victron/blob/0a985f2981/custom_components/victron/const.py
 
 registers:
   import_l1: {address: 820, type: int16, sources: [victron, evcc]}
@@ -17,6 +18,7 @@ registers:
   charging: {address: 842, type: int16, sources: [victron, evcc]}
   charge: {address: 843, type: uint16, sources: [victron, evcc]}
   sun: {address: 850, type: uint16, sources: [victron, evcc]}
+  own_setpoint: {address: 2700, type: int16, sources: [victron, hass]}
   grid_setpoint: {address: 2716, type: int32, sources: [victron, openwb]}
   ess_mode: {address: 2902, type: uint16, sources: [victron, openwb]}
 
@@ -28,10 +30,12 @@ read:
   sun_w: sun
   grid_w: [import_l1, import_l2, import_l3]
   charge_pct: charge
+  own_grid_w: own_setpoint
 
 requires: {ess_mode: [1, 2]}
 
 set:
   - {grid_setpoint: grid_w}
+# No source has a write that clears this setpoint, so it gets the owner's.
 release:
-  - {grid_setpoint: 0}
+  - {grid_setpoint: own_grid_w}
