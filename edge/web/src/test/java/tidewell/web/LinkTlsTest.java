@@ -120,7 +120,10 @@ class LinkTlsTest {
         String pem = "-----BEGIN CERTIFICATE-----\n%s\n-----END CERTIFICATE-----\n"
                 .formatted(Base64.getMimeEncoder().encodeToString(own.getEncoded()));
         Files.writeString(folder.resolve("ca.pem"), pem, StandardOpenOption.APPEND);
+        assertThat(node.refresh()).isTrue();
+        assertNative();
 
+        Files.writeString(folder.resolve("identities.csv"), "issuer;subject;role;name\nCN=u1,O=unit;*;unit;*\n");
         assertThat(node.refresh()).isTrue();
         assertThat(link(showing(keys.getKeyManagers())).client()).contains(UNIT);
 

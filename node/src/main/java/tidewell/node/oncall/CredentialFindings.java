@@ -41,8 +41,7 @@ final class CredentialFindings {
         }
         if (credentials.hasUnnamedSibling()) {
             warn(
-                    self
-                            + " trusts a second authority from `tidewell pki`, but refuses its nodes, admins, operators and viewers",
+                    self + " trusts a second authority from `tidewell pki`, but refuses all its certificates",
                     "If it is this cluster's, put both authorities in cluster-ca.pem in the tls folder of every node.");
         }
         for (String problem : credentials.failingAuthorities()) {

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.security.auth.x500.X500Principal;
@@ -20,10 +21,15 @@ import tidewell.common.Names;
 import tidewell.common.Table;
 import tidewell.common.TextFiles;
 
-/** Gives roles to the certificates of other authorities. */
+/**
+ * Gives roles to the certificates of other authorities.
+ *
+ * @param byIssuer by subject. A row for any subject has a key of its own, and its name may end in a star
+ */
 record IdentityTable(Map<String, Map<String, Identity>> byIssuer) {
     static final String FILE = "identities.csv";
     static final IdentityTable NONE = new IdentityTable(Map.of());
+    private static final String ANY = "*";
     private static final List<String> COLUMNS = List.of("issuer", "subject", "role", "name", "pools");
 
     /** The parts of a name that OpenSSL prints by a keyword which the JDK lacks. */
@@ -101,15 +107,20 @@ record IdentityTable(Map<String, Map<String, Identity>> byIssuer) {
                     "issuer",
                     "this authority is not in " + KeySet.AUTHORITIES + ", which has " + trusted + ". Add it there.");
         }
-        if (byIssuer.computeIfAbsent(issuer, _ -> new HashMap<>()).put(principal(row, "subject"), identity(row))
+        boolean anySubject = row.text("subject").equals(ANY);
+        Identity identity = identity(row, anySubject);
+        if (byIssuer.computeIfAbsent(issuer, _ -> new HashMap<>())
+                        .put(anySubject ? ANY + identity : principal(row, "subject"), identity)
                 != null) {
             throw row.error("subject", "an earlier row has it too. Give each one row.");
         }
     }
 
-    private static Identity identity(Table row) {
+    private static Identity identity(Table row, boolean anySubject) {
         Role role = Role.valueOf(row.choice("role", Given.class).name());
-        if (row.has("pools") != (role == Role.OPERATOR)) {
+        if (anySubject && !role.links()) {
+            throw row.error("subject", "only a unit or a maker may have any subject. Name the certificate.");
+        } else if (row.has("pools") != (role == Role.OPERATOR)) {
             throw row.error("pools", "an operator needs its pools, and no other role has any.");
         }
         List<String> pools = row.has("pools") ? List.of(row.text("pools").split("[ ,;]+", -1)) : List.of();
@@ -119,7 +130,7 @@ record IdentityTable(Map<String, Map<String, Identity>> byIssuer) {
                 .ifPresent(problem -> {
                     throw row.error("pools", problem);
                 });
-        return new Identity(role, row.name("name"), Set.copyOf(pools));
+        return new Identity(role, anySubject ? row.text("name") : row.name("name"), Set.copyOf(pools));
     }
 
     private static String principal(Table row, String column) {
@@ -173,8 +184,16 @@ record IdentityTable(Map<String, Map<String, Identity>> byIssuer) {
 
     /** Of a certificate that the authority which it names has signed. */
     Optional<Identity> identify(X509Certificate certificate) {
-        return Optional.ofNullable(
-                rowsOf(certificate.getIssuerX500Principal()).get(asText(certificate.getSubjectX500Principal())));
+        Map<String, Identity> rows = rowsOf(certificate.getIssuerX500Principal());
+        return Optional.ofNullable(rows.get(asText(certificate.getSubjectX500Principal())))
+                .or(() -> Identity.of(certificate).filter(who -> allows(rows, who)));
+    }
+
+    private static boolean allows(Map<String, Identity> rows, Identity who) {
+        String whole = ANY + who;
+        return rows.containsKey(whole)
+                || IntStream.rangeClosed(whole.length() - who.name().length(), whole.length())
+                        .anyMatch(end -> rows.containsKey(whole.substring(0, end) + ANY));
     }
 
     private Map<String, Identity> rowsOf(X500Principal issuer) {

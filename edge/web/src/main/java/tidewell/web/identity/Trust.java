@@ -35,10 +35,7 @@ record Trust(X509Certificate own, Issuers issuers, Set<String> clusterKeys, Iden
     Optional<Identity> identify(X509Certificate certificate) {
         return issuers.of(certificate)
                 .filter(_ -> holds(certificate))
-                .flatMap(it -> isConfined(it)
-                        ? table.identify(certificate)
-                        : Identity.of(certificate)
-                                .filter(who -> isOfTheCluster(it) || who.role().links()));
+                .flatMap(it -> isOfTheCluster(it) ? Identity.of(certificate) : table.identify(certificate));
     }
 
     boolean holds(X509Certificate certificate) {
@@ -77,12 +74,12 @@ record Trust(X509Certificate own, Issuers issuers, Set<String> clusterKeys, Iden
                 .toList();
     }
 
-    /** Such an authority gives the roles of its rows alone, also once they are gone: a table can be lost or cut short. */
+    /** A table has named it, so a folder with no table has lost one. */
     private boolean isConfined(Issuer issuer) {
         return distrust.confined().contains(issuer.key()) && !isOfTheCluster(issuer);
     }
 
-    /** The owner's own, or one that comes before or after it. Any other may be one whose rows have not arrived yet. */
+    /** The owner's own, or one that comes before or after it. Any other gives the roles of its rows alone. */
     private boolean isOfTheCluster(Issuer issuer) {
         return isOwn(issuer) || clusterKeys.contains(issuer.key());
     }
@@ -108,6 +105,6 @@ record Trust(X509Certificate own, Issuers issuers, Set<String> clusterKeys, Iden
 
     /** Whether this authority can make a unit or a maker. */
     boolean mayLink(Issuer issuer) {
-        return !isConfined(issuer) || table.mayLink(issuer.certificate());
+        return isOfTheCluster(issuer) || table.mayLink(issuer.certificate());
     }
 }

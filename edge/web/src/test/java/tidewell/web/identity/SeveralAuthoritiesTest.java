@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -181,7 +182,38 @@ class SeveralAuthoritiesTest {
         assertThat(who(forged)).isEmpty();
 
         node = Credentials.load(folder);
-        assertThat(who(forged).isPresent()).as("of one that was never named").isEqualTo(role.links());
+        assertThat(who(forged)).as("of one that was never named").isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            unit;*      | CN=u1,O=unit     | true
+            unit;*      | CN=acme,O=maker  | false
+            unit;*      | CN=ann,O=admin   | false
+            unit;acme-* | CN=acme-7,O=unit | true
+            unit;acme-* | CN=bolt-7,O=unit | false
+            maker;acme  | CN=acme,O=maker  | true
+            maker;acme  | CN=acme2,O=maker | false
+            maker;acme  | CN=acme,O=unit   | false
+            """)
+    void aRowForAnySubjectAllowsOnlyItsRoleAndItsNames(String row, String subject, boolean allowed) throws Exception {
+        trust(north, south);
+        put(IdentityTable.FILE, HEADER + "CN=North;*;" + row + ";\n");
+        node.refresh();
+
+        assertThat(node.problem()).isEmpty();
+        assertThat(who(north.issue(subject, FIRST, 365)).isPresent()).isEqualTo(allowed);
+        assertThat(who(south.issue(subject, FIRST, 365))).isEmpty();
+    }
+
+    @Test
+    void noOtherRoleMayHaveAnySubject() throws Exception {
+        trust(north);
+        put(IdentityTable.FILE, HEADER + "CN=North;*;admin;*;\n");
+        node.refresh();
+
+        assertThat(node.problem().orElseThrow()).contains("line 2", "only a unit or a maker");
+        assertThat(who(north.issue("CN=ann,O=admin", FIRST, 365))).isEmpty();
     }
 
     @Test
