@@ -13,6 +13,7 @@ from pathlib import Path
 from unittest import mock
 
 import agent
+import bridge
 import unit_pb2 as pb
 
 
@@ -325,6 +326,18 @@ class AgentTest(unittest.TestCase):
         self.assertEqual((moved.token, moved.records), (0, {}))
         self.assert_whole(*moved.owed())
         self.assert_whole(agent.Journal.of_pool(path, "north"))
+
+
+class BridgedCounter(unittest.TestCase):
+    @unittest.expectedFailure
+    def test_a_counter_that_the_api_has_ceased_to_give_is_not_read(self) -> None:
+        with mock.patch.object(threading, "Thread"):
+            cloud = bridge.Cloud("", 10_000, 60_000, 100)
+        cloud.last = {"delivered_j": 500.0}, 1_000
+        with mock.patch.object(agent, "clock_ms", lambda: 1_500):
+            self.assertEqual(cloud.delivered_joules(), 500)
+        with mock.patch.object(agent, "clock_ms", lambda: 1_000 + bridge.OVERDUE_MS):
+            self.assertRaises(TimeoutError, cloud.delivered_joules)
 
 
 class FullDisk(unittest.TestCase):

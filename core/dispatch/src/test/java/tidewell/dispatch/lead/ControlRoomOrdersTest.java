@@ -20,6 +20,7 @@ import tidewell.protocol.log.Order;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
+import tidewell.testkit.ExpectedToFail;
 
 /** The control room's orders override the operator, until the pool is given back. */
 @Tag("slow")
@@ -65,6 +66,28 @@ class ControlRoomOrdersTest {
         IntStream.range(0, 3).forEach(fromSnapshots ? bench::restartFromSnapshot : bench::restart);
         bench.elect(2);
         bench.run(5_000);
+    }
+
+    @Test
+    @ExpectedToFail("P390")
+    void aStoppedPoolComesToRestWithinAMinuteWhateverItsDeadline() {
+        bench = new Bench(Bench.POOL.toBuilder().setDeadlineMs(300_000).build());
+        bench.answer(0, 1, 50_000);
+        give(order(Order.Kind.STOP));
+
+        reviseForSeconds(60);
+        int revisions = bench.allocations().size();
+        reviseForSeconds(30);
+
+        assertThat(bench.allocations()).hasSize(revisions);
+        assertThat(bench.node(0).status().atRest()).isTrue();
+    }
+
+    private void reviseForSeconds(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            bench.nodes.forEach(node -> node.planner.revisionsDue = 1);
+            bench.run(1_000);
+        }
     }
 
     @Test
