@@ -38,7 +38,10 @@ class Cloud(agent.Battery):
         urllib.request.urlopen(request, timeout=TIMEOUT_S).close()
 
     def delivered_joules(self) -> float:
-        return self.last[0]["delivered_j"]
+        reading, read_ms = self.last
+        if agent.clock_ms() - read_ms >= OVERDUE_MS:
+            raise TimeoutError("the cloud has given no reading lately")
+        return reading["delivered_j"]
 
     def readings(self) -> pb.Report:
         reading, read_ms = self.last

@@ -329,7 +329,6 @@ class AgentTest(unittest.TestCase):
 
 
 class BridgedCounter(unittest.TestCase):
-    @unittest.expectedFailure
     def test_a_counter_that_the_api_has_ceased_to_give_is_not_read(self) -> None:
         with mock.patch.object(threading, "Thread"):
             cloud = bridge.Cloud("", 10_000, 60_000, 100)

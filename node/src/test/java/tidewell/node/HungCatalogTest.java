@@ -7,17 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tidewell.testkit.ExpectedToFail;
 
 /** A node whose copy of the catalog hangs on its disk says so, and keeps no client waiting for minutes. */
 @Tag("slow")
 class HungCatalogTest {
     @Test
-    @ExpectedToFail(value = "L302", with = TimeoutException.class)
     void itsListingsAreRefusedWithTheCause(@TempDir Path folder) throws Exception {
         try (var cluster = new TestCluster(folder, 1, null)) {
             cluster.start(0);

@@ -35,6 +35,9 @@ public final class PoolRest {
                 || epochAgeMillis > Pools.releasedAfterMillis(state.settings()) + RELEASING_MILLIS
                 || (revision.hasOrder() && epochAgeMillis > AFTER_AN_ORDER_MILLIS)
                 || !planner.isLoaded(nowMillis);
-        return released && epochAgeMillis > pool.getDeadlineMs() + RELEASING_MILLIS;
+        long judgedMillis = pool.getDeadlineMs() + RELEASING_MILLIS;
+        return released
+                && epochAgeMillis
+                        > (revision.hasOrder() ? Math.min(judgedMillis, AFTER_AN_ORDER_MILLIS) : judgedMillis);
     }
 }

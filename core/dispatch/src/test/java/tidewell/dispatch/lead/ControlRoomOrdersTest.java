@@ -20,7 +20,6 @@ import tidewell.protocol.log.Order;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
-import tidewell.testkit.ExpectedToFail;
 
 /** The control room's orders override the operator, until the pool is given back. */
 @Tag("slow")
@@ -69,7 +68,6 @@ class ControlRoomOrdersTest {
     }
 
     @Test
-    @ExpectedToFail("P390")
     void aStoppedPoolComesToRestWithinAMinuteWhateverItsDeadline() {
         bench = new Bench(Bench.POOL.toBuilder().setDeadlineMs(300_000).build());
         bench.answer(0, 1, 50_000);
