@@ -37,6 +37,7 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.protocol.saved.SavedSlot;
+import tidewell.testkit.ExpectedToFail;
 
 /** The whole fleet out of one catalog and into another. */
 @Tag("slow")
@@ -144,6 +145,24 @@ class SavedFleetTest {
         assertThat(cluster.pool("p0").getSettings().getPrequalification())
                 .returns(1_100L, Prequalification::getUntilS)
                 .returns(true, Prequalification::getStopped);
+    }
+
+    @ExpectedToFail("K308")
+    @Test
+    void suchAPoolGetsTheTimesThatItsAgentsHadStated() throws InterruptedException {
+        SavedFleet.Builder fleet = save(() -> {}).toBuilder();
+        SavedSlot.Builder slot = SavedSlot.newBuilder(slots(fleet.build()).getFirst());
+        slot.getUnitBuilder().getStatedBuilder().setRevertMs(300_000);
+        fleet.getPoolsBuilder(0)
+                .setSlots(0, slot.build().toByteString())
+                .getSettingsBuilder()
+                .setLeap(1_000)
+                .addRecordedLogs(Shards.NONE);
+
+        cluster.insist(0, CatalogRequest.newBuilder().setRestore(fleet));
+
+        assertThat(slots(save(() -> {})).getFirst().getUnit().getStated().getRevertMs())
+                .isEqualTo(300_000);
     }
 
     @Test

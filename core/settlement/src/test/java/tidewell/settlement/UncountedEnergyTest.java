@@ -19,9 +19,11 @@ import tidewell.protocol.Counted;
 import tidewell.protocol.Reverts;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.KeptSetpoint;
+import tidewell.protocol.log.Unit;
 import tidewell.protocol.log.UnreadChanges;
 import tidewell.protocol.log.UnreadUnit;
 import tidewell.protocol.unit.Counters.Flag;
+import tidewell.testkit.ExpectedToFail;
 
 /** Energy that no counter dates is in the bounds of each period that it may touch, and of no other. Ash is told to give 8 kW. */
 @Tag("slow")
@@ -191,6 +193,52 @@ class UncountedEnergyTest {
 
         expectLoad(books, 1);
         expectLoad(books, 97);
+    }
+
+    private static void logKept(Books books, int mostWatts) {
+        var changes = UnreadChanges.newBuilder();
+        if (mostWatts == 0) {
+            changes.addEndedSlots(0);
+        } else {
+            changes.addUnitsBuilder()
+                    .getKeptBuilder()
+                    .setRevertMs(Reverts.NEVER)
+                    .setMostW(mostWatts);
+        }
+        books.replicas.commit(Entry.newBuilder().setUnread(changes).build());
+    }
+
+    @ExpectedToFail("K310")
+    @Test
+    void aNewOrRestoredLogHasItFromItsRow() {
+        var books = new Books(root, Books.POOL, "Ash");
+        logKept(books, WATTS);
+        books.command(1, 2_000, 2_000, 0);
+        books.replicas.sealAll();
+        books.command(2, DAY_MILLIS, 2_000, 0);
+
+        expectLoad(books, 97);
+    }
+
+    @ExpectedToFail("K310")
+    @Test
+    void aRetiredSlotHasItForAsLongAsItsRow() {
+        Books books = loaded(Reverts.NEVER);
+        logKept(books, WATTS);
+        books.enrol(
+                Books.POOL,
+                Books.unit(0, "Ash").toBuilder()
+                        .setRevertMs(Reverts.NEVER)
+                        .setStanding(Unit.Standing.RETIRED)
+                        .build());
+        books.replicas.sealAll();
+        books.command(2, DAY_MILLIS, 2_000, 0);
+        logKept(books, 0);
+        books.replicas.sealAll();
+        books.command(3, 2 * DAY_MILLIS, 2_000, 0);
+
+        expectLoad(books, 97);
+        expectHigh(books, 2 * 96 + 1, 0, 0);
     }
 
     @Test

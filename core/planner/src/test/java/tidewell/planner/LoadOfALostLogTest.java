@@ -1,0 +1,121 @@
+package tidewell.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.planner.model.InForce;
+import tidewell.protocol.ReportRow;
+import tidewell.protocol.Reverts;
+import tidewell.protocol.log.KeptSetpoint;
+import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Unit;
+import tidewell.protocol.log.UnreadUnit;
+import tidewell.protocol.unit.Report;
+import tidewell.testkit.ExpectedToFail;
+
+/** What a planner presumes of a unit's load after a restore, and what its log keeps of the unit's times. */
+class LoadOfALostLogTest {
+    private static final int RATED_WATTS = 5_000;
+    private static final int TIMER_MILLIS = 300_000;
+    private static final PoolSettings LOST =
+            PoolSettings.newBuilder().setSoldW(RATED_WATTS).setDeadlineMs(4_000).build();
+    private static final PoolSettings RESTORED = LOST.toBuilder().setLeap(1_000).build();
+
+    private final Planner planner = Planner.create();
+
+    private static Unit.Builder unit(boolean slow) {
+        return Unit.newBuilder()
+                .setMaker("acme")
+                .setDischargeW(RATED_WATTS)
+                .setChargeW(RATED_WATTS)
+                .setCapacityWh(10_000)
+                .setWritesPerDay(slow ? 288 : 0);
+    }
+
+    private double wattsAt(long nowMillis) {
+        var inForce = new InForce(1);
+        planner.proof(nowMillis);
+        planner.addInForce(inForce, nowMillis);
+        return inForce.watts(0, 1);
+    }
+
+    /** A lost log is founded anew, and has its units and a planner, before the restore comes. */
+    @ExpectedToFail("K308")
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEnrolledTimeCountsFromTheRestoreOn(boolean slow) {
+        planner.enrol(LOST, List.of(unit(slow).setRevertMs(TIMER_MILLIS).build()));
+        assertThat(wattsAt(0)).isZero();
+
+        planner.enrol(RESTORED, List.of());
+
+        assertThat(wattsAt(1_000)).isEqualTo(RATED_WATTS);
+        assertThat(wattsAt(2 * TIMER_MILLIS)).isZero();
+    }
+
+    @ExpectedToFail("K308")
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlotThatAUnitWasLeavingCountsToo(boolean slow) {
+        planner.enrol(
+                RESTORED,
+                List.of(left(slow)
+                        .setStated(KeptSetpoint.newBuilder().setLoadable(true))
+                        .build()));
+
+        assertThat(wattsAt(0)).isEqualTo(RATED_WATTS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butNotOneThatItHadLeft(boolean slow) {
+        planner.enrol(RESTORED, List.of(left(slow).build()));
+
+        assertThat(wattsAt(0)).isZero();
+    }
+
+    private static Unit.Builder left(boolean slow) {
+        return unit(slow)
+                .setRevertMs(TIMER_MILLIS)
+                .setStanding(Unit.Standing.RETIRED)
+                .setTransfer(ByteString.copyFromUtf8("elsewhere"));
+    }
+
+    /** The record keeps the times of a slot's last row, and backups take them from there. */
+    @ExpectedToFail("K309")
+    @Test
+    void theLastRowOfAUnitWhoseTimeWasTakenBackHasNone() {
+        planner.enrol(LOST, List.of(unit(false).setRevertMs(Reverts.NEVER).build()));
+        Map<Integer, UnreadUnit> rows = new HashMap<>();
+        Map<Integer, UnreadUnit> lastRows = new HashMap<>();
+        for (long nowMillis = 0; nowMillis < 20_000; nowMillis += 500) {
+            if (nowMillis == 10_000) {
+                assertThat(lastRows.values()).hasSize(1);
+                planner.enrol(LOST, List.of(unit(false).build()));
+            }
+            planner.heard(
+                    ReportRow.of(Report.newBuilder()
+                            .setBootId(1)
+                            .setClockMs(nowMillis + 1)
+                            .setDeliveredW(0)
+                            .setChargePct(50)
+                            .build()),
+                    nowMillis);
+            planner.unreadChanges(nowMillis).ifPresent(changes -> {
+                changes.getEndedSlotsList().forEach(rows::remove);
+                changes.getUnitsList().forEach(row -> rows.put(row.getSlot(), row));
+                lastRows.putAll(rows);
+                planner.loggedUnread(Map.copyOf(rows));
+            });
+        }
+
+        assertThat(rows).isEmpty();
+        assertThat(lastRows.values()).allMatch(row -> row.getKept().getRevertMs() == 0);
+    }
+}
