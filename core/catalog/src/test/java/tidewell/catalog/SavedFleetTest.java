@@ -37,7 +37,6 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.protocol.saved.SavedSlot;
-import tidewell.testkit.ExpectedToFail;
 
 /** The whole fleet out of one catalog and into another. */
 @Tag("slow")
@@ -147,7 +146,6 @@ class SavedFleetTest {
                 .returns(true, Prequalification::getStopped);
     }
 
-    @ExpectedToFail("K308")
     @Test
     void suchAPoolGetsTheTimesThatItsAgentsHadStated() throws InterruptedException {
         SavedFleet.Builder fleet = save(() -> {}).toBuilder();

@@ -17,7 +17,6 @@ import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.log.UnreadUnit;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 /** What a planner presumes of a unit's load after a restore, and what its log keeps of the unit's times. */
 class LoadOfALostLogTest {
@@ -46,7 +45,6 @@ class LoadOfALostLogTest {
     }
 
     /** A lost log is founded anew, and has its units and a planner, before the restore comes. */
-    @ExpectedToFail("K308")
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anEnrolledTimeCountsFromTheRestoreOn(boolean slow) {
@@ -59,15 +57,26 @@ class LoadOfALostLogTest {
         assertThat(wattsAt(2 * TIMER_MILLIS)).isZero();
     }
 
-    @ExpectedToFail("K308")
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesAStatedTimeThatTheRestoreBrings(boolean slow) {
+        planner.enrol(LOST, List.of(unit(slow).build()));
+        assertThat(wattsAt(0)).isZero();
+
+        planner.enrol(
+                RESTORED,
+                List.of(unit(slow)
+                        .setStated(KeptSetpoint.newBuilder().setRevertMs(TIMER_MILLIS))
+                        .build()));
+
+        assertThat(wattsAt(1_000)).isEqualTo(RATED_WATTS);
+        assertThat(wattsAt(TIMER_MILLIS)).isEqualTo(RATED_WATTS);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aSlotThatAUnitWasLeavingCountsToo(boolean slow) {
-        planner.enrol(
-                RESTORED,
-                List.of(left(slow)
-                        .setStated(KeptSetpoint.newBuilder().setLoadable(true))
-                        .build()));
+        planner.enrol(RESTORED, List.of(left(slow).setMoving(true).build()));
 
         assertThat(wattsAt(0)).isEqualTo(RATED_WATTS);
     }
@@ -88,7 +97,6 @@ class LoadOfALostLogTest {
     }
 
     /** The record keeps the times of a slot's last row, and backups take them from there. */
-    @ExpectedToFail("K309")
     @Test
     void theLastRowOfAUnitWhoseTimeWasTakenBackHasNone() {
         planner.enrol(LOST, List.of(unit(false).setRevertMs(Reverts.NEVER).build()));
@@ -107,6 +115,7 @@ class LoadOfALostLogTest {
                             .setChargePct(50)
                             .build()),
                     nowMillis);
+            planner.proof(nowMillis);
             planner.unreadChanges(nowMillis).ifPresent(changes -> {
                 changes.getEndedSlotsList().forEach(rows::remove);
                 changes.getUnitsList().forEach(row -> rows.put(row.getSlot(), row));

@@ -23,7 +23,6 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.log.UnreadChanges;
 import tidewell.protocol.log.UnreadUnit;
 import tidewell.protocol.unit.Counters.Flag;
-import tidewell.testkit.ExpectedToFail;
 
 /** Energy that no counter dates is in the bounds of each period that it may touch, and of no other. Ash is told to give 8 kW. */
 @Tag("slow")
@@ -208,7 +207,6 @@ class UncountedEnergyTest {
         books.replicas.commit(Entry.newBuilder().setUnread(changes).build());
     }
 
-    @ExpectedToFail("K310")
     @Test
     void aNewOrRestoredLogHasItFromItsRow() {
         var books = new Books(root, Books.POOL, "Ash");
@@ -220,7 +218,6 @@ class UncountedEnergyTest {
         expectLoad(books, 97);
     }
 
-    @ExpectedToFail("K310")
     @Test
     void aRetiredSlotHasItForAsLongAsItsRow() {
         Books books = loaded(Reverts.NEVER);

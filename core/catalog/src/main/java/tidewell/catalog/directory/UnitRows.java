@@ -27,6 +27,7 @@ public final class UnitRows {
         return row.hasTransfer() || row.hasLatest()
                 ? row.getUnit().toBuilder()
                         .setTransfer(row.getTransfer().toByteString())
+                        .setMoving(row.hasTransfer())
                         .build()
                 : row.getUnit();
     }
@@ -34,7 +35,7 @@ public final class UnitRows {
     /** The log goes on saying where the unit went, since the new pool's may be slow to have it, or be lost. */
     public static UnitRow.Builder superseded(UnitRow row) {
         return row.toBuilder()
-                .setUnit(logged(row).toBuilder().setStanding(Unit.Standing.RETIRED))
+                .setUnit(logged(row).toBuilder().clearMoving().setStanding(Unit.Standing.RETIRED))
                 .clearTransfer()
                 .setSuperseded(true);
     }

@@ -109,6 +109,9 @@ final class FleetRestorer {
                     .flatMap(kept -> draft.base().units(kept, 0))
                     .forEach(found ->
                             draft.markFormerSlot(name(pool), found.getRow().getUnit()));
+            if (!filled.contains(pool) && saved.getRecordedLogsCount() > 0) {
+                takeStatedTimes(pool);
+            }
             saved.getRecordedLogsList().forEach(log -> LogMarks.mark(draft, name(pool), log));
             if (saved.getRecordedLogsList().contains(Shards.NONE) || filled.contains(pool)) {
                 endPrequalification(name(pool), pool.getOrigin().getSavedUs() / 1_000_000);
@@ -117,6 +120,17 @@ final class FleetRestorer {
                 leapTo(name(pool), saved.getLeap());
             }
         }
+    }
+
+    /** The lost logs had these from the agents, which may have died since. */
+    private void takeStatedTimes(SavedPool saved) {
+        rows(saved).map(UnitRow::getUnit).filter(Unit::hasStated).forEach(unit -> {
+            UnitRow.Builder row = draft.unit(name(saved), unit.getSlot()).toBuilder();
+            if (!row.getSuperseded() && !row.getUnit().getStated().equals(unit.getStated())) {
+                row.getUnitBuilder().setStated(unit.getStated());
+                draft.rewrite(name(saved), row.build());
+            }
+        });
     }
 
     /** The record names units and shards by number, so the pool must have given out none in another way. */

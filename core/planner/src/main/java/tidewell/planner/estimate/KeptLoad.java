@@ -228,12 +228,12 @@ public final class KeptLoad {
                 || all.nowSeconds() < leavingSeconds + OVERLAP_SECONDS;
     }
 
-    /** Nothing is presumed of a retired slot that has no row and was never heard: most have been empty for long. */
+    /** Nothing is presumed of a retired slot that has no row and was never heard, once its unit has left: most have been empty for long. */
     public boolean outlastsItsSlot() {
         return unit.unasked.custody() == SplitCustody.SETTLED
                 && !Slowness.isSlow(unit.enrolled())
                 && !isReleased()
-                && (unit.link.everHeard() || logged != null)
+                && (unit.link.everHeard() || logged != null || unit.enrolled().getMoving())
                 && setpointWatts(1) + setpointWatts(-1) > 0
                 && all.nowSeconds() < forgottenSeconds();
     }

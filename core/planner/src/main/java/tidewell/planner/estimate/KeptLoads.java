@@ -29,7 +29,7 @@ public final class KeptLoads {
 
     private double unfencedWatts;
     private int inheritedSlots;
-    private boolean restored;
+    private long leap;
 
     private double firstSeconds = Double.POSITIVE_INFINITY;
     private double nowSeconds = Double.NEGATIVE_INFINITY;
@@ -46,19 +46,30 @@ public final class KeptLoads {
     public void settings(PoolSettings settings) {
         Shard own = Shards.slotsOf(settings);
         unfencedWatts = Math.floor(Shards.ownedShare(settings) * (double) settings.getUnfencedW());
-        restored = settings.getLeap() > 0;
+        if (settings.getLeap() > leap) {
+            leap = settings.getLeap();
+            // A lost log is founded anew, and has its units before the restore comes.
+            forEach(this::restore);
+        }
         inheritedSlots = own.getStage() == Shard.Stage.OWNING ? 0 : Shards.slotsAmong(own, own.getInheritedSlots());
     }
 
     /** Comes after each change of what is enrolled. */
     public void enrolled(TrackedUnit unit) {
         boolean isNew = unit.kept == null;
-        lengthen(unit, isNew && !unit.link.everHeard() ? unit.restoredRevertMillis() : 0, 0);
+        lengthen(unit, unit.link.everHeard() ? 0 : unit.restoredRevertMillis(), 0);
         KeptLoad kept = unit.kept;
         if (isNew && kept != null && unit.slot < inheritedSlots) {
             kept.awaitsHeritage();
-        } else if (isNew && kept != null && restored && !unit.isGivenAnew() && mayHaveLoads(kept)) {
-            kept.restored();
+        } else if (isNew && kept != null && leap > 0) {
+            restore(unit);
+        }
+    }
+
+    private void restore(TrackedUnit unit) {
+        if (!unit.isGivenAnew() && mayHaveLoads(of(unit))) {
+            of(unit).restored();
+            changed.accept(unit.slot);
         }
     }
 

@@ -80,10 +80,17 @@ public final class UnreadBook {
         return count == 0 ? Optional.empty() : Optional.of(changes.build());
     }
 
+    /** The record keeps the times of a slot's last row. So one with none comes before the end, if its unit has none any more. */
+    private @Nullable KeptSetpoint lastRow(TrackedUnit unit) {
+        KeptSetpoint none = KeptSetpoint.getDefaultInstance();
+        UnreadUnit row = logged.get(unit.slot);
+        return row != null && !row.getKept().equals(none) ? none : null;
+    }
+
     private @Nullable UnreadUnit wanted(TrackedUnit unit, double listenedSeconds) {
         remindOfKept(unit);
         UnreadUnit unread = unit.unasked.toLog(listenedSeconds);
-        KeptSetpoint setpoint = unit.kept == null ? null : unit.kept.toLog(listenedSeconds);
+        KeptSetpoint setpoint = unit.kept == null ? lastRow(unit) : unit.kept.toLog(listenedSeconds);
         if (setpoint == null) {
             return unread == null || !unread.hasKept()
                     ? unread

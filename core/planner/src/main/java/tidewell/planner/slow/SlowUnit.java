@@ -102,7 +102,6 @@ final class SlowUnit {
         enrolled = unit;
         writes = new WriteBudget(unit.getWritesPerDay());
         state(unit.getRevertMs(), unit.getCommandDelayMs());
-        state(unit.getStated().getRevertMs(), unit.getStated().getCommandDelayMs());
     }
 
     void amend(Unit unit) {
@@ -113,8 +112,14 @@ final class SlowUnit {
             possible.fellBehind();
             charge.forgetBaseline();
         }
+        if (heardSeconds == Double.NEGATIVE_INFINITY && !unit.getStated().equals(enrolled.getStated())) {
+            possible.fellBehind();
+        }
         enrolled = unit;
         state(unit.getRevertMs(), unit.getCommandDelayMs());
+        if (heardSeconds == Double.NEGATIVE_INFINITY) {
+            state(unit.getStated().getRevertMs(), unit.getStated().getCommandDelayMs());
+        }
     }
 
     private void state(int revert, int commandDelay) {
@@ -314,8 +319,10 @@ final class SlowUnit {
      * @param inherited a log that is not this one may have loaded it
      */
     void advance(boolean inherited, SplitCustody custody, double nowSeconds, double listenedSeconds) {
-        // The rows of a unit under test are another planner's, and nothing is presumed of a retired slot that has none.
-        if (!isRetired() || (possible.isLogged() && !enrolled.getUnderTest() && custody != SplitCustody.LEFT)) {
+        // The rows of a unit under test are another planner's, and nothing is presumed of a slot that its unit has
+        // left.
+        boolean mayHaveALoad = possible.isLogged() || enrolled.getMoving();
+        if (!isRetired() || (mayHaveALoad && !enrolled.getUnderTest() && custody != SplitCustody.LEFT)) {
             possible.catchUp(
                     ratingWatts(1),
                     ratingWatts(-1),

@@ -66,6 +66,9 @@ public final class SlowUnits {
 
     /** Returns the units as the quick ones' planner is to see them, to which a slow one is retired. */
     public List<Unit> enrol(PoolSettings next, List<Unit> changed) {
+        if (next.getLeap() > settings.getLeap()) {
+            commandsMissed();
+        }
         settings = next;
         sums = null;
         List<Unit> forTheQuick = new ArrayList<>(changed.size());

@@ -100,22 +100,26 @@ final class LedgerRoster {
         return new LedgerRoster(enrolment.hasSettings() ? enrolment.getSettings() : settings, next);
     }
 
-    /** With what agents have said of how long their setpoints outlive them. */
+    /** With what agents have said of how long their setpoints outlive them, and what they may keep. The times outlast a row. */
     LedgerRoster withStated(UnreadChanges changes) {
         var next = new ArrayList<>(pages);
+        changes.getEndedSlotsList().forEach(slot -> state(next, slot, null));
         for (UnreadUnit unread : changes.getUnitsList()) {
-            if (unread.hasKept() && unread.getSlot() < size()) {
-                Unit unit = unit(unread.getSlot());
-                KeptSetpoint times = KeptSetpoint.newBuilder()
-                        .setRevertMs(unread.getKept().getRevertMs())
-                        .setCommandDelayMs(unread.getKept().getCommandDelayMs())
-                        .build();
-                if (!times.equals(unit.getStated())) {
-                    put(next, unit.toBuilder().setStated(times).build());
-                }
-            }
+            state(next, unread.getSlot(), unread.hasKept() ? unread.getKept() : null);
         }
         return new LedgerRoster(settings, next);
+    }
+
+    private void state(List<Page> next, int slot, @Nullable KeptSetpoint row) {
+        if (slot < size()) {
+            Unit unit = unit(slot);
+            KeptSetpoint stated = row == null
+                    ? unit.getStated().toBuilder().clearLeastW().clearMostW().build()
+                    : row.toBuilder().clearLoadable().build();
+            if (!stated.equals(unit.getStated())) {
+                put(next, unit.toBuilder().setStated(stated).build());
+            }
+        }
     }
 
     List<Integer> outlastMillis() {

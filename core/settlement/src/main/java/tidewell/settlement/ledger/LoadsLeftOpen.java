@@ -6,9 +6,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tidewell.protocol.Counted;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Deliveries;
+import tidewell.protocol.log.KeptSetpoint;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Counters.Flag;
 import tidewell.settlement.segment.Block;
@@ -33,17 +35,45 @@ final class LoadsLeftOpen {
                 .collect(Collectors.toMap(OpenLoad::getSlot, Function.identity()));
     }
 
-    /** A log hears no more of a retired slot's unit, and so could never end its load. */
+    /** No record may ever end the load of a retired slot, so that lasts while the log has a row of it, and no heir does. */
     static List<OpenLoad> after(Draft draft, LedgerRoster roster, Link link) {
         var left = new LoadsLeftOpen(draft, roster, link);
         var loads = new ArrayList<OpenLoad>();
         for (int slot = 0; slot < roster.size(); slot++) {
-            Optional<OpenLoad> load = left.of(slot).filter(open -> open.getUntilMs() > link.lastMicros() / 1_000);
-            if (load.isPresent() && roster.unit(slot).getStanding() != Unit.Standing.RETIRED) {
-                loads.add(load.get().toBuilder().setSlot(slot).build());
+            Unit unit = roster.unit(slot);
+            if (unit.getStanding() != Unit.Standing.RETIRED || (hasBounds(unit.getStated()) && !unit.getHandedOver())) {
+                left.withItsRow(slot).ifPresent(loads::add);
             }
         }
         return loads;
+    }
+
+    private static boolean hasBounds(KeptSetpoint row) {
+        return row.getLeastW() != row.getMostW();
+    }
+
+    /** The log's row also has a load that a parent or a lost log has sent. It adds nothing to a unit that gives records. */
+    private Optional<OpenLoad> withItsRow(int slot) {
+        long lastMillis = link.lastMicros() / 1_000;
+        KeptSetpoint row = roster.unit(slot).getStated();
+        Optional<OpenLoad> load = of(slot).filter(open -> open.getUntilMs() > lastMillis);
+        if (load.isEmpty() && hasBounds(row) && !hasARecord(slot)) {
+            load = Optional.of(OpenLoad.newBuilder()
+                    .setStamp(link.throughStamp())
+                    .setLeastW(row.getLeastW())
+                    .setMostW(row.getMostW())
+                    .setFromMs(link.firstMicros() / 1_000)
+                    .setUntilMs(OpenLoads.untilMillis(lastMillis, OpenLoads.outlastMillis(draft.contents(), slot)))
+                    .build());
+        }
+        return load.map(open -> open.toBuilder().setSlot(slot).build());
+    }
+
+    private boolean hasARecord(int slot) {
+        Block block = draft.block(slot / Block.MAX_UNITS);
+        int unit = slot % Block.MAX_UNITS;
+        return IntStream.range(block.starts()[unit], block.starts()[unit + 1])
+                .anyMatch(row -> block.report()[row] != Block.NO_RECORD);
     }
 
     /** A record shows that all loads before its own have ended. */
