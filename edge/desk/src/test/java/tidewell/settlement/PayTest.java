@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tidewell.common.FolderLock;
 import tidewell.common.Markup;
 import tidewell.settlement.ledger.CutRule;
+import tidewell.testkit.ExpectedToFail;
 
 /** {@code -Dseeds} draws more months. */
 @Tag("slow")
@@ -184,6 +186,57 @@ class PayTest {
 
         expect(0, month.pay(OUT), "0.96 EUR in 2 rows");
         assertThat(month.paid(OUT)).isEqualTo(Map.of("north large capacity", 72L, "north small capacity", 24L));
+    }
+
+    /** Each bid leaves 48 odd cents among the day's 96 quarter-hours. */
+    @Test
+    @ExpectedToFail("M323")
+    void oddCentsDoNotGoToARowsFirstQuarterHours() throws IOException {
+        var month = new MadeUpMonth(root, 0);
+        var owners = new StringBuilder("pool,quarter,start,owner,available_kw_h\n");
+        IntStream.rangeClosed(1, 96)
+                .forEach(i -> owners.append("north,%d,,%s,1\n".formatted(i, i <= 48 ? "am" : "pm")));
+        Files.writeString(month.issued("north", 0, "statement").resolve("owners.csv"), owners);
+        month.revenue("north,2027-10-30,2027-10-30 24:00,capacity,1.44,EUR\n");
+        month.terms(0, 0);
+
+        expect(0, month.pay(OUT), "1.44 EUR in 2 rows");
+        assertThat(month.paid(OUT)).isEqualTo(Map.of("north am capacity", 72L, "north pm capacity", 72L));
+    }
+
+    @Test
+    @ExpectedToFail("M322")
+    void paymentsInTwoCurrenciesShareNoId() throws IOException {
+        var month = new MadeUpMonth(root, 0);
+        month.terms(0, 0);
+        List<String> ids = new ArrayList<>();
+        for (String currency : List.of("EUR", "CHF")) {
+            month.revenue(HOUR + "capacity,500," + currency + "\n");
+            expect(0, month.pay(currency), "Wrote");
+            rows(month.run(currency, 1).resolve("payouts.csv")).forEach(row -> ids.add(row.getOrDefault("id", "")));
+        }
+
+        assertThat(ids).isNotEmpty().doesNotHaveDuplicates();
+    }
+
+    @Test
+    @ExpectedToFail("M324")
+    void anIgnoredColumnTellsNoRowsApart() throws IOException {
+        var month = new MadeUpMonth(root, 0);
+        Files.writeString(
+                root.resolve("revenue.csv"),
+                "run," + MadeUpMonth.HEADER + "1," + HOUR + "capacity,100,EUR\n2," + HOUR + "capacity,100,EUR\n");
+
+        expect(2, month.pay(OUT, "--ignore=run"), "repeats line 2");
+    }
+
+    @Test
+    @ExpectedToFail("M324")
+    void penceAreNotReadAsPounds() throws IOException {
+        var month = new MadeUpMonth(root, 0);
+        month.revenue(HOUR + "capacity,100,GBp\n");
+
+        expect(2, month.pay(OUT), "hundredths");
     }
 
     @Test
