@@ -56,8 +56,10 @@ public final class Headings {
             Map.entry("band_pct", List.of("tolerance")),
             Map.entry("common_address", List.of("asdu", "asduaddress", "casdu", "ca")));
 
+    private static final String NOTE = "(note|comment|remark)s?(_.*)?";
+
     /** Headings that say themselves that they are for people, or for the simulator. */
-    private static final Pattern FOR_OTHERS = Pattern.compile("(note|comment|remark)s?(_.*)?|sim_.*");
+    private static final Pattern FOR_OTHERS = Pattern.compile(NOTE + "|sim_.*");
 
     private static final int MAX_NAMED = 40;
 
@@ -67,6 +69,11 @@ public final class Headings {
     private static final int SHORTEST_WITH_SLIP = 4;
 
     private Headings() {}
+
+    /** Whether the heading says that its column is for people. */
+    public static boolean isNote(String heading) {
+        return heading.matches(NOTE);
+    }
 
     /**
      * Refuses every heading but the known ones, those of notes, the simulator's and those that the sender names.

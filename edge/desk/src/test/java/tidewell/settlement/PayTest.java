@@ -27,7 +27,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tidewell.common.FolderLock;
 import tidewell.common.Markup;
 import tidewell.settlement.ledger.CutRule;
-import tidewell.testkit.ExpectedToFail;
 
 /** {@code -Dseeds} draws more months. */
 @Tag("slow")
@@ -190,7 +189,6 @@ class PayTest {
 
     /** Each bid leaves 48 odd cents among the day's 96 quarter-hours. */
     @Test
-    @ExpectedToFail("M323")
     void oddCentsDoNotGoToARowsFirstQuarterHours() throws IOException {
         var month = new MadeUpMonth(root, 0);
         var owners = new StringBuilder("pool,quarter,start,owner,available_kw_h\n");
@@ -205,7 +203,6 @@ class PayTest {
     }
 
     @Test
-    @ExpectedToFail("M322")
     void paymentsInTwoCurrenciesShareNoId() throws IOException {
         var month = new MadeUpMonth(root, 0);
         month.terms(0, 0);
@@ -220,7 +217,6 @@ class PayTest {
     }
 
     @Test
-    @ExpectedToFail("M324")
     void anIgnoredColumnTellsNoRowsApart() throws IOException {
         var month = new MadeUpMonth(root, 0);
         Files.writeString(
@@ -231,7 +227,6 @@ class PayTest {
     }
 
     @Test
-    @ExpectedToFail("M324")
     void penceAreNotReadAsPounds() throws IOException {
         var month = new MadeUpMonth(root, 0);
         month.revenue(HOUR + "capacity,100,GBp\n");
@@ -316,11 +311,11 @@ class PayTest {
         month.revenue(HOUR + "capacity,1234.50,EUR\n" + HOUR + "penalty,-3,EUR\n");
         expect(0, month.pay(OUT), "Wrote");
         Files.writeString(root.resolve("revenue.csv"), """
-                \uFEFFPool;From;Until;Kind;Amount;Currency;Bid\r
-                north;30.10.2027 08:00;30.10.2027 09:00;Capacity;617,25;eur;a\r
-                north;30.10.2027 08:00;30.10.2027 09:00;Capacity;617,25;eur;b\r
-                north;30.10.2027 08:00;30.10.2027 09:00;Penalty;-3;eur;\r
-                north;30.09.2027 08:00;30.09.2027 09:00;Energy;7;eur;\r
+                \uFEFFPool;From;Until;Kind;Amount;Currency;Bid;Note\r
+                north;30.10.2027 08:00;30.10.2027 09:00;Capacity;617,25;eur;a;first\r
+                north;30.10.2027 08:00;30.10.2027 09:00;Capacity;617,25;eur;b;second\r
+                north;30.10.2027 08:00;30.10.2027 09:00;Penalty;-3;eur;;\r
+                north;30.09.2027 08:00;30.09.2027 09:00;Energy;7;eur;;\r
                 """);
 
         expect(2, month.pay("german"), "add --ignore bid");

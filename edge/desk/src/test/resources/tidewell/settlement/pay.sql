@@ -22,12 +22,7 @@ weighted as (
 spread as (
   select *, cents * coalesce(weight / nullif(sum(weight) over by_line, 0), 1 / count(*) over by_line) as exact
   from weighted window by_line as (partition by line)),
-quarter as (
-  select pool, start, kind, sum(whole) as cents
-  from (select *, floor(exact) + (row_number() over (partition by line order by exact - floor(exact) desc, start)
-                                  <= cents - sum(floor(exact)) over (partition by line))::int as whole
-        from spread)
-  where pays group by all),
+quarter as (select pool, start, kind, sum(exact) as cents from spread where pays group by all),
 share as (
   select pool, kind, owner, cents * weight / sum(weight) over (partition by pool, start, kind) as exact
   from quarter join owner_weight using (pool, start, kind) where weight > 0),

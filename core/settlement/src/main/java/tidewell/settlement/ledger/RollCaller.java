@@ -29,6 +29,9 @@ final class RollCaller {
     /** Longer than any unit's report period. */
     private static final long LISTEN_MICROS = 12_000_000;
 
+    /** So long between two ticks is a stall. */
+    private static final long STALL_MICROS = 2_000_000;
+
     private static final int COLUMNS = 7;
 
     /** What a segment's builder needs to know of its roll calls. */
@@ -58,7 +61,11 @@ final class RollCaller {
     /** The newest in which it has heard a unit that it was handing over. */
     private long handedMinute = Long.MIN_VALUE;
 
+    /** When the listening ends. */
+    private long untilMicros;
+
     private long lastMicros;
+    private long lastMillis;
     private boolean deaf;
 
     void deafen(boolean isDeaf) {
@@ -87,17 +94,21 @@ final class RollCaller {
     /** A replica that did not listen throughout would call units silent that were not. */
     void tick(Clock clock, boolean leads, LedgerRoster roster) {
         long nowMicros = clock.wallMicros();
-        boolean steady = leads && !deaf && Math.abs(nowMicros - lastMicros) < Revisions.CLOCK_STEP_MICROS;
+        long passedMicros = (clock.nowMillis() - lastMillis) * 1_000;
+        boolean stepped = Math.abs(nowMicros - lastMicros - passedMicros) >= Revisions.CLOCK_STEP_MICROS;
         long listenMicros = nowMicros - nowMicros % MINUTE_MICROS + MINUTE_MICROS - LISTEN_MICROS;
-        if (!steady) {
+        // What came while the node stood still may be unread yet, or lost, so that time is made up.
+        untilMicros += passedMicros >= STALL_MICROS ? passedMicros : 0;
+        if (!leads || deaf || stepped || passedMicros > LISTEN_MICROS) {
             heard = new int[0];
-        } else if (heard.length > 0 && nowMicros / MINUTE_MICROS > minute) {
+        } else if (heard.length > 0 && nowMicros >= untilMicros) {
             waiting.add(LoggedRollCall.newBuilder()
                     .setMinute(minute)
                     .setCall(encode(roster, clock.isInDoubt()))
                     .build());
             heard = new int[0];
         } else if (lastMicros < listenMicros && nowMicros >= listenMicros) {
+            untilMicros = (passedMicros >= STALL_MICROS ? nowMicros : listenMicros) + LISTEN_MICROS;
             minute = nowMicros / MINUTE_MICROS;
             heard = new int[roster.size() * COLUMNS];
             for (int slot = 0; slot < roster.size(); slot++) {
@@ -107,6 +118,7 @@ final class RollCaller {
         waiting.removeIf(taken -> taken.getMinute() < nowMicros / MINUTE_MICROS - LedgerMargins.MAX_ROLL_CALLS_IN_A_CUT
                 || taken.getMinute() > nowMicros / MINUTE_MICROS);
         lastMicros = nowMicros;
+        lastMillis = clock.nowMillis();
     }
 
     /** All of a node's logs do this at once, and too seldom to be compiled. So it calls only code that is, and no builder. */

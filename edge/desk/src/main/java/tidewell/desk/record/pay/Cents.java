@@ -34,14 +34,4 @@ public final class Cents {
                 .forEach(i -> cents[i]++);
         return cents;
     }
-
-    /** Evenly, if all weights are zero. */
-    static long[] spread(long total, double[] weights) {
-        double all = Arrays.stream(weights).sum();
-        return round(
-                Arrays.stream(weights)
-                        .map(weight -> (double) total * (all > 0 ? weight / all : 1.0 / weights.length))
-                        .toArray(),
-                total);
-    }
 }

@@ -67,9 +67,7 @@ public final class MonthPay {
                 out, "id,month,run,pool,owner,amount,currency,capacity,energy,penalty,trade,month_total,page");
         for (Payout payout : payouts.stream().filter(Payout::hasARow).toList()) {
             Payee payee = payout.payee();
-            table.text(payee.id(basis.month(), basis.run()))
-                    .text(basis.month().toString())
-                    .whole(basis.run());
+            table.text(payee.id(basis)).text(basis.month().toString()).whole(basis.run());
             money(table.text(payee.pool()).text(payee.owner()), payout.due().total())
                     .text(code());
             Kind.ALL.forEach(kind -> money(table, payout.due().get(kind)));

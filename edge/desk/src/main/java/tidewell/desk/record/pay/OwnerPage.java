@@ -110,7 +110,7 @@ public final class OwnerPage {
                         : due < 0 ? amount + " is charged to you." : "Nothing is due now.");
         String ids = payouts.stream()
                 .filter(Payout::hasARow)
-                .map(payout -> "<code>" + payout.payee().id(basis.month(), basis.run()) + "</code>")
+                .map(payout -> "<code>" + payout.payee().id(basis) + "</code>")
                 .collect(joining(", "));
         text.append(basis.interim() ? " The month is not closed yet, so a later payment may correct this." : "");
         return text + (ids.isEmpty() ? "" : " Reference: " + ids);

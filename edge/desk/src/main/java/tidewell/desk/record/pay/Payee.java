@@ -3,7 +3,6 @@ package tidewell.desk.record.pay;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.text.Normalizer;
-import java.time.YearMonth;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -21,8 +20,8 @@ public record Payee(String owner, String pool) {
     private static final Pattern UNSAFE = Pattern.compile("[^a-z0-9]+");
 
     /** Of this payee's row in a run. */
-    public String id(YearMonth month, int run) {
-        return month + "-" + run + "-" + digest(pool + "\n" + owner);
+    public String id(MonthPay.Basis basis) {
+        return basis.month() + "-" + basis.run() + "-" + digest(basis.currency() + "\n" + pool + "\n" + owner);
     }
 
     /** The name of the owner's page. No two owners share one, even where letter case does not count. */

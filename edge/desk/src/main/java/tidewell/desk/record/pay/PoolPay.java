@@ -3,7 +3,9 @@ package tidewell.desk.record.pay;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import tidewell.settlement.query.Parallel;
 
 /**
@@ -20,13 +23,19 @@ import tidewell.settlement.query.Parallel;
  * See journal/decisions/paying-owners.md.
  */
 public final class PoolPay {
-    private record DividedDay(Map<String, OwnerDay> byOwner, List<Withheld> withheld) {}
+    private record DividedDay(Map<String, OwnerDay> byOwner, List<Unpaid> unpaid) {}
+
+    private record Earning(Instant start, Kind kind) {}
+
+    /** What is withheld, before it is rounded. */
+    private record Unpaid(PoolQuarter quarter, Kind kind, double cents, Withheld.Reason reason) {}
 
     private final Terms terms;
-    private final Map<Instant, Amounts> byQuarter = new HashMap<>();
+    private final Map<Earning, Double> exactCents = new HashMap<>();
     private final SortedMap<String, List<OwnerDay>> daysByOwner = new TreeMap<>();
     private final SortedMap<String, Amounts> owed = new TreeMap<>();
     private final List<Withheld> withheld = new ArrayList<>();
+    private final Amounts revenue;
     private final Amounts owedInAll;
 
     /** @param days in order, and at least all that the rows touch */
@@ -37,24 +46,34 @@ public final class PoolPay {
                 day.quarters().forEach(quarter -> quarters.put(quarter.start().toInstant(), quarter)));
         rows.forEach(row ->
                 spread(row, List.copyOf(quarters.subMap(row.from(), row.until()).values())));
+        revenue = rows.stream()
+                .map(row -> Amounts.NONE.plus(row.kind(), row.cents()))
+                .reduce(Amounts.NONE, Amounts::plus);
+        List<Unpaid> unpaid = new ArrayList<>();
         for (DividedDay day : Parallel.compute(days, Runtime.getRuntime().availableProcessors(), this::divide)) {
             day.byOwner()
                     .forEach((owner, earned) -> daysByOwner
                             .computeIfAbsent(owner, _ -> new ArrayList<>())
                             .add(earned));
-            withheld.addAll(day.withheld());
+            unpaid.addAll(day.unpaid());
         }
+        withhold(unpaid);
         owedInAll = divided().minus(fee());
         round();
     }
 
+    /** Evenly, if the pool has none of the row's measure. */
     private void spread(Revenue.Row row, List<PoolQuarter> quarters) {
-        long[] cents = Cents.spread(
-                row.cents(), quarters.stream().mapToDouble(row.kind()::weightOf).toArray());
-        for (int i = 0; i < cents.length; i++) {
-            byQuarter.merge(
-                    quarters.get(i).start().toInstant(), Amounts.NONE.plus(row.kind(), cents[i]), Amounts::plus);
+        double all = quarters.stream().mapToDouble(row.kind()::weightOf).sum();
+        for (PoolQuarter quarter : quarters) {
+            double share = all > 0 ? row.kind().weightOf(quarter) / all : 1.0 / quarters.size();
+            exactCents.merge(
+                    new Earning(quarter.start().toInstant(), row.kind()), (double) row.cents() * share, Double::sum);
         }
+    }
+
+    private double centsOf(PoolQuarter quarter, Kind kind) {
+        return exactCents.getOrDefault(new Earning(quarter.start().toInstant(), kind), 0.0);
     }
 
     private DividedDay divide(IssuedDay day) throws IOException {
@@ -74,29 +93,41 @@ public final class PoolPay {
 
     private void divide(IssuedDay day, int number, List<OwnerQuarter> owners, DividedDay into) {
         PoolQuarter quarter = day.quarters().get(number);
-        Amounts revenue = byQuarter.getOrDefault(quarter.start().toInstant(), Amounts.NONE);
+        boolean earns = Kind.ALL.stream().anyMatch(kind -> centsOf(quarter, kind) != 0);
         boolean pays = terms.pays(quarter);
         var accounts = new ArrayList<OwnerDay>(owners.size());
         for (OwnerQuarter owner : owners) {
             accounts.add(into.byOwner().computeIfAbsent(owner.owner(), _ -> new OwnerDay(day)));
-            accounts.getLast().add(quarter, owner, !pays && !revenue.equals(Amounts.NONE));
+            accounts.getLast().add(quarter, owner, !pays && earns);
         }
         for (Kind kind : Kind.ALL) {
-            long cents = revenue.get(kind);
+            double cents = centsOf(quarter, kind);
             if (cents == 0) {
                 continue;
             }
             double weight = owners.stream().mapToDouble(kind::weightOf).sum();
             if (!pays || weight == 0) {
                 var reason = pays ? kind.reasonIfNobodyEarnedIt() : Withheld.Reason.DELIVERY_TOO_LOW;
-                into.withheld().add(new Withheld(quarter, kind, cents, reason));
+                into.unpaid().add(new Unpaid(quarter, kind, cents, reason));
                 continue;
             }
-            double centsPerWeight = (double) cents * terms.ownersShare() / weight;
+            double centsPerWeight = cents * terms.ownersShare() / weight;
             for (int i = 0; i < owners.size(); i++) {
                 accounts.get(i).earn(kind, centsPerWeight * kind.weightOf(owners.get(i)));
             }
         }
+    }
+
+    private void withhold(List<Unpaid> unpaid) {
+        for (Kind kind : Kind.ALL) {
+            List<Unpaid> its = unpaid.stream().filter(each -> each.kind == kind).toList();
+            double[] exact = its.stream().mapToDouble(Unpaid::cents).toArray();
+            long[] cents = Cents.round(exact, Math.round(Arrays.stream(exact).sum()));
+            IntStream.range(0, cents.length)
+                    .filter(i -> cents[i] != 0)
+                    .forEach(i -> withheld.add(new Withheld(its.get(i).quarter, kind, cents[i], its.get(i).reason)));
+        }
+        withheld.sort(Comparator.comparing(each -> each.quarter().start().toInstant()));
     }
 
     private void round() {
@@ -115,7 +146,7 @@ public final class PoolPay {
     }
 
     public Amounts revenue() {
-        return Amounts.sum(List.copyOf(byQuarter.values()));
+        return revenue;
     }
 
     /** By time, and then by kind. */

@@ -42,6 +42,9 @@ public final class Revenue {
 
     private static final Pattern MAY_BE_THOUSANDS = Pattern.compile("\\D?[1-9]\\d{0,2}[.,]\\d{3}");
 
+    /** Markets write GBp for pence. */
+    private static final Pattern HUNDREDTHS = Pattern.compile("[A-Z]{2}[a-z]");
+
     /** @param place its file and line */
     public record Row(String place, Instant from, Instant until, Kind kind, long cents) {}
 
@@ -51,6 +54,7 @@ public final class Revenue {
     private final SortedMap<String, List<Row>> byPool = new TreeMap<>();
     private final Map<List<Object>, Long> lineOfCells = new HashMap<>();
     private @Nullable Currency currency;
+    private List<String> notes = List.of();
     private int rowsOfOtherMonths;
 
     private Revenue(String source, YearMonth month, ZoneId zone) {
@@ -68,7 +72,9 @@ public final class Revenue {
         Table.readStrictly(source, text, COLUMNS, row -> {
             if (revenue.byPool.isEmpty() && revenue.rowsOfOtherMonths == 0) {
                 Headings.refuseUnread(row, COLUMNS, ignored, names -> "To pay without it, add --ignore " + names);
+                revenue.notes = row.columns().stream().filter(Headings::isNote).toList();
             }
+            refuseHundredths(row);
             revenue.add(row).ifPresent(added -> revenue.refuseRepeat(row, added));
         });
         if (revenue.byPool.isEmpty()) {
@@ -162,6 +168,16 @@ public final class Revenue {
                         row.error("currency", TextFiles.quote(code) + " is no currency. Give its code, such as EUR."));
     }
 
+    private static void refuseHundredths(Table row) {
+        String code = row.text("currency");
+        if (HUNDREDTHS.matcher(code).matches()) {
+            throw row.error(
+                    "currency",
+                    TextFiles.quote(code)
+                            + " stands for hundredths of a currency. Divide the amounts by 100, and write its code in capitals.");
+        }
+    }
+
     private void useOnly(Currency next, Table row) {
         if (currency != null && !currency.equals(next)) {
             throw row.error(
@@ -185,13 +201,10 @@ public final class Revenue {
         return Math.round(cents);
     }
 
-    /** Two bids may earn the same. A further column then tells them apart. */
+    /** Two bids may earn the same. A note then tells them apart. */
     private void refuseRepeat(Table row, Row read) {
         var cells = new ArrayList<Object>(List.of(row.name("pool"), read.from, read.until, read.kind, read.cents));
-        row.columns().stream()
-                .filter(column -> !COLUMNS.contains(column))
-                .sorted()
-                .forEach(column -> cells.add(row.text(column, "")));
+        notes.forEach(column -> cells.add(row.text(column, "")));
         Long earlier = lineOfCells.putIfAbsent(cells, row.line());
         if (earlier != null && read.cents != 0) {
             throw row.error("the row repeats line " + earlier
