@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import tidewell.protocol.log.Declarations;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Order;
 
@@ -65,6 +66,11 @@ public interface Ledger {
     /** The order that overrode the operator at the end of the record which a restore brought, if any did. */
     default Order restoredOrder() {
         return Order.getDefaultInstance();
+    }
+
+    /** Those that this record had declared ahead. */
+    default Declarations restoredBaselines() {
+        return Declarations.getDefaultInstance();
     }
 
     /** See {@link StateMachine#snapshot}. It covers all that is not yet sealed on a majority. */

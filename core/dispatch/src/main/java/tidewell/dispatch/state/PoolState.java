@@ -325,6 +325,13 @@ public final class PoolState {
         return last().getEpoch() == 0 ? ledger.restoredOrder() : order();
     }
 
+    /** After each of the ledger's entries: a restored log begins with the baselines that its backup had declared. */
+    public void takeRestored(Ledger ledger) {
+        if (last.getEpoch() == 0) {
+            declared.apply(ledger.restoredBaselines());
+        }
+    }
+
     /** Until a prequalification test is over the log goes on making revisions, whatever has become of its target. */
     public Prequalifications.Stage prequalificationStage(Clock clock, Ledger ledger) {
         var stage = Prequalifications.stageAt(settings().getPrequalification(), clock.wallSeconds());

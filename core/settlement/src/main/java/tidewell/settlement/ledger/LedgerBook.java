@@ -136,6 +136,7 @@ final class LedgerBook {
         } else if (step.hasRestoration() && isBlank()) {
             restoration = step.getRestoration();
             dropChanges(restoration.getSealedChangesList());
+            alarms = restoration.hasAlarm() ? alarms.with(restoration.getAlarm()) : alarms;
             headSeal = Seal.newBuilder()
                     .setLink(restoration.getLink())
                     .addAllShards(restoration.getShardsList())

@@ -14,6 +14,7 @@ import tidewell.protocol.log.Order;
 import tidewell.settlement.Leap;
 import tidewell.settlement.ledger.LedgerView;
 import tidewell.settlement.ledger.PoolLedger;
+import tidewell.settlement.query.ChainEnd;
 import tidewell.settlement.query.PoolRecord;
 import tidewell.settlement.query.SealedChanges;
 import tidewell.settlement.segment.Chain;
@@ -152,7 +153,9 @@ final class RestoreRoutes {
         if (Orders.overrides(order)) {
             restoration.setOrder(order);
         }
+        ChainEnd.standingAlarm(chain).ifPresent(restoration::setAlarm);
         return restoration
+                .setDeclared(ChainEnd.declarations(chain))
                 .setLink(chain.head().text())
                 .addAllShards(head.getShardsList())
                 .addAllPagePlaces(head.getPagePlacesList())

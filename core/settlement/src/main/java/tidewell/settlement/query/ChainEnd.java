@@ -1,0 +1,68 @@
+package tidewell.settlement.query;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import tidewell.protocol.Baselines;
+import tidewell.protocol.log.AlarmEvent;
+import tidewell.protocol.log.Declarations;
+import tidewell.protocol.log.LoggedAlarm;
+import tidewell.settlement.segment.Chain;
+import tidewell.settlement.segment.SegmentFile;
+import tidewell.settlement.wire.Changes;
+import tidewell.settlement.wire.Revision;
+
+/** What still held at the end of a chain, and so holds for the log that carries it on. */
+public final class ChainEnd {
+    /** A request must not read years of a record that has no alarm. */
+    private static final int MOST_SEGMENTS = 5_000;
+
+    private ChainEnd() {}
+
+    /** The baselines that it declares for its last second and after. */
+    public static Declarations declarations(Chain chain) throws IOException {
+        long lastSecond = chain.head().lastMicros() / 1_000_000;
+        long fromSecond = lastSecond - Baselines.LONGEST_LEAD_SECONDS - Baselines.LOGGED_EARLY_SECONDS;
+        var wattsBySecond = new TreeMap<Long, Long>();
+        for (long number = chain.head().number();
+                number > 0
+                        && chain.link(number).lastMicros() / 1_000_000 >= fromSecond
+                        && !chain.open(number).isStub();
+                number--) {
+            // Backward, so that the first for a second stands.
+            for (Revision revision : chain.open(number).revisions().all().reversed()) {
+                Declarations declared = revision.getAllocation().getDeclared();
+                for (int i = 0; i < declared.getAtSCount(); i++) {
+                    wattsBySecond.put(declared.getAtS(i), declared.getWatts(i));
+                }
+            }
+        }
+        return Declarations.newBuilder()
+                .addAllAtS(wattsBySecond.tailMap(lastSecond).keySet())
+                .addAllWatts(wattsBySecond.tailMap(lastSecond).values())
+                .build();
+    }
+
+    /** A pool has one alarm at a time, so only the last that was raised can stand. */
+    public static Optional<LoggedAlarm> standingAlarm(Chain chain) throws IOException {
+        Set<Long> ended = new HashSet<>();
+        long head = chain.head().number();
+        for (long number = head; number > Math.max(0, head - MOST_SEGMENTS); number--) {
+            SegmentFile file = chain.open(number);
+            if (file.isStub()) {
+                break;
+            }
+            for (AlarmEvent event :
+                    Changes.parseFrom(file.notes().getChanges()).getAlarmsList().reversed()) {
+                if (event.getKind() == AlarmEvent.Kind.ENDED) {
+                    ended.add(event.getAlarm().getId());
+                } else if (event.getKind() != AlarmEvent.Kind.ACKNOWLEDGED) {
+                    return Optional.of(event.getAlarm()).filter(alarm -> !ended.contains(alarm.getId()));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+}
