@@ -37,6 +37,7 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.protocol.saved.SavedSlot;
+import tidewell.testkit.ExpectedToFail;
 
 /** The whole fleet out of one catalog and into another. */
 @Tag("slow")
@@ -102,6 +103,33 @@ class SavedFleetTest {
 
         assertThat(cluster.directory().poolRows())
                 .allSatisfy(pool -> assertThat(pool.getReplicasList()).containsExactlyInAnyOrder(0, 1, 2));
+    }
+
+    /** A backup that was taken without the catalog has only the names of its slots. */
+    @Test
+    @ExpectedToFail("R303")
+    void aUnitThatWasEnrolledAgainIsTiedToItsFormerSlot() throws InterruptedException {
+        for (String pool : List.of("p1", "p0")) {
+            cluster.insist(0, Edits.move("u0", pool));
+            cluster.await(
+                    () -> cluster.directory().poolRows().stream().allMatch(row -> row.getTransfers() == 0), 60_000);
+        }
+        SavedFleet whole = save(() -> {});
+        var untied = whole.toBuilder();
+        untied.getPoolsBuilder(0).clearSlots();
+        for (var bytes : whole.getPools(0).getSlotsList()) {
+            var row = CatalogCodec.decode(UnitRow.parser(), bytes).toBuilder();
+            row.getUnitBuilder().clearFormerSlot().clearHasLaterSlot();
+            untied.getPoolsBuilder(0).addSlots(row.build().toByteString());
+        }
+
+        restore(untied.build());
+
+        assertThat(slots(save(() -> {})))
+                .map(SavedSlot::getUnit)
+                .filteredOn(unit -> unit.getName().equals("u0"))
+                .extracting(unit -> unit.hasFormerSlot() + " " + unit.getFormerSlot() + " " + unit.getHasLaterSlot())
+                .containsExactly("false 0 true", "true 0 false", "false 0 false");
     }
 
     @Test

@@ -11,11 +11,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.Counted;
 import tidewell.protocol.Pools;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.log.Order;
 import tidewell.protocol.unit.Report;
+import tidewell.testkit.ExpectedToFail;
 
 /** A restore or a vouch has put another chain in the place of the one that a statement was issued from. */
 @Tag("slow")
@@ -113,6 +115,23 @@ class CorrectionAfterARestoreTest {
         books.command(3, 6_000, 4_000, 1_000);
 
         assertThat(issue(books).text()).contains("correction-1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"statement", "correction-1"})
+    @ExpectedToFail("M302")
+    void theLatestIssueStaysSoWhenAnEarlierOneIsMovedAway(String superseded) throws IOException {
+        Books books = record(3, 1, false);
+        issue(books);
+        books.report(0, 2, 1_000, 2_000);
+        issue(books);
+        books.report(0, 3, 1_000, 2_000);
+        assertThat(issue(books).text()).contains("correction-2");
+        Path moved = root.resolve("out/p01/2027-01-15_UTC").resolve(superseded);
+        Files.move(moved, root.resolve("elsewhere"));
+
+        assertThat(issue(books).text()).contains("correction-2");
+        assertThat(moved).doesNotExist();
     }
 
     private Books withRecordsOf(String secondOwner, int slot, int reported) {

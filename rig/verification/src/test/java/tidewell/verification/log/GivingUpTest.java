@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import tidewell.replication.ReplicaStatus.Need;
 import tidewell.replication.format.DiskRecord;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.verification.world.Cluster;
 
 /** A word for a disk speaks for no other node. Giving a voter up takes a word that names it. */
@@ -79,6 +80,23 @@ class GivingUpTest {
 
         stage.commit(3);
         assertThat(stage.time.findings()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("L303")
+    void aReturnedReplicaThatHasItsWordAsksForNoOther() {
+        removeNodeTwo();
+        stage.cluster.cutPower(0);
+        stage.restart(1, () -> {});
+        stage.cluster.start(2);
+        stage.time.run(3_000);
+        assertThat(stage.log(2).vouch()).isTrue();
+        assertThat(stage.log(1).vouch()).isTrue();
+        stage.time.run(3_000);
+
+        assertThat(stage.log(2).status().need()).isEqualTo(Need.NOTHING);
+        assertThat(stage.log(2).vouch()).isFalse();
+        assertThat(stage.log(1).status().need()).isEqualTo(Need.WORD_FOR_LOST_VOTERS);
     }
 
     @Test
