@@ -286,6 +286,8 @@ class BackupTest extends BackupFixture {
         copy(catalog, folder.resolve("old"));
         cluster.start(0);
         apply("units", "unit,owner\na-2,Cy\n");
+        apply("units", "unit,maker\na-3,second\n");
+        apply("units", "unit,maker\na-3,third\n");
         apply("pools", "pool,keep_target_ms\na,30000\n");
         target("a");
         cluster.stop(0);
@@ -301,6 +303,9 @@ class BackupTest extends BackupFixture {
 
         SavedPool back = fleet().getPools(0);
         assertThat(UnitRow.parseFrom(back.getSlots(1))).isEqualTo(UnitRow.parseFrom(saved.getSlots(1)));
+        assertThat(UnitRow.parseFrom(back.getSlots(3)).getUnit().getFormerMakersList())
+                .hasSize(2)
+                .endsWith("second");
         UnitRow sold = UnitRow.parseFrom(back.getSlots(2));
         assertThat(sold.getLabelsMap()).containsEntry("group", "second");
         assertThat(sold.getUnit().getOwner()).isEqualTo("Cy");

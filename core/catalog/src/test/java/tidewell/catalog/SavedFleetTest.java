@@ -37,7 +37,6 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.protocol.saved.SavedSlot;
-import tidewell.testkit.ExpectedToFail;
 
 /** The whole fleet out of one catalog and into another. */
 @Tag("slow")
@@ -107,7 +106,6 @@ class SavedFleetTest {
 
     /** A backup that was taken without the catalog has only the names of its slots. */
     @Test
-    @ExpectedToFail("R303")
     void aUnitThatWasEnrolledAgainIsTiedToItsFormerSlot() throws InterruptedException {
         for (String pool : List.of("p1", "p0")) {
             cluster.insist(0, Edits.move("u0", pool));

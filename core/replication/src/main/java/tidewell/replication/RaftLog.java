@@ -353,6 +353,9 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         if (group.joined() && store.holdsUnfinishedCopy()) {
             return Need.NOTHING;
         }
+        if (rollCall.awaitsOnlyALeader()) {
+            return Need.NOTHING;
+        }
         if (rollCall.lacksEntries()) {
             return Need.WORD_FOR_DAMAGE;
         }

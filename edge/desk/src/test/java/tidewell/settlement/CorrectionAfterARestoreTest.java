@@ -17,7 +17,6 @@ import tidewell.protocol.Pools;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.log.Order;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 /** A restore or a vouch has put another chain in the place of the one that a statement was issued from. */
 @Tag("slow")
@@ -119,7 +118,6 @@ class CorrectionAfterARestoreTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"statement", "correction-1"})
-    @ExpectedToFail("M302")
     void theLatestIssueStaysSoWhenAnEarlierOneIsMovedAway(String superseded) throws IOException {
         Books books = record(3, 1, false);
         issue(books);

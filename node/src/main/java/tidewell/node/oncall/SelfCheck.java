@@ -344,7 +344,7 @@ public final class SelfCheck {
                                 + " To go on with what is left, and lose the rest, see `" + vouch + " --damaged`.",
                         pools));
             case WORD_FOR_LOST_VOTERS ->
-                found.add(Finding.warning(
+                found.add(Finding.critical(
                         self + " cannot take a returned replica back into " + of + " without " + nodes,
                         "Bring that back, with a disk that takes writes. If it is gone for good, run `" + vouch
                                 + " --gone "

@@ -1177,7 +1177,7 @@ paths:
       operationId: moves
       tags: [record]
       x-access: copy
-      summary: The units of the pool's own log that have moved or are moving, for `tidewell backup`
+      summary: The units of the pool's own log that have moved, are moving or have had another maker, for `tidewell backup`
       parameters:
         - $ref: "#/components/parameters/pool"
         - $ref: "#/components/parameters/seal"

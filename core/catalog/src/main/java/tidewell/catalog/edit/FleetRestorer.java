@@ -294,11 +294,15 @@ final class FleetRestorer {
         Map<String, Slot> holders = holders(pools);
         Directory defined = draft.directory();
         for (SavedPool pool : pools) {
+            var lastSlots = new HashMap<String, Integer>();
             rows(pool).forEach(saved -> {
                 int number = draft.pool(name(pool)).getSlots();
-                Unit unit = saved.getUnit();
-                Slot holder = holders.get(unit.getName());
                 var row = saved.toBuilder();
+                // A backup that was taken without the catalog ties no slot to another.
+                Optional.ofNullable(lastSlots.put(saved.getUnit().getName(), number))
+                        .ifPresent(row.getUnitBuilder()::setFormerSlot);
+                Unit unit = row.getUnit();
+                Slot holder = holders.get(unit.getName());
                 row.getUnitBuilder().setSlot(number);
                 if (row.getSale().getPendingVersion() > 0) {
                     // Its version was another catalog's. The new log takes it with its first definition.

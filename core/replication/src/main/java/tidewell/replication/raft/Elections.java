@@ -94,6 +94,10 @@ public final class Elections {
         damaged = false;
     }
 
+    boolean hasFloorWithin(Position position) {
+        return position.reaches(floor);
+    }
+
     boolean reachesFloor() {
         return last().reaches(floor);
     }

@@ -34,6 +34,7 @@ public final class RestartRollCall {
     private boolean acceptedDamage;
     private boolean mostAreDamaged;
     private List<Integer> stuckAhead = List.of();
+    private List<Integer> aliveAtTheWord = List.of();
 
     private StoredState stored;
     private LogEnd storedEnd;
@@ -88,7 +89,19 @@ public final class RestartRollCall {
             engine.elections().acceptDamage();
             rule.passOverTheStuck();
         }
+        aliveAtTheWord = List.copyOf(parts.presence().alive());
         finishRound();
+    }
+
+    /** It has had its word, and a peer that runs still has what it lacks. So it waits for a leader, and a second word changes nothing. */
+    public boolean awaitsOnlyALeader() {
+        return engine != null
+                && !aliveAtTheWord.isEmpty()
+                && !damaged
+                && stuckAhead.isEmpty()
+                && engine.elections().hasFloorWithin(rule.outcome().floor())
+                && rule.answered().stream()
+                        .allMatch(node -> node == parts.group().self() || aliveAtTheWord.contains(node));
     }
 
     /** The founders stay what every replica takes them for, and the first entry is a roster of this replica alone. */
@@ -151,6 +164,10 @@ public final class RestartRollCall {
     }
 
     public void tick() {
+        // A peer that restarts may come back with less than it answered.
+        if (!aliveAtTheWord.stream().allMatch(parts.presence()::alive)) {
+            aliveAtTheWord = List.of();
+        }
         if (mustAsk()) {
 
             if (rule.complete()) {

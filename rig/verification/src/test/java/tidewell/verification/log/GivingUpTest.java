@@ -12,7 +12,6 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import tidewell.replication.ReplicaStatus.Need;
 import tidewell.replication.format.DiskRecord;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.verification.world.Cluster;
 
 /** A word for a disk speaks for no other node. Giving a voter up takes a word that names it. */
@@ -83,7 +82,6 @@ class GivingUpTest {
     }
 
     @Test
-    @ExpectedToFail("L303")
     void aReturnedReplicaThatHasItsWordAsksForNoOther() {
         removeNodeTwo();
         stage.cluster.cutPower(0);

@@ -3,6 +3,7 @@ package tidewell.desk.record.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
@@ -10,6 +11,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tidewell.common.InputException;
 import tidewell.settlement.Document;
 
@@ -17,6 +21,7 @@ import tidewell.settlement.Document;
 record Issues(Path folder) {
     static final List<Document> TABLES = List.of(Document.STATEMENT, Document.OWNERS);
 
+    private static final Pattern ISSUE = Pattern.compile("statement|correction-([1-9][0-9]{0,5})");
     private static final String BASIS = "as-of.txt";
     private static final String UNFINISHED = "unfinished.txt";
 
@@ -149,12 +154,20 @@ record Issues(Path folder) {
         return count() > 0;
     }
 
+    /** With those that have been moved away, as far as a later one shows them. */
     private int count() {
-        int count = 0;
-        while (Files.exists(numbered(count))) {
-            count++;
+        if (!Files.isDirectory(folder)) {
+            return 0;
         }
-        return count;
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.map(entry -> ISSUE.matcher(entry.getFileName().toString()))
+                    .filter(Matcher::matches)
+                    .mapToInt(name -> name.group(1) == null ? 1 : Integer.parseInt(name.group(1)) + 1)
+                    .max()
+                    .orElse(0);
+        } catch (IOException problem) {
+            throw new UncheckedIOException(problem);
+        }
     }
 
     private Path numbered(int number) {

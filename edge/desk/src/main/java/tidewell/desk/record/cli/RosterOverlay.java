@@ -46,7 +46,7 @@ final class RosterOverlay {
         return pool.build();
     }
 
-    /** @param moves the log's units that have moved or are moving. Any that are newer than the roster are passed over */
+    /** @param moves the log's units that have moved, are moving or have had another maker. Any that are newer than the roster are passed over */
     static SavedPool withMoves(SavedPool saved, InputStream moves) throws IOException {
         var pool = saved.toBuilder();
         for (Unit moved = Unit.parseDelimitedFrom(moves);
@@ -54,6 +54,10 @@ final class RosterOverlay {
                 moved = Unit.parseDelimitedFrom(moves)) {
             var slot = SavedSlot.parseFrom(saved.getSlots(moved.getSlot())).toBuilder();
             slot.getUnitBuilder().setMoves(moved.getMoves());
+            if (moved.getFormerMakersCount() > 0
+                    && moved.getMaker().equals(slot.getUnit().getMaker())) {
+                slot.getUnitBuilder().clearFormerMakers().addAllFormerMakers(moved.getFormerMakersList());
+            }
             if (moved.hasTransfer() && slot.getUnit().getStanding() == Unit.Standing.RETIRED && !slot.getSuperseded()) {
                 slot.setTransfer(moved.getTransfer());
             }

@@ -120,7 +120,7 @@ public final class SettlementRoutes {
                         asked.record().alone()))));
         routes.get("moves.bin", Access.COPY, "application/octet-stream", "", (asked, out) -> {
             for (Unit unit : asked.record().units()) {
-                if (unit.getMoves() > 0 || !unit.getTransfer().isEmpty()) {
+                if (unit.getMoves() > 0 || !unit.getTransfer().isEmpty() || unit.getFormerMakersCount() > 0) {
                     unit.writeDelimitedTo(out);
                 }
             }
