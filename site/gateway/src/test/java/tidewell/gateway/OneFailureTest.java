@@ -143,6 +143,18 @@ class OneFailureTest {
     }
 
     @Test
+    @tidewell.testkit.ExpectedToFail("I319")
+    void aSlowApisReadingThatFailsIsSoonTriedAgain() throws IOException {
+        world.fault = _ -> DOWN;
+        start("every_ms: 500", "every_ms: 900000");
+        world.pass(600_000);
+        world.fault = _ -> Optional.empty();
+        world.pass(20_000);
+
+        assertThat(world.reports).hasSize(12);
+    }
+
+    @Test
     void aWaitEndsNoLoadThatNeedsNoWrite() throws IOException {
         start("every_ms: 500", "every_ms: 60000");
         world.keep(2_000, 50_000);

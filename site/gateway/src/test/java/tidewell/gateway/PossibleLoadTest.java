@@ -16,6 +16,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.gateway.api.Api.Answer;
 import tidewell.gateway.api.Api.Order;
 import tidewell.gateway.journal.FileStore;
+import tidewell.protocol.unit.Counters;
+import tidewell.protocol.unit.DeliveryRecord;
+import tidewell.testkit.ExpectedToFail;
 
 /** A battery may be loaded until a reading from after its release shows otherwise, or its timer has passed. */
 class PossibleLoadTest {
@@ -150,6 +153,108 @@ class PossibleLoadTest {
         world.pass(50_000);
         assertThat(world.watts()).containsOnly(0);
         assertThat(world.report(2).getWithdrawn()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "unknown"})
+    @ExpectedToFail("I316")
+    void aShortLoadThatReadingsShowAsLateAsMayBeEnrolledIsNoBaseline(String ownControl) throws IOException {
+        world.readingAgeMillis = 10_000;
+        world.arrivalMillis = () -> 2_500;
+        start(3, "own_control: none", "own_control: " + ownControl);
+        world.command(0, 3, 2_000, 1_500);
+        world.pass(13_000);
+
+        world.keep(2_000, 20_000);
+
+        assertThat(world.watts()).containsOnly(2_000);
+        assertThat(world.complaints).isEmpty();
+    }
+
+    @Test
+    void aReadingAsOldAsItsTimeMayBeIsNoBaseline() throws IOException {
+        world.readingAgeMillis = 80_000;
+        start(3, World.with(LONG_TIMER, "every_ms: 500", "every_ms: 40000\n  time: /at"));
+        world.keep(2_000, 140_000);
+        world.pass(70_000);
+
+        world.keep(2_000, 10_000);
+
+        assertThat(world.watts()).containsOnly(2_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    @ExpectedToFail("I317")
+    void whatABatteryMayHaveGivenWhileTheGatewayWasDownIsInItsRecords(int restarts) throws IOException {
+        start(3, LONG_TIMER);
+        world.keep(2_000, 10_000);
+        world.fault = _ -> World.DOWN;
+        for (int restart = 0; restart < restarts; restart++) {
+            world.pass(40_000);
+            world.kill();
+            world.pass(100_000);
+            start(3, LONG_TIMER);
+        }
+        mend();
+        world.pass(40_000);
+        world.command(0, 3, 0, 100);
+        world.pass(3_000);
+
+        assertThat(mostJoules(0)).isGreaterThan(world.batteries.getFirst().joules);
+    }
+
+    @Test
+    void aStopThatSawItsReleasePutsNoEnergyInDoubt() throws IOException {
+        start(3, LONG_TIMER);
+        world.keep(2_000, 10_000);
+        world.gateway.orElseThrow().stop();
+        while (!world.gateway.orElseThrow().safeToExit()) {
+            world.pass(Gateway.TICK_MILLIS);
+        }
+        world.kill();
+        world.pass(600_000);
+        start(3, LONG_TIMER);
+        world.command(0, 3, 0, 100);
+        world.pass(3_000);
+
+        assertThat(mostJoules(0)).isLessThan(1.5 * world.batteries.getFirst().joules);
+    }
+
+    @Test
+    @ExpectedToFail("I318")
+    void whatItGivesAfterItsUnitsLastRecordIsInDoubtToo() throws IOException {
+        start(3, LONG_TIMER);
+        world.keep(2_000, 10_000);
+        loseWrites();
+        world.pass(20_000);
+        start(1, LONG_TIMER);
+        world.pass(300_000);
+
+        boolean flagged = world.records("north", 2).stream()
+                .anyMatch(record -> (record.getCounters().getFlags() & Counters.Flag.UNRELEASED_VALUE) != 0);
+        assertThat(flagged || mostJoules(2) > world.batteries.getLast().joules).isTrue();
+    }
+
+    @Test
+    void whatReadingsShowLongAfterALostReleaseIsInTheNextRecord() throws IOException {
+        start(3, LONG_TIMER);
+        world.keep(2_000, 10_000);
+        loseWrites();
+        world.pass(300_000);
+        mend();
+        world.pass(60_000);
+        world.command(0, 3, 0, 100);
+        world.pass(3_000);
+
+        assertThat(mostJoules(0)).isGreaterThan(world.batteries.getFirst().joules);
+    }
+
+    private double mostJoules(int slot) {
+        return world.records("north", slot).stream()
+                .map(DeliveryRecord::getCounters)
+                .mapToDouble(each -> (double) each.getUpJ() + each.getFallUpJ() + each.getDoubtJ())
+                .sum();
     }
 
     /** Under token 7, b0 has a load, b1 has just been released, and b2 has had none. */
