@@ -10,4 +10,4 @@ Found by: the sweep of 0.8.0.
 
 **Test.** `PossibleLoadTest.aRestartTakesNoLoadForTheBaseline`, `aJournalOfTheFirstVersionOpensWhole` and `UnrulyApiTest`.
 
-**Cost.** The journal has version 2, which 0.8.0 cannot open. A load beyond the earlier ones waits for one sync, as a first load did. After a journal of version 1, a unit whose baseline is a guess is silent for about 11 s.
+**Cost.** The journal has version 2, which 0.8.0 cannot open. A load beyond the earlier ones waits for one sync, as a first load did. After a journal of version 1, a unit whose baseline is a guess is silent for about 21 s.

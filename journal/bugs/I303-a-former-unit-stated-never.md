@@ -10,4 +10,4 @@ Found by: the sweep of 0.8.0.
 
 **Test.** `PossibleLoadTest.aUnitThatHasLeftTheTable...` and `PoolJournalsTest.theFormerPoolGetsItsRecordsAndIsNotObeyed`.
 
-**Cost.** The pool is told of the stop about 11 s later.
+**Cost.** The pool is told of the stop about 21 s later.

@@ -10,4 +10,4 @@ Found by: the sweep of 0.8.0.
 
 **Test.** `OneFailureTest`, `HttpApiTest.oneBatteryThatGets401SpendsOneToken` and `UnrulyApiTest`.
 
-**Cost.** While readings are due, releases get two thirds of the rate, and half if loads are due too. After an outage of writes alone, a release can wait 15 s. An API that tells one battery to wait for over a minute, and means all, gets a request after that minute.
+**Cost.** While readings are due, releases get two thirds of the rate, and half if loads are due too. After an outage of writes alone, a release can wait 15 s. An API that tells one battery to wait for over a minute, and means all, gets one more request after 5 s. A first try held all for a minute, which the scene `OneGets429` showed to be too long.

@@ -16,7 +16,7 @@
 | A restart | The journal's entry, with its times counted from the start. | No baseline for 10 s after each start: it does not cover a lost release, and costs a slow cloud six minutes. The wall clock for timers: a wrong one would end a load in the books. It is used only for budgets and waits. |
 | What is an outage | Three first failures with no later request answered, one of them a reading's. | Three different requests: three offline batteries are that. Their trials of 4 s would take ten minutes to get past 150. |
 | A batch that fails | Halve it. Batteries that have failed alone go in batches that double while they succeed. | One by one: one bad id in 1,000 costs 1,000 requests, or 20 s of the example's rate, where halving takes about 20. |
-| A long `Retry-After` for one battery | All wait for up to a minute, and that battery for all of it. | Only that battery: HTTP does not say whom a limit is for, and most are for the client and a minute long. All of it for all: an hour with no release. |
+| A long `Retry-After` for one battery | That battery waits for all of it. All keep a wait of up to a minute. After a longer one, another request tries in 5 s. | Only that battery: HTTP does not say whom a limit is for, and most are for the client and a minute long. All of it for all: an hour with no release. A minute for all: built first, and 24 kW went on for that minute. |
 | The client | Apache's asynchronous one, with one request on a connection at a time. | The JDK's: it sets no `SO_LINGER`. Sharing a connection of HTTP/2: bytes that are written cannot be taken back without resetting all its requests. Apache's blocking one was tried first: it has only HTTP/1.1, so the sweep's mock, which has only HTTP/2, was never reached. |
 
 ## What is left

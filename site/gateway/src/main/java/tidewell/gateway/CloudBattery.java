@@ -62,6 +62,7 @@ final class CloudBattery implements Inverter {
         standsIdle = maker.settings().ownControl() == MakerFile.OwnControl.NONE;
         baselineWatts = standsIdle ? 0 : orders.possible.baselineWatts();
         summedMillis = clockMillis.getAsLong();
+        doubtUnread((double) orders.possible.unwatchedMillis(summedMillis) / 1_000);
     }
 
     /** @param requestMillis when it was asked for. An answer that was overtaken by a later one is dropped. */
@@ -134,17 +135,15 @@ final class CloudBattery implements Inverter {
             }
         }
         if (unreadSeconds > 0) {
-            uncountedUpJoules +=
-                    BEYOND_RATING * orders.possible.mayGiveWatts(1, row.ratedWatts(), summedMillis) * unreadSeconds;
-            uncountedDownJoules +=
-                    BEYOND_RATING * orders.possible.mayGiveWatts(-1, row.ratedWatts(), summedMillis) * unreadSeconds;
+            doubtUnread(unreadSeconds);
         }
         summedMillis = nowMillis;
     }
 
-    /** Of the newest reading. */
-    long askedMillis() {
-        return askedMillis;
+    private void doubtUnread(double seconds) {
+        uncountedUpJoules += BEYOND_RATING * orders.possible.mayGiveWatts(1, row.ratedWatts(), summedMillis) * seconds;
+        uncountedDownJoules +=
+                BEYOND_RATING * orders.possible.mayGiveWatts(-1, row.ratedWatts(), summedMillis) * seconds;
     }
 
     boolean isRead() {

@@ -65,7 +65,7 @@ final class Member {
     void take(Api.Reading reading, long requestMillis, long nowMillis) {
         if (battery != null) {
             battery.take(reading, requestMillis);
-            agent.watchMeter(battery.askedMillis(), nowMillis);
+            agent.watchMeter(requestMillis, nowMillis);
             readMillis = battery.isRead() ? nowMillis : readMillis;
         }
     }
@@ -81,7 +81,11 @@ final class Member {
         }
         turnMillis += Agent.REPORT_PERIOD_MILLIS * (1 + (nowMillis - turnMillis) / Agent.REPORT_PERIOD_MILLIS);
         lastReports = former != null && former.mayBeLoaded() ? LAST_REPORTS : Math.max(0, lastReports - 1);
-        return agent.takeTurn(nowMillis) && slot != NO_SLOT && speaks(nowMillis) ? agent.report(slot, nowMillis) : null;
+        if (agent.takeTurn(nowMillis) && slot != NO_SLOT && speaks(nowMillis)) {
+            return agent.report(slot, nowMillis);
+        }
+        agent.noteIfDue(nowMillis);
+        return null;
     }
 
     /**

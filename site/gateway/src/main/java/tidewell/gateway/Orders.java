@@ -227,8 +227,8 @@ final class Orders {
         if (spends) {
             writes.spend(nowMillis);
         }
-        if (order.isRelease() && possible.beliesRelease()) {
-            complaints.accept("a battery shows its load after a release that the API took. It is released again");
+        if (order.isRelease() && possible.beliesRelease() && possible.releases() > 1) {
+            complaints.accept("a battery shows its load after two releases that the API took. It is released again");
         }
         if (!order.equals(last)) {
             overtakenUntilMillis = Math.max(overtakenUntilMillis, lastMillis + maker.writeDelayMillis());
@@ -322,6 +322,6 @@ final class Orders {
     /** Whether a gateway that stops should wait for it. A slow API's next reading is too far off. */
     boolean awaitsRelease(long nowMillis) {
         return possible.owesRelease(nowMillis)
-                && (!isReleased() || mayBeOvertaken() || (!maker.isSlow() && possible.isShown(nowMillis)));
+                && (!isReleased() || mayBeOvertaken() || (!maker.isSlow() && possible.awaitsReading(nowMillis)));
     }
 }

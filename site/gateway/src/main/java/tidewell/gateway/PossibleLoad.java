@@ -6,6 +6,7 @@ import tidewell.gateway.api.Api.Reading;
 import tidewell.gateway.api.MakerFile;
 import tidewell.gateway.journal.LoadEntry;
 import tidewell.gateway.journal.LoadEntry.Span;
+import tidewell.gateway.journal.LoadEntry.Stage;
 import tidewell.gateway.journal.SharedJournal;
 import tidewell.protocol.Reverts;
 
@@ -71,8 +72,8 @@ final class PossibleLoad {
         if (entry != null) {
             // The clock of the last process is gone, so all that it did counts as done just now.
             loadMillis = answeredLoadMillis = nowMillis;
-            releases = entry.released() ? 1 : 0;
-            releaseMillis = entry.released() ? nowMillis : NEVER;
+            releases = entry.stage() == Stage.LOADED ? 0 : 1;
+            releaseMillis = entry.stage() == Stage.LOADED ? NEVER : nowMillis;
         }
     }
 
@@ -112,7 +113,7 @@ final class PossibleLoad {
                 guessed,
                 entry == null ? Span.of(load.offsetWatts()) : entry.offsets().with(load.offsetWatts()),
                 entry == null ? Span.of(load.powerWatts()) : entry.powers().with(load.powerWatts()),
-                false));
+                Stage.LOADED));
         return journal.isDurable(entryMark);
     }
 
@@ -120,7 +121,7 @@ final class PossibleLoad {
         boolean onlyTheBaseline = entry != null
                 && entry.unit().equals(next.unit())
                 && entry.revertMillis() == next.revertMillis()
-                && entry.equals(entry.with(next.offsets(), next.powers(), next.released()));
+                && entry.equals(entry.with(next.offsets(), next.powers(), next.stage()));
         if (!onlyTheBaseline) {
             entry = next;
             journal.keepLoad(id, next);
@@ -157,8 +158,8 @@ final class PossibleLoad {
     void releaseTaken(long sentMillis) {
         releases++;
         releaseMillis = sentMillis;
-        if (entry != null && sentMillis >= loadMillis + maker.writeDelayMillis()) {
-            keep(entry.with(entry.offsets(), entry.powers(), true));
+        if (entry != null && entry.stage() == Stage.LOADED && sentMillis >= loadMillis + maker.writeDelayMillis()) {
+            keep(entry.with(entry.offsets(), entry.powers(), Stage.RELEASE_TAKEN));
         }
     }
 
@@ -194,14 +195,17 @@ final class PossibleLoad {
                     && loadMillis == answeredLoadMillis
                     && Math.abs(offsetWatts - taken.offsetWatts()) <= marginWatts) {
                 // It shows the last load, so it follows no earlier one.
-                keep(load.with(Span.of(taken.offsetWatts()), Span.of(taken.powerWatts()), false));
+                keep(load.with(Span.of(taken.offsetWatts()), Span.of(taken.powerWatts()), Stage.LOADED));
             }
-        } else if (hasSettled(releaseMillis)) {
+            return;
+        } else if (usuallyShows(releaseMillis)) {
             releasedWatts = Double.isNaN(releasedWatts) ? powerWatts : releasedWatts;
             shown &= stated || !isOwnControl(load, powerWatts, baselineWatts, marginWatts);
-            if (!shown && hasSettled(loadMillis)) {
-                close();
-            }
+        }
+        if (!shown && hasSettled(Math.max(releaseMillis, loadMillis))) {
+            close();
+        } else if (load.stage() != Stage.LOADED) {
+            keep(load.with(load.offsets(), load.powers(), shown ? Stage.RELEASE_TAKEN : Stage.RELEASE_SHOWN));
         }
     }
 
@@ -229,6 +233,11 @@ final class PossibleLoad {
     /** The last reading is sure to show what was written then. */
     private boolean hasSettled(long sentMillis) {
         return readMillis >= sentMillis + maker.writeDelayMillis() + maker.settleMillis();
+    }
+
+    /** That is enough to repeat a release, which does no harm. */
+    private boolean usuallyShows(long sentMillis) {
+        return readMillis >= sentMillis + maker.writeDelayMillis() + maker.usualSettleMillis();
     }
 
     /** While no load is wanted or in flight. It ends once no reading can show the timer's last moment. */
@@ -262,17 +271,27 @@ final class PossibleLoad {
 
     /** A reading from after the last release still shows a load. */
     boolean beliesRelease() {
-        return shown && hasSettled(releaseMillis);
+        return shown && usuallyShows(releaseMillis);
     }
 
     /** No reading has come that could bear the last release out, though one is overdue. */
     boolean lacksReading(long nowMillis) {
-        long settledMillis = releaseMillis + maker.writeDelayMillis() + maker.settleMillis();
+        long settledMillis = releaseMillis + maker.writeDelayMillis() + maker.usualSettleMillis();
         return nowMillis > Math.max(settledMillis, readMillis) + maker.freshMillis();
     }
 
-    boolean isShown(long nowMillis) {
-        return shown && nowMillis <= readMillis + maker.freshMillis();
+    /** It is being read, and the journal does not yet have a reading that shows its release. */
+    boolean awaitsReading(long nowMillis) {
+        return entry != null
+                && (entry.stage() != Stage.RELEASE_SHOWN || !journal.isDurable(entryMark))
+                && nowMillis <= readMillis + maker.freshMillis();
+    }
+
+    /** At the start: how long it may have followed a load since the last process counted that. */
+    long unwatchedMillis(long nowMillis) {
+        return entry == null || entry.stage() == Stage.RELEASE_SHOWN
+                ? 0
+                : Math.min(journal.stoodMillis(), timerEndsMillis() - nowMillis);
     }
 
     /** The furthest offset in the direction of the sign that the battery may be following. It has no sign. */

@@ -7,9 +7,6 @@ import tidewell.gateway.api.MakerFile;
  * many records, each of which must state its own part.
  */
 final class StaleReadingDoubt {
-    /** For an inverter to follow a write. */
-    private static final int RESPONSE_MILLIS = 10_000;
-
     private final MakerFile maker;
 
     /** The offset in force, and the range of those since a reading last showed only that one. Zero is always within it. */
@@ -36,13 +33,13 @@ final class StaleReadingDoubt {
         settled = false;
     }
 
-    /** A reading has replaced one that had stood for so long. Either may be as old as the time between two. */
+    /** A reading has replaced one that had stood for so long. Either may have been old when it came. */
     void read(double formerWatts, double watts, long stoodMillis, long requestMillis) {
-        int everyMillis = maker.read().everyMillis();
+        int ageMillis = maker.readingAgeMillis();
         if (settled && offsetWatts != 0) {
-            lateJoules += Math.abs(watts - formerWatts) * (double) (stoodMillis + everyMillis) / 1_000;
+            lateJoules += Math.abs(watts - formerWatts) * (double) (stoodMillis + ageMillis) / 1_000;
         }
-        if (requestMillis - everyMillis > changedMillis + maker.commandDelayMillis() + RESPONSE_MILLIS) {
+        if (requestMillis > changedMillis + maker.commandDelayMillis() + maker.settleMillis()) {
             settled = true;
             lowWatts = Math.min(0, offsetWatts);
             highWatts = Math.max(0, offsetWatts);

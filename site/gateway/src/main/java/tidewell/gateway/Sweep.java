@@ -99,10 +99,7 @@ final class Sweep {
             }
         } else {
             long mostMillis = maker.read().readsEachAlone() ? MOST_BATTERY_PAUSE_MILLIS : MOST_PAGE_PAUSE_MILLIS;
-            place.backoff.failed(
-                    nowMillis,
-                    LEAST_PAUSE_MILLIS,
-                    Math.max(mostMillis, maker.read().everyMillis()));
+            place.backoff.failed(nowMillis, LEAST_PAUSE_MILLIS, mostMillis);
         }
         plan(nowMillis);
     }

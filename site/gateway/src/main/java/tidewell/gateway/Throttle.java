@@ -15,8 +15,11 @@ final class Throttle {
     /** So many failures in a row are an outage, in which one request at a time tries the API. One must be a reading's. */
     private static final int OUTAGE_FAILURES = 3;
 
-    /** A limit may be one battery's own, so what is said to its request holds up the others no longer than this. */
+    /** A client's rate is counted by the minute. A longer wait for one battery's request is likely that battery's own. */
     private static final long MOST_SHARED_WAIT_MILLIS = 60_000;
+
+    /** Before another request shows whether such a wait is for all. */
+    private static final long LEAST_TRIAL_WAIT_MILLIS = 5_000;
 
     private static final long LEAST_PAUSE_MILLIS = 500;
     private static final long MOST_PAUSE_MILLIS = 4_000;
@@ -43,6 +46,7 @@ final class Throttle {
     /** When the last request left that the API has answered, and the failures of those that left after it. */
     private long answeredMillis = Long.MIN_VALUE;
 
+    private long trialWaitMillis = LEAST_TRIAL_WAIT_MILLIS;
     private int failures;
     private boolean readingFailed;
     private int inFlight;
@@ -78,9 +82,7 @@ final class Throttle {
     boolean answered(Request request, Answer answer, long nowMillis) {
         inFlight--;
         if (answer instanceof Answer.Wait waiting) {
-            long millis = !request.ofOneBattery()
-                    ? waiting.millis()
-                    : request.failing() ? 0 : Math.min(waiting.millis(), MOST_SHARED_WAIT_MILLIS);
+            long millis = sharedMillis(request, waiting.millis());
             if (nowMillis + millis > Math.max(nowMillis, pausedUntilMillis)) {
                 pause(millis, nowMillis);
                 journal.keepPause(millis);
@@ -93,10 +95,25 @@ final class Throttle {
         boolean returns = pauseMillis > 2 * LEAST_PAUSE_MILLIS;
         returnedMillis = returns ? Math.max(returnedMillis, nowMillis) : returnedMillis;
         answeredMillis = Math.max(answeredMillis, request.sentMillis());
+        trialWaitMillis = request.sentMillis() >= pausedUntilMillis ? LEAST_TRIAL_WAIT_MILLIS : trialWaitMillis;
         failures = 0;
         readingFailed = false;
         pauseMillis = LEAST_PAUSE_MILLIS;
         return returns;
+    }
+
+    private long sharedMillis(Request request, long waitMillis) {
+        if (!request.ofOneBattery()) {
+            return waitMillis;
+        } else if (request.failing()) {
+            return 0;
+        } else if (waitMillis <= MOST_SHARED_WAIT_MILLIS) {
+            return waitMillis;
+        }
+        long millis = Math.min(waitMillis, trialWaitMillis);
+        // Those that were in flight together count as one.
+        trialWaitMillis = request.sentMillis() >= pausedUntilMillis ? 2 * millis : trialWaitMillis;
+        return millis;
     }
 
     private void failed(Request request, long nowMillis) {

@@ -98,17 +98,28 @@ class OneFailureTest {
     }
 
     @Test
-    void anHoursWaitForOneBatteryHoldsUpTheOthersForAMinute() throws IOException {
+    void anHoursWaitForOneBatteryHoldsUpTheOthersForSeconds() throws IOException {
         start(ONE_BY_ONE);
         world.keep(2_000, 4_000);
         world.fault = orders -> Optional.<Answer>of(new Answer.Wait(3_600_000, "status 429"))
                 .filter(_ -> orders.stream().anyMatch(order -> order.id().equals("b0")));
-        world.pass(70_000);
+        world.pass(22_000);
         assertThat(world.watts().subList(1, 12)).containsOnly(0);
 
         world.requests.clear();
         assertSteered(1, 12);
         assertThat(world.orders()).noneMatch(order -> order.id().equals("b0"));
+    }
+
+    @Test
+    void oneForAllIsSoonKeptThoughEachRequestNamesABattery() throws IOException {
+        start(World.with(READ_ALONE, "batch: 1000", "batch: 1"));
+        world.fault = _ -> Optional.of(new Answer.Wait(3_600_000, "status 429"));
+        world.pass(1_000);
+        world.requests.clear();
+        world.pass(3_000_000);
+
+        assertThat(world.requests).hasSizeLessThanOrEqualTo(10);
     }
 
     @Test
@@ -143,7 +154,6 @@ class OneFailureTest {
     }
 
     @Test
-    @tidewell.testkit.ExpectedToFail("I319")
     void aSlowApisReadingThatFailsIsSoonTriedAgain() throws IOException {
         world.fault = _ -> DOWN;
         start("every_ms: 500", "every_ms: 900000");

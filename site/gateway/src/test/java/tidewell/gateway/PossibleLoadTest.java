@@ -150,14 +150,14 @@ class PossibleLoadTest {
         assertThat(world.report(2).getWithdrawn()).isFalse();
 
         mend();
-        world.pass(50_000);
+        world.pass(35_000);
         assertThat(world.watts()).containsOnly(0);
+        world.pass(25_000);
         assertThat(world.report(2).getWithdrawn()).isTrue();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"none", "unknown"})
-    @ExpectedToFail("I316")
     void aShortLoadThatReadingsShowAsLateAsMayBeEnrolledIsNoBaseline(String ownControl) throws IOException {
         world.readingAgeMillis = 10_000;
         world.arrivalMillis = () -> 2_500;
@@ -185,7 +185,6 @@ class PossibleLoadTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    @ExpectedToFail("I317")
     void whatABatteryMayHaveGivenWhileTheGatewayWasDownIsInItsRecords(int restarts) throws IOException {
         start(3, LONG_TIMER);
         world.keep(2_000, 10_000);

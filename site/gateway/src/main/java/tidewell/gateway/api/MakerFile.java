@@ -18,6 +18,7 @@ import tidewell.common.Names;
 import tidewell.common.Range;
 import tidewell.common.SlowLimits;
 import tidewell.common.Yaml;
+import tidewell.protocol.Commanding;
 import tidewell.protocol.Reverts;
 import tidewell.protocol.WriteBudget;
 
@@ -29,8 +30,8 @@ public record MakerFile(Path folder, Settings settings, ReadForm read, WriteForm
     /** A timer may count whole seconds, and its battery takes a moment to fall. */
     private static final int TIMER_SLACK_MILLIS = 2_000;
 
-    /** A battery takes a moment to follow a write, and a cloud takes another to show that. */
-    private static final int SETTLE_MILLIS = 10_000;
+    /** For an inverter to follow a write. */
+    public static final int RESPONSE_MILLIS = 10_000;
 
     public enum OwnControl {
         UNKNOWN,
@@ -168,9 +169,19 @@ public record MakerFile(Path folder, Settings settings, ReadForm read, WriteForm
         return TURN_MILLIS + 2 * writeDelayMillis();
     }
 
+    /** How old a reading may be when it is asked for: as a meter's lag may be enrolled, or as its own time is still taken. */
+    public int readingAgeMillis() {
+        return Math.max(Commanding.LONGEST_METER_LAG_MILLIS, read.has("time") ? freshMillis() : read.everyMillis());
+    }
+
     /** From when a battery has a write until every reading that is asked for shows it. */
     public int settleMillis() {
-        return Math.max(SETTLE_MILLIS + (isSlow() ? read.everyMillis() : 0), read.has("time") ? freshMillis() : 0);
+        return RESPONSE_MILLIS + readingAgeMillis();
+    }
+
+    /** The same for a battery and a cloud of which only one is as late as it may be. */
+    public int usualSettleMillis() {
+        return isSlow() ? RESPONSE_MILLIS + read.everyMillis() : RESPONSE_MILLIS;
     }
 
     /** A new one, for one battery. */

@@ -13,7 +13,6 @@ import tidewell.gateway.journal.SharedJournal.Name;
  * @param baselineWatts from before the first load, or NaN
  * @param offsets of the loads that it may follow
  * @param powers the same with the baseline
- * @param released the API has taken a release that no load can overtake
  */
 public record LoadEntry(
         Name unit,
@@ -23,7 +22,16 @@ public record LoadEntry(
         boolean guessed,
         Span offsets,
         Span powers,
-        boolean released) {
+        Stage stage) {
+    /** The names are stored. */
+    public enum Stage {
+        LOADED,
+        /** The API has taken a release that no load can overtake. */
+        RELEASE_TAKEN,
+        /** The last reading has shown no load as well, though it is too soon to be sure. */
+        RELEASE_SHOWN
+    }
+
     public record Span(int lowWatts, int highWatts) {
         public static Span of(int watts) {
             return new Span(watts, watts);
@@ -41,11 +49,11 @@ public record LoadEntry(
     /** A journal of version 1 says no more than that a battery had a load. */
     static LoadEntry unknown(int revertMillis) {
         var any = new Span(Integer.MIN_VALUE, Integer.MAX_VALUE);
-        return new LoadEntry(new Name("", ""), 0, revertMillis, Double.NaN, true, any, any, false);
+        return new LoadEntry(new Name("", ""), 0, revertMillis, Double.NaN, true, any, any, Stage.LOADED);
     }
 
-    public LoadEntry with(Span newOffsets, Span newPowers, boolean isReleased) {
-        return new LoadEntry(unit, ratedWatts, revertMillis, baselineWatts, guessed, newOffsets, newPowers, isReleased);
+    public LoadEntry with(Span newOffsets, Span newPowers, Stage newStage) {
+        return new LoadEntry(unit, ratedWatts, revertMillis, baselineWatts, guessed, newOffsets, newPowers, newStage);
     }
 
     static LoadEntry read(DataInputStream in) throws IOException {
@@ -57,7 +65,7 @@ public record LoadEntry(
                 in.readBoolean(),
                 new Span(in.readInt(), in.readInt()),
                 new Span(in.readInt(), in.readInt()),
-                in.readBoolean());
+                Stage.valueOf(in.readUTF()));
     }
 
     void write(DataOutputStream out) throws IOException {
@@ -71,6 +79,6 @@ public record LoadEntry(
             out.writeInt(span.lowWatts());
             out.writeInt(span.highWatts());
         }
-        out.writeBoolean(released);
+        out.writeUTF(stage.name());
     }
 }

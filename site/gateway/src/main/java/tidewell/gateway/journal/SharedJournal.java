@@ -48,6 +48,7 @@ public final class SharedJournal {
     private static final int LOAD = 8;
     private static final int NO_LOAD = 9;
     private static final int COUNTDOWN = 10;
+    private static final int TIME = 11;
 
     // Only in version 1.
     private static final int LOADED = 6;
@@ -84,6 +85,7 @@ public final class SharedJournal {
     private long mark = 1;
 
     private long durableMark;
+    private long stoodMillis;
     private long records;
     private long storedBytes;
     private long rewriteAtBytes;
@@ -119,6 +121,7 @@ public final class SharedJournal {
             case LOAD -> loads.put(in.readUTF(), LoadEntry.read(in));
             case NO_LOAD -> loads.remove(in.readUTF());
             case COUNTDOWN -> countdowns.put(in.readUTF(), new Countdown(in.readLong(), in.readLong()));
+            case TIME -> stoodMillis = Math.max(0, wallMillis.getAsLong() - in.readLong());
             case LOADED -> loads.put(in.readUTF(), LoadEntry.unknown(UNKNOWN_TIMER));
             // It is owed nothing, but readings may still show its load.
             case RELEASED -> loads.put(in.readUTF(), LoadEntry.unknown(0));
@@ -146,6 +149,11 @@ public final class SharedJournal {
     /** The batteries that may have a load, by the maker's ids. */
     public Map<String, LoadEntry> loads() {
         return Collections.unmodifiableMap(loads);
+    }
+
+    /** From its last write until it was opened. Version 1 does not say. */
+    public long stoodMillis() {
+        return stoodMillis;
     }
 
     public void keepLoad(String id, LoadEntry load) {
@@ -239,6 +247,7 @@ public final class SharedJournal {
             countdowns.values().removeIf(countdown -> countdown.leftMillis(wallMillis.getAsLong()) == 0);
             countdowns.forEach(this::write);
         }
+        add(TIME, out -> out.writeLong(wallMillis.getAsLong()));
         byte[] batch = unwritten.toByteArray();
         unwritten.reset();
         long flushed = mark++;
