@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -225,9 +227,14 @@ class UnrulyApiTest {
 
         /** One that has no write left may refuse, but it says so. */
         private void assertDelivered(IntPredicate sound, long millis) {
-            steer(1_500, millis);
+            steer(1_500, millis - STEP_MILLIS);
+            Map<Integer, Report> beforeTheLastCommand = Map.copyOf(world.reports);
+            steer(1_500, STEP_MILLIS);
             for (int unit = 0; unit < served; unit++) {
-                if (sound.test(unit) && world.report(unit).getGapLeftMs() == 0) {
+                if (sound.test(unit)
+                        && Objects.requireNonNull(beforeTheLastCommand.get(unit))
+                                        .getGapLeftMs()
+                                == 0) {
                     assertThat(world.watts().get(unit))
                             .as("b%d at %d: %s", unit, world.nowMillis - beganMillis, story)
                             .isEqualTo(world.ownWatts + 1_500);
