@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidewell.protocol.log.Declarations;
+import tidewell.testkit.ExpectedToFail;
 
 /** For 100 s a pool is asked for 36 kW on top of a target of zero, half of it as a correction to its declared baseline. No unit delivers. */
 @Tag("slow")
@@ -33,6 +35,20 @@ class CorrectionsAreNoTradesTest {
 
         assertThat(books.sum(Document.STATEMENT, "scheduled_up_kwh")).isCloseTo(0.5, within(1e-4));
         assertThat(books.sum(Document.STATEMENT, "delivered_down_kwh")).isCloseTo(1, within(1e-4));
+    }
+
+    /** No revision is made from second 10 to second 100, and 200 kW were declared up to second 46. */
+    @Test
+    @ExpectedToFail("N307")
+    void declaredSecondsWithNoRevisionAreInDoubtByWhatTheHousesCanDo() {
+        var books = new Books(root, Books.POOL, "Ash");
+        long lastSecond = Books.micros(45_000) / 1_000_000;
+        books.revise(Books.epoch(1, 10_000)
+                .setDeclared(Declarations.newBuilder().addAtS(lastSecond).addWatts(200_000)));
+        books.revise(Books.epoch(2, 100_000));
+        books.replicas.sealAll();
+
+        assertThat(books.sum(Document.STATEMENT, "delivered_down_kwh_high")).isCloseTo(3, within(0.05));
     }
 
     @Test

@@ -20,6 +20,7 @@ import tidewell.protocol.log.Steps;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
+import tidewell.testkit.ExpectedToFail;
 
 /** Under a declared baseline, a house that is unknown, or was read before the judged instant, is in doubt. */
 @Tag("slow")
@@ -220,6 +221,26 @@ class BaselineHasATimeTest {
 
         assertNoFalseMet(run);
         assertThat(missed(run)).isLessThanOrEqualTo(4);
+    }
+
+    @Test
+    @ExpectedToFail("N307")
+    void theRecordDoubtsTheHousesUntilTheyAreReadAfterAnOutage() {
+        Hearing run = led("events: [" + HOUSES_STOP + ", {at_s: 25, do: pause, node: [0, 1, 2], for_s: 15}]");
+        stand(run, Unit.Standing.SUSPENDED);
+
+        run.trial.runPastTheLastTarget(0);
+
+        long stoppedWatts = 2_000
+                * run.pool.roster().stream()
+                        .filter(unit -> unit.getMaker().equals("m1"))
+                        .count();
+        assertThat(run.recording.revisions.stream()
+                        .filter(revision -> revision.atMillis() > 40_000)
+                        .limit(3)
+                        .map(revision -> revision.allocation().getBaselineDoubtW()))
+                .hasSize(3)
+                .allSatisfy(watts -> assertThat(watts).isGreaterThan(stoppedWatts));
     }
 
     @Test
