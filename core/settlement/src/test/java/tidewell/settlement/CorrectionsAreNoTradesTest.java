@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidewell.protocol.log.Declarations;
-import tidewell.testkit.ExpectedToFail;
 
 /** For 100 s a pool is asked for 36 kW on top of a target of zero, half of it as a correction to its declared baseline. No unit delivers. */
 @Tag("slow")
@@ -39,7 +38,6 @@ class CorrectionsAreNoTradesTest {
 
     /** No revision is made from second 10 to second 100, and 200 kW were declared up to second 46. */
     @Test
-    @ExpectedToFail("N307")
     void declaredSecondsWithNoRevisionAreInDoubtByWhatTheHousesCanDo() {
         var books = new Books(root, Books.POOL, "Ash");
         long lastSecond = Books.micros(45_000) / 1_000_000;

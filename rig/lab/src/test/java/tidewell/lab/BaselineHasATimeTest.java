@@ -20,7 +20,6 @@ import tidewell.protocol.log.Steps;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
-import tidewell.testkit.ExpectedToFail;
 
 /** Under a declared baseline, a house that is unknown, or was read before the judged instant, is in doubt. */
 @Tag("slow")
@@ -224,7 +223,6 @@ class BaselineHasATimeTest {
     }
 
     @Test
-    @ExpectedToFail("N307")
     void theRecordDoubtsTheHousesUntilTheyAreReadAfterAnOutage() {
         Hearing run = led("events: [" + HOUSES_STOP + ", {at_s: 25, do: pause, node: [0, 1, 2], for_s: 15}]");
         stand(run, Unit.Standing.SUSPENDED);

@@ -28,6 +28,9 @@ public final class BaselineKeeper {
     /** The leader's figures have the newest of every shard after so long. */
     private static final int SHARDS_SUMMED_MILLIS = 5_000;
 
+    /** Figures come more often than this, unless a pool is set aside or its leader has only just woken. */
+    private static final int READ_EVERY_MILLIS = 3_000;
+
     private final ReplicaEnvironment environment;
     private final PoolState state;
     private final BaselineDrift drift;
@@ -129,7 +132,17 @@ public final class BaselineKeeper {
     /** How far the last epochs may have been from what the declared baseline needed. */
     public long doubtWatts() {
         long nowMillis = environment.nowMillis();
-        return isInForce() ? drift.doubtWatts(nowMillis - 1_000L * AIMED_AHEAD_SECONDS, nowMillis) : 0;
+        return isInForce()
+                ? drift.doubtWatts(nowMillis - 1_000L * AIMED_AHEAD_SECONDS, nowMillis) + unreadWatts(nowMillis)
+                : 0;
+    }
+
+    /** What the houses can have done, while no figures show them. A verdict waits for those instead. */
+    private long unreadWatts(long nowMillis) {
+        if (houses != null && nowMillis <= houses.readMillis() + READ_EVERY_MILLIS) {
+            return 0;
+        }
+        return Baselines.unreadWatts(state.declared().wattsAt(second()).orElse(0), state.settings());
     }
 
     /** Those that the log lacks, and that can still be announced with the whole lead. */
@@ -172,6 +185,7 @@ public final class BaselineKeeper {
         boolean sure = !isInForce()
                 || (houses != null
                         && houses.doubtWatts(horizonMillis(), environment.nowMillis())
+                                        + unreadWatts(environment.nowMillis())
                                 <= Pools.bandWatts(
                                         state.settings(), state.last().getTargetW()));
         return sure || ofMeters == MeterSumQuality.SILENT || ofMeters == MeterSumQuality.UNKNOWN
