@@ -2,6 +2,7 @@ package tidewell.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.ReportRow;
@@ -10,14 +11,16 @@ import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
+import tidewell.testkit.ExpectedToFail;
 
 /** A planner with no lessons takes the first setpoint that it learns of a slow unit to have stood all along. */
 class FirstSlowReportTest {
     private static final int WATTS = 4_000;
 
-    private final Planner planner = Planner.create();
+    private Planner planner = enrolled();
 
-    FirstSlowReportTest() {
+    private static Planner enrolled() {
+        Planner planner = Planner.create();
         planner.enrol(
                 PoolSettings.newBuilder().setSoldW(5_000).setDeadlineMs(4_000).build(),
                 List.of(Unit.newBuilder()
@@ -27,6 +30,7 @@ class FirstSlowReportTest {
                         .setCapacityWh(10_000)
                         .setCommandDelayMs(30_000)
                         .build()));
+        return planner;
     }
 
     private long wattsAfterAReport() {
@@ -61,6 +65,18 @@ class FirstSlowReportTest {
                         .addHoldMs(7_000)
                         .build(),
                 500);
+
+        assertThat(wattsAfterAReport()).isEqualTo(WATTS);
+    }
+
+    /** A successor replays the last reports that it has, which may be older than its lessons. */
+    @ExpectedToFail("K313")
+    @Test
+    void aReportFromBeforeTheLessonTakesNothingOffIt() {
+        assertThat(wattsAfterAReport()).isEqualTo(WATTS);
+        ByteString lessons = planner.lessons(0, 1, 1, 1_100);
+        planner = enrolled();
+        planner.learn(0, 1, lessons, 1_100);
 
         assertThat(wattsAfterAReport()).isEqualTo(WATTS);
     }
