@@ -94,5 +94,8 @@ final class SlowCharge {
     void recall(Lesson lesson) {
         readPercent = lesson.count(readPercent);
         drawnJoules = lesson.wide(drawnJoules);
+        upWatts = lesson.wide(upWatts);
+        downWatts = lesson.wide(downWatts);
+        withdrawn = lesson.flag(withdrawn);
     }
 }

@@ -10,9 +10,9 @@ import tidewell.planner.estimate.Lesson;
 /** Puts what is known of slow units before the quick units' lessons, and takes it off again. A piece with none is left as it is. */
 final class SlowLessons {
     /** No version of the quick units' lessons is negative. */
-    private static final int VERSION = -1;
+    private static final int VERSION = -2;
 
-    private static final int MOST_LESSON_BYTES = 192;
+    private static final int MOST_LESSON_BYTES = 224;
 
     private SlowLessons() {}
 
