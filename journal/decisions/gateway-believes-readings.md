@@ -1,7 +1,7 @@
 # The gateway believes readings, and lets each failure stay where it is
 
 **Problem.** The sweep of 0.8.0 found twelve bugs in the gateway, with three causes: it believed its own writes, one failure spread to all, and a request that was given up lived on.
-`UnrulyApiTest`, which draws files and faults and checks against the batteries' true power, failed on 189 of 200 seeds. It now passes on all.
+`UnrulyApiTest`, which draws files and faults and checks against the batteries' true power, failed on 189 of 200 seeds. It now passes on those, and on the 2,000 of `-Dseeds=2000`.
 
 | Owner | Knows | It replaced |
 | --- | --- | --- |

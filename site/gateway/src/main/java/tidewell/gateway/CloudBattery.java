@@ -60,6 +60,7 @@ final class CloudBattery implements Inverter {
         this.complaints = complaints;
         stale = maker.isSlow() ? new StaleReadingDoubt(maker) : null;
         standsIdle = maker.settings().ownControl() == MakerFile.OwnControl.NONE;
+        checkIdle(maker.read().has("baseline_w") ? 0 : orders.possible.baselineWatts());
         baselineWatts = standsIdle ? 0 : orders.possible.baselineWatts();
         summedMillis = clockMillis.getAsLong();
         doubtUnread((double) orders.possible.unwatchedMillis(summedMillis) / 1_000);

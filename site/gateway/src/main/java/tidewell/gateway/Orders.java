@@ -163,9 +163,11 @@ final class Orders {
     }
 
     private boolean isReleaseDue(long nowMillis) {
-        boolean doubted = possible.beliesRelease() || possible.lacksReading(nowMillis);
-        return possible.owesRelease(nowMillis)
-                && (!isReleased() || isRepeatDue(nowMillis) || (doubted && nowMillis >= repeats.dueMillis()));
+        // Only one that no reading asks for is spaced out to spare the day's writes.
+        boolean again = possible.beliesRelease()
+                ? nowMillis >= Math.min(repeats.dueMillis(), lastMillis + MOST_REPEAT_MILLIS)
+                : possible.lacksReading(nowMillis) && nowMillis >= repeats.dueMillis();
+        return possible.owesRelease(nowMillis) && (!isReleased() || isRepeatDue(nowMillis) || again);
     }
 
     private boolean isReleased() {

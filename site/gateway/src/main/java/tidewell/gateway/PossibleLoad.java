@@ -118,11 +118,12 @@ final class PossibleLoad {
     }
 
     private void keep(LoadEntry next) {
-        boolean onlyTheBaseline = entry != null
+        // The baseline stays that from before the first load.
+        boolean same = entry != null
                 && entry.unit().equals(next.unit())
                 && entry.revertMillis() == next.revertMillis()
                 && entry.equals(entry.with(next.offsets(), next.powers(), next.stage()));
-        if (!onlyTheBaseline) {
+        if (!same) {
             entry = next;
             journal.keepLoad(id, next);
             entryMark = journal.mark();
@@ -242,17 +243,15 @@ final class PossibleLoad {
 
     /** While no load is wanted or in flight. It ends once no reading can show the timer's last moment. */
     void pass(long nowMillis) {
-        if (entry != null
-                && nowMillis
-                        >= timerEndsMillis()
-                                + maker.settleMillis()
-                                + maker.settings().delayMillis()) {
+        long shownMillis = maker.settleMillis() + (long) maker.settings().delayMillis();
+        if (entry != null && nowMillis >= timerEndsMillis() + shownMillis) {
             close();
         }
     }
 
     private void close() {
         entry = null;
+        taken = null;
         journal.forgetLoad(id);
         loadMillis = answeredLoadMillis = LONG_AGO;
         loadedWatts = releasedWatts = Double.NaN;

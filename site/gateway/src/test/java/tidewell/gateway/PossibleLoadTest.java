@@ -89,6 +89,31 @@ class PossibleLoadTest {
     }
 
     @Test
+    void aBudgetOfWritesHoldsUpNoReleaseOfALoadThatShows() throws IOException {
+        start(3, "timer_s: 15", "timer_s: 3600\nwrites_per_day: 288");
+        world.keep(2_000, 4_000);
+        loseWrites();
+        world.pass(200_000);
+        mend();
+        world.pass(35_000);
+
+        assertThat(world.watts()).containsOnly(0);
+    }
+
+    @Test
+    void aRestartUnderLoadDoesNotForgetThatABatteryWorksByItself() throws IOException {
+        world.ownWatts = 700;
+        start(3);
+        world.keep(2_000, 4_000);
+
+        start(3);
+        world.keep(2_000, 4_000);
+
+        assertThat(world.watts()).containsOnly(2_700);
+        assertThat(world.report(0).getDoubtW()).isPositive();
+    }
+
+    @Test
     void aBatteryThatWasOfflineForItsReleaseGetsItOnItsReturn() throws IOException {
         start(3, NO_TIMER);
         world.keep(2_000, 20_000);
