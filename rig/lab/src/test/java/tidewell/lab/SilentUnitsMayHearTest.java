@@ -1,0 +1,46 @@
+package tidewell.lab;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import tidewell.planner.Planner;
+import tidewell.scenario.Recipe;
+import tidewell.testkit.ExpectedToFail;
+import tidewell.testkit.ManySeeds;
+
+/** Reports are late or lost, while commands come as promptly as ever. */
+@Tag("slow")
+class SilentUnitsMayHearTest {
+    @Test
+    @ExpectedToFail("P302")
+    void substitutesLeaveRoomForAllThatTheyWereTold() {
+        ManySeeds.upTo(20).allPass(seed -> {
+            String events = "[{at_s: 10, do: lag, node: [0, 1, 2], delay_ms: 200, for_s: 30}, {at_s: "
+                    + (22 + seed / 10.0) + ", do: silence, direction: up, for_s: 6, units: {maker: [m1, m2, m3]}}]";
+
+            Hearing.of("units: 800, hardware: real, duration_s: 32, seed: " + seed + ", events: " + events, _ -> 0.5)
+                    .runWithNoUnaskedPower();
+        });
+    }
+
+    @Test
+    @ExpectedToFail("P303")
+    void smallPoolsKeepTheBoundThoughMostOfTheirUnitsComeAndGo() {
+        String delays = IntStream.iterate(24, second -> second < 136, second -> second + 11)
+                .mapToObj(second -> "{at_s: " + second
+                        + ", do: delay, direction: up, delay_s: 3.6, for_s: 6, units: {maker: [m1, m2, m3, m4]}}")
+                .collect(Collectors.joining(", "));
+        List<PoolCase> pools = PoolCase.of(
+                Recipe.parse("{seed: 15, units: 3600, pools: 36, largest_pool: 160, drops_per_h: 0, duration_s: 146, "
+                                + "activations: [{from_s: 14, to_s: 146, level: 0.7}], events: [" + delays + "]}")
+                        .generate(),
+                2);
+
+        ManySeeds.upTo(pools.size()).allPass(number -> {
+            PoolCase pool = pools.get(number - 1);
+            new Hearing(pool, pool.settings(), Planner::create).runWithNoUnaskedPower();
+        });
+    }
+}
