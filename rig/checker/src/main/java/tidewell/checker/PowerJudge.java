@@ -8,13 +8,13 @@ import tidewell.scenario.Target;
 /** Walks one pool's power millisecond by millisecond. Power that is not known is outside every corridor. */
 final class PowerJudge {
     private static final long WARM_UP_MILLIS = Rules.WARM_UP_SECONDS * 1000L;
-    private static final long ASKED_MILLIS = Rules.ASKED_SECONDS * 1000L;
     private static final long NO_LAPSE = -1;
     /** A pool whose last sample is within this share of its sold power has wound down. */
     private static final double AT_REST_SHARE = 0.1;
 
     private final double soldKw;
     private final long deadlineMillis;
+    private final long askedMillis;
     private final List<Target> targets;
     private final double[] scheduledKw;
     private final PowerTrace power;
@@ -46,6 +46,7 @@ final class PowerJudge {
         this.scheduledKw = scheduledKw;
         this.soldKw = soldKw;
         this.deadlineMillis = deadlineMillis;
+        askedMillis = Math.max(deadlineMillis, Rules.DEADLINE_SECONDS * 1000L) + Rules.LATE_SECONDS * 1000L;
         this.targets = targets;
         this.power = power;
         double firstSeconds = targets.getFirst().atSeconds();
@@ -147,13 +148,13 @@ final class PowerJudge {
     /** Measures the time in which this target is in force, and says whether power left the corridor. */
     private Excursion followCorridor(int target) {
         Corridor corridor = corridor(target, dueMillis[target], deadlineMillis);
-        Corridor asked = corridor(target, dueMillis[target], ASKED_MILLIS);
+        Corridor asked = corridor(target, dueMillis[target], askedMillis);
         PowerTrace.Cursor delivered = power.new Cursor(power.deliveredKw(), micros(dueMillis[target]));
         double leftSeconds = Double.NaN;
         double furthestKw = 0;
         for (long ms = dueMillis[target]; ms < dueMillis[target + 1]; ms++) {
             corridor = ms < corridor.untilMillis ? corridor : corridor(target, ms, deadlineMillis);
-            asked = ms < asked.untilMillis ? asked : corridor(target, ms, ASKED_MILLIS);
+            asked = ms < asked.untilMillis ? asked : corridor(target, ms, askedMillis);
             double kw = delivered.read(micros(ms));
             unaskedKw = Double.isNaN(kw) ? unaskedKw : Math.max(unaskedKw, asked.beyondKw(kw));
             boolean inside = corridor.lowKw <= kw && kw <= corridor.highKw;

@@ -13,8 +13,8 @@ public final class Rules {
     public static final int AFTER_FAULT_SECONDS = 10;
     /** How long the last target is judged for. */
     public static final int LAST_HOLD_SECONDS = 2;
-    /** Power that a target asked for within this time is only late, and not unasked. */
-    public static final int ASKED_SECONDS = 12;
+    /** Power that a target asked for within a deadline and this time is only late, and not unasked. */
+    public static final int LATE_SECONDS = 8;
 
     /** Power that stays this many bands from a target calls for an alarm. */
     public static final double PLAIN_MISS_BANDS = 1.5;

@@ -49,6 +49,25 @@ class PoolScoreTest {
     }
 
     @Test
+    void powerIsLateAndNotUnaskedUntilEightSecondsAfterALongDeadline() {
+        assertThat(unaskedIfPowerEndsAt(69)).isZero();
+        assertThat(unaskedIfPowerEndsAt(71)).isCloseTo(0.497, within(1e-6));
+    }
+
+    /** A target of 500 kW is replaced by zero at 2 s, in a pool with a deadline of a minute. */
+    private static double unaskedIfPowerEndsAt(int seconds) {
+        List<Target> targets = List.of(new Target(0, "p", 500), new Target(2, "p", 0), new Target(80, "p", 0));
+        long[] micros = IntStream.rangeClosed(0, 150)
+                .mapToLong(second -> second * Rules.SECOND_MICROS)
+                .toArray();
+        double[] kw = IntStream.rangeClosed(0, 150)
+                .mapToDouble(second -> second <= seconds ? 500 : 0)
+                .toArray();
+        return PoolScore.judge(1000, 60_000, targets, new PowerTrace(micros, kw, kw, kw))
+                .unaskedShare();
+    }
+
+    @Test
     void theBandHasAFloor() {
         assertThat(Rules.bandKw(1000, 0)).isCloseTo(3, within(1e-6));
         assertThat(Rules.bandKw(1000, -500)).isCloseTo(15, within(1e-6));

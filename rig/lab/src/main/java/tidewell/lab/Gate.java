@@ -36,6 +36,9 @@ record Gate(List<Pair> pairs) {
     private static final int MORE_WILD_IN_A_FAMILY = 3;
     private static final int MORE_WILD_OVERALL = 5;
 
+    /** Of the sold power. */
+    private static final double MOST_UNASKED_PCT = 3;
+
     record Pair(GateRun before, GateRun now) {}
 
     /** What got worse. The gate is passed if there is nothing. */
@@ -46,6 +49,11 @@ record Gate(List<Pair> pairs) {
                 .filter(run -> run.breaches() > 0)
                 .forEach(run -> failures.add(
                         run.family() + ", seed " + run.seed() + ": " + run.breaches() + " silent misses or false met"));
+        pairs.stream()
+                .map(Pair::now)
+                .filter(run -> run.value(Measure.UNASKED_PCT) > MOST_UNASKED_PCT)
+                .forEach(run -> failures.add(run.family() + ", seed " + run.seed() + ": "
+                        + run.value(Measure.UNASKED_PCT) + "% of the sold power came unasked"));
         var byFamily = pairs.stream().collect(groupingBy(pair -> pair.now.family(), LinkedHashMap::new, toList()));
         byFamily.forEach((family, runs) -> {
             var gate = new Gate(runs);

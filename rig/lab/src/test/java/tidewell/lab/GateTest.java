@@ -93,6 +93,15 @@ class GateTest {
     }
 
     @Test
+    void soDoesUnaskedPowerOfOverThreePercent() {
+        GateRun within = run("calm", 2, Measure.UNASKED_PCT, 3);
+        GateRun beyond = run("calm", 3, Measure.UNASKED_PCT, 3.001);
+
+        assertThat(new Gate(List.of(new Gate.Pair(within, within), new Gate.Pair(beyond, beyond))).failures())
+                .containsExactly("calm, seed 3: 3.001% of the sold power came unasked");
+    }
+
+    @Test
     void theStoredBaselineHasEveryRunOfTheGate() {
         var stored = GateRun.read(Path.of("baseline.csv"));
 
