@@ -112,7 +112,9 @@ public final class ReportFeed {
         return recent.has(fingerprint);
     }
 
-    void take(ScannedReports batch, long heardMillis) {
+    /** Says whether any of its reports was the newest of its unit. */
+    boolean take(ScannedReports batch, long heardMillis) {
+        boolean news = false;
         // A cloud's heartbeats are all alike, and each of them is news.
         if (batch.count() > 0) {
             recent.add(batch.fingerprint());
@@ -126,19 +128,21 @@ public final class ReportFeed {
                 fetch(batch, from, to);
             }
             for (int index = from; index < to; index++) {
-                take(batch.row(index), heardMillis);
+                news |= take(batch.row(index), heardMillis);
             }
         }
+        return news;
     }
 
-    private void take(ReportRow report, long heardMillis) {
-        int slot = report.getSlot();
-        if (state.roster().has(slot) && advance(report, heardMillis) && !isOfLaterSlot(report)) {
-            if (report.getRecordsCount() > 0) {
-                watchRecords(report, heardMillis);
-            }
-            pass(report, heardMillis);
+    private boolean take(ReportRow report, long heardMillis) {
+        if (!state.roster().has(report.getSlot()) || !advance(report, heardMillis) || isOfLaterSlot(report)) {
+            return false;
         }
+        if (report.getRecordsCount() > 0) {
+            watchRecords(report, heardMillis);
+        }
+        pass(report, heardMillis);
+        return true;
     }
 
     private void fetch(ScannedReports batch, int from, int to) {

@@ -121,9 +121,12 @@ public final class ReportReception {
         }
         for (Relayed relayed : summary.getRelayedList()) {
             scanned.load(relayed.getReports());
-            if (!feed.has(scanned.fingerprint()) && scanned.scan(Shards.slotsOf(state.settings()))) {
-                readThrough.came(cameMillis - relayed.getAgeMs(), relayMillis);
-                feed.take(scanned, cameMillis - relayed.getAgeMs());
+            long heardMillis = cameMillis - relayed.getAgeMs();
+            // A peer that wakes relays old copies, which nobody was waiting for.
+            if (!feed.has(scanned.fingerprint())
+                    && scanned.scan(Shards.slotsOf(state.settings()))
+                    && feed.take(scanned, heardMillis)) {
+                readThrough.came(heardMillis, relayMillis);
             }
         }
         summary.getFormerRecordsList().forEach(feed::takeRecords);
