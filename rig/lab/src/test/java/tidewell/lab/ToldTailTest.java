@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.Pools;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** Slow homes still give more than the band of zero, two deadlines after the ramp from a high last target. */
 @Tag("slow")
 class ToldTailTest {
     @Test
-    @ExpectedToFail("P304")
     void itIsToldInEachDeadlineAndRaisesNoAlarm() {
         ManySeeds.upTo(20).allPass(seed -> {
             Hearing run = Hearing.of("units: 100, slow_share: 1, duration_s: 24, seed: " + seed, _ -> 0.9);
@@ -24,9 +22,7 @@ class ToldTailTest {
             double bandKw = Pools.bandWatts(run.settings, 0) / 1e3;
 
             assertThat(run.kw(dueMillis, dueMillis + deadlineMillis / 2)).allMatch(kw -> kw > bandKw);
-            for (long from = dueMillis;
-                    run.kw(from, from + deadlineMillis).allMatch(kw -> kw > bandKw);
-                    from += 500) {
+            for (long from = dueMillis; run.kw(from, from + deadlineMillis).allMatch(kw -> kw > bandKw); from += 500) {
                 long fromMillis = from;
                 assertThat(run.told)
                         .filteredOn(told -> told.isWarning()

@@ -112,8 +112,14 @@ final class Corridor {
     }
 
     private double lastingEdgeWatts(int sign, long fromMillis, long toMillis) {
-        return isWindingDown()
-                ? edgeWatts(sign, toMillis)
-                : targets.lastingEdgeWatts(sign, PROVED_BAND_SHARE, fromMillis / 1e3, toMillis / 1e3);
+        if (!isWindingDown()) {
+            return targets.lastingEdgeWatts(sign, PROVED_BAND_SHARE, fromMillis / 1e3, toMillis / 1e3);
+        }
+        // A tail that outlasts the ramp by a deadline raises no alarm, but it is no proof of being inside either.
+        long dueAtZeroMillis =
+                Math.round(newest().dueSeconds * 1e3) + Pools.woundDownAfterMillis(settings) + settings.getDeadlineMs();
+        return newest().watts == 0 && toMillis > dueAtZeroMillis
+                ? sign * PROVED_BAND_SHARE * newest().bandWatts
+                : edgeWatts(sign, toMillis);
     }
 }

@@ -13,8 +13,13 @@ import tidewell.protocol.log.PoolSettings;
  * may give, is as unasked as ever. What idle units draw is not, since none is loaded to make up for that.
  */
 public final class UnrestJudge {
-    /** The last of slow units' power takes so long to die away, and needs no person. */
+    /** The last of slow units' power takes so long to die away, and needs no person. It gets marked notices. */
     private static final int TAIL_MILLIS = 30_000;
+
+    /** The estimate of a tail can be off by half a band. */
+    private static final double TOLD_TAIL_BANDS = 0.5;
+
+    private static final String TAIL = "it is not known yet whether the last of the pool's power has died away";
 
     private static final long STILL = Long.MAX_VALUE;
 
@@ -39,7 +44,10 @@ public final class UnrestJudge {
         offSinceMillis = Math.abs(worstWatts) > bandWatts ? Math.min(offSinceMillis, sinceMillis) : STILL;
         seenMillis = nowMillis;
         if (offSinceMillis > nowMillis - CorridorLapses.OFF_MILLIS) {
-            return Optional.empty();
+            boolean dyingAway = tailWatts > 0 && Math.abs(beyondDraw(readWatts, stray)) > TOLD_TAIL_BANDS * bandWatts;
+            return dyingAway
+                    ? Optional.of(new Outlook.Unconfirmed(ShortfallSize.unbounded(-Math.round(readWatts)), TAIL, true))
+                    : Optional.empty();
         }
         String cause =
                 Math.abs(givenWatts) > bandWatts ? "the pool has wound down, and its units go on" : StrayPower.CAUSE;
