@@ -7,14 +7,12 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Planner;
 import tidewell.scenario.Recipe;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** Reports are late or lost, while commands come as promptly as ever. */
 @Tag("slow")
 class SilentUnitsMayHearTest {
     @Test
-    @ExpectedToFail("P302")
     void substitutesLeaveRoomForAllThatTheyWereTold() {
         ManySeeds.upTo(20).allPass(seed -> {
             String events = "[{at_s: 10, do: lag, node: [0, 1, 2], delay_ms: 200, for_s: 30}, {at_s: "
@@ -26,7 +24,6 @@ class SilentUnitsMayHearTest {
     }
 
     @Test
-    @ExpectedToFail("P303")
     void smallPoolsKeepTheBoundThoughMostOfTheirUnitsComeAndGo() {
         String delays = IntStream.iterate(24, second -> second < 136, second -> second + 11)
                 .mapToObj(second -> "{at_s: " + second

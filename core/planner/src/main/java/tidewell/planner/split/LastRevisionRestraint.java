@@ -117,7 +117,7 @@ public final class LastRevisionRestraint {
         double excessWatts = -mostWatts;
         double risesWatts = 0;
         for (int slot = 0; slot < table.rows(); slot++) {
-            excessWatts += mostLoadWatts(slot, sign) + (isStarved() ? fallingWatts(slot, sign) : 0);
+            excessWatts += mostLoadWatts(slot, sign) + fallingWatts(slot, sign);
             risesWatts += commands.has(slot) ? Math.max(0, loadWatts(slot, sign) - formerLoadWatts(slot, sign)) : 0;
         }
         for (int slot = commands.next(0); slot >= 0 && excessWatts > 0; slot = commands.next(slot + 1)) {

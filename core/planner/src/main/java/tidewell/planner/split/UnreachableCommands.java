@@ -1,5 +1,7 @@
 package tidewell.planner.split;
 
+import static tidewell.planner.tuning.BoundTuning.HARMLESS_SHARE;
+
 import java.util.Arrays;
 import tidewell.planner.estimate.LinkEstimate;
 import tidewell.planner.estimate.TrackedUnit;
@@ -33,6 +35,9 @@ public final class UnreachableCommands {
     private final Holds holds;
     private final SilentUnitPresumption presumption = new SilentUnitPresumption();
 
+    /** What this revision may still add to all that silent units were asked. A cut gives room only once it shows in the forecast. */
+    private double roomWatts;
+
     public UnreachableCommands(Commands commands, Holds holds) {
         this.holds = holds;
         this.commands = commands;
@@ -46,6 +51,7 @@ public final class UnreachableCommands {
         double missingWatts = needed ? Math.abs(target.watts) - attainableWatts(survey, sign) : 0;
         boolean asking = missingWatts > target.bandWatts / 2;
         double[] shares = quickestFirst(survey.unreachable, sign, missingWatts);
+        roomWatts = missingWatts + HARMLESS_SHARE * survey.soldWatts - (asking ? mostIfHeardWatts(survey, sign) : 0);
         Slots slots = asking ? survey.unreachable.all : survey.unreachable.astray;
         for (int i = 0; i < slots.count(); i++) {
             TrackedUnit unit = survey.table.unit(slots.get(i));
@@ -58,7 +64,8 @@ public final class UnreachableCommands {
                         && !survey.unreachable.isAnswering(unit.slot)) {
                     askBlind(
                             unit,
-                            sign * shares[survey.table.lagClass(unit.slot)] * unit.usableWatts(sign),
+                            sign,
+                            shares[survey.table.lagClass(unit.slot)] * unit.usableWatts(sign),
                             survey.nowSeconds());
                 } else if (unit.link.isDeafByAFailover(survey.nowSeconds())
                         && unit.isActive()
@@ -91,10 +98,21 @@ public final class UnreachableCommands {
                         .sum();
     }
 
-    private void askBlind(TrackedUnit unit, double goalWatts, double nowSeconds) {
-        int watts = (int) Math.clamp(
-                Math.rint(goalWatts / unit.response.gain()), -unit.charge.ratedWatts(-1), unit.charge.ratedWatts(1));
+    private static double mostIfHeardWatts(Survey survey, int sign) {
+        return Arrays.stream(survey.ifHeardWatts(), ANSWER_STEPS, Forecast.STEPS + 1)
+                .map(watts -> sign * watts)
+                .reduce(0, Math::max);
+    }
+
+    private void askBlind(TrackedUnit unit, int sign, double wantedWatts, double nowSeconds) {
         double sentWatts = unit.commands.newestWatts(nowSeconds);
+        double askedWatts = Math.max(0, sign * sentWatts * unit.response.gain());
+        double goalWatts = Math.min(wantedWatts, askedWatts + Math.max(0, roomWatts));
+        roomWatts -= Math.max(0, goalWatts - askedWatts);
+        int watts = (int) Math.clamp(
+                Math.rint(sign * goalWatts / unit.response.gain()),
+                -unit.charge.ratedWatts(-1),
+                unit.charge.ratedWatts(1));
         boolean due =
                 Holds.renewBySeconds(unit.link, unit.commands.newestEndSeconds()) < nowSeconds + holds.roundSeconds();
         if (Math.abs(watts - sentWatts) > 0.01 * Math.abs(watts) || (due && watts != 0)) {
@@ -130,7 +148,10 @@ public final class UnreachableCommands {
             send = !agrees && (moved || unit.presumedTripped || survey.unreachable.isDated(unit));
         }
         if (send) {
-            commands.add(unit.slot, (int) watts, watts == 0 ? 0 : presumption.endSeconds() - arrivesSeconds);
+            // A hold runs from its arrival, which a slow commit puts off.
+            double holdSeconds = presumption.endSeconds() - arrivesSeconds - survey.commitTime.extraSeconds();
+            boolean ends = watts == 0 || holdSeconds <= 0;
+            commands.add(unit.slot, ends ? 0 : (int) watts, ends ? 0 : holdSeconds);
         }
     }
 }

@@ -123,8 +123,8 @@ public final class LoadBounds {
         return Tier.sum(survey.usedTiers(), tier -> tier.kind == Tier.Kind.PROBATION ? 0 : tier.count);
     }
 
-    /** A unit that has long been silent, or has left, has no load to be unsure of. */
-    private boolean isUnsure() {
+    /** Whether many units are out of reach or on probation. One that has long been silent, or has left, has no load to be unsure of. */
+    public boolean isUnsure() {
         double units = Tier.sum(survey.usedTiers(), tier -> tier.count) - sureUnits();
         for (int i = 0; i < survey.unreachable.all.count(); i++) {
             int slot = survey.unreachable.all.get(i);

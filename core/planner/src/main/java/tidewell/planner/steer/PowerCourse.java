@@ -2,6 +2,7 @@ package tidewell.planner.steer;
 
 import static tidewell.planner.survey.Forecast.STEPS;
 import static tidewell.planner.survey.Forecast.STEP_SECONDS;
+import static tidewell.planner.tuning.BoundTuning.HARMLESS_SHARE;
 import static tidewell.planner.tuning.BoundTuning.MISTIMED_FACTOR;
 import static tidewell.planner.tuning.BoundTuning.MISTIMED_STEPS;
 import static tidewell.planner.tuning.BoundTuning.MOST_MISTIMED_SHARE;
@@ -83,6 +84,7 @@ public final class PowerCourse {
 
         double furthest = 1;
         double[] standingWatts = survey.standingWatts();
+        double[] countedWatts = new double[STEPS + 1];
         TripHedge hedge = TripHedge.of(survey, targets.lastSign());
         for (int step = 0; step <= STEPS; step++) {
             double atSeconds = survey.nowSeconds() + step * STEP_SECONDS + EARLY_SECONDS;
@@ -96,7 +98,9 @@ public final class PowerCourse {
                     + Math.min(aim[step], HEDGED_BAND_SHARE - BAND_SHARE)
                     + Math.min(0, firmBands);
             if (survey.follows(SteeringRule.STANDING_ORDERS)) {
-                free[step] += counted(standingWatts[step] / target.bandWatts, step, survey);
+                double countedBands = counted(standingWatts[step] / target.bandWatts, step, survey);
+                free[step] += countedBands;
+                countedWatts[step] = countedBands * target.bandWatts;
             }
             furthest = Math.max(furthest, step <= LAST_FIXED_STEP ? 0 : Math.abs(free[step]));
         }
@@ -105,7 +109,7 @@ public final class PowerCourse {
         unaskedWeight = survey.follows(SteeringRule.UNASKED_COST) ? UNASKED_WEIGHT : 0;
         abandonedWeight = survey.follows(SteeringRule.ABANDONED_COST) ? ABANDONED_WEIGHT : 0;
         turnBackBands = survey.follows(SteeringRule.NO_TURNING_BACK) ? TURN_BACK_BANDS : Double.POSITIVE_INFINITY;
-        markUnasked(survey, targets, correctionWatts);
+        markUnasked(survey, targets, countedWatts, correctionWatts);
         if (survey.follows(SteeringRule.TARGET_LEAD)) {
             lead(targets, survey.nowSeconds());
         }
@@ -144,14 +148,17 @@ public final class PowerCourse {
     }
 
     /** A fall that is forecast, as at the end of many holds, may come a step late. That uses up the harmless room first. */
-    private void markUnasked(Survey survey, RecentTargets targets, double correctionWatts) {
+    private void markUnasked(Survey survey, RecentTargets targets, double[] countedWatts, double correctionWatts) {
         double latelyWatts = targets.latelyWatts(direction, survey.nowSeconds());
         double harmlessWatts = UnaskedEdge.harmlessWatts(survey, targets);
         for (int step = 0; step <= STEPS; step++) {
             double fallWatts = direction * (survey.watts()[Math.max(0, step - 1)] - survey.watts()[step]);
             double roomWatts = Math.clamp(harmlessWatts - fallWatts, 0, harmlessWatts);
-            unasked[step] =
-                    bands(direction * (latelyWatts + roomWatts - mistimedWatts(survey, step)) + correctionWatts);
+            // Standing orders that are counted on are in the path already.
+            double ifHeardWatts = direction * survey.ifHeardWatts()[step] - Math.abs(countedWatts[step]);
+            double doubledWatts =
+                    Math.max(mistimedWatts(survey, step), ifHeardWatts - HARMLESS_SHARE * survey.soldWatts);
+            unasked[step] = bands(direction * (latelyWatts + roomWatts - doubledWatts) + correctionWatts);
         }
     }
 

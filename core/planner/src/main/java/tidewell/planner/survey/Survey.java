@@ -58,6 +58,8 @@ public final class Survey {
     private final Forecast doubtful = new Forecast();
     private final StandingOrders standing = new StandingOrders();
     private double @Nullable [] standingWatts;
+    private final PowerIfHeard ifHeard = new PowerIfHeard();
+    private double @Nullable [] ifHeardWatts;
 
     private double nowSeconds = Double.NEGATIVE_INFINITY;
     private double[] watts = {};
@@ -119,7 +121,7 @@ public final class Survey {
         double inheritedWatts = inherited.watts(nowSeconds, Presumption.leftOf(aimWatts, unreachable.heldWatts()));
         unreachable.keep(inheritedWatts);
         this.aimSign = aimSign;
-        standingWatts = null;
+        standingWatts = ifHeardWatts = null;
         allocatedWatts = totals.watts(Totals.ALLOCATED);
         takeTiers();
         watts = totals.paths.watts(nowSeconds);
@@ -195,6 +197,16 @@ public final class Survey {
             standingWatts = standing.watts();
         }
         return standingWatts;
+    }
+
+    /** See {@link PowerIfHeard}. Only plans ask for it. */
+    public double[] ifHeardWatts() {
+        if (ifHeardWatts == null) {
+            ifHeardWatts = follows(SteeringRule.IF_HEARD)
+                    ? ifHeard.watts(table, unreachable, nowSeconds)
+                    : new double[Forecast.STEPS + 1];
+        }
+        return ifHeardWatts;
     }
 
     /** See {@link Renewals#dueInRound}. */

@@ -50,6 +50,8 @@ public enum SteeringRule {
     SUM_BOUND,
     /** So does that sum with the worst that unread orders may bring. */
     UNREAD_BOUND,
+    /** All that silent units were told counts against unasked power. */
+    IF_HEARD,
     /** Little load passes between tiers behind late meters. */
     TRADE_BOUND,
     /** A split that passes a bound is made again. */
