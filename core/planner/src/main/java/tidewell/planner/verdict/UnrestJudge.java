@@ -25,6 +25,7 @@ public final class UnrestJudge {
 
     private long offSinceMillis = STILL;
     private long seenMillis = Long.MIN_VALUE;
+    private boolean dyingAway;
 
     /** @param woundDownMillis when this planner last judged a pool that was not at rest */
     Optional<Outlook> outlook(PoolSettings pool, long nowMillis, long woundDownMillis, Aggregate sums) {
@@ -42,9 +43,11 @@ public final class UnrestJudge {
         long sinceMillis =
                 seenMillis < nowMillis - CorridorLapses.OFF_MILLIS ? nowMillis - CorridorLapses.OFF_MILLIS : nowMillis;
         offSinceMillis = Math.abs(worstWatts) > bandWatts ? Math.min(offSinceMillis, sinceMillis) : STILL;
+        dyingAway |= woundDownMillis > seenMillis;
         seenMillis = nowMillis;
         if (offSinceMillis > nowMillis - CorridorLapses.OFF_MILLIS) {
-            boolean dyingAway = tailWatts > 0 && Math.abs(beyondDraw(readWatts, stray)) > TOLD_TAIL_BANDS * bandWatts;
+            dyingAway = tailWatts > 0
+                    && Math.abs(beyondDraw(readWatts, stray)) > (dyingAway ? TOLD_TAIL_BANDS : 1) * bandWatts;
             return dyingAway
                     ? Optional.of(new Outlook.Unconfirmed(ShortfallSize.unbounded(-Math.round(readWatts)), TAIL, true))
                     : Optional.empty();
