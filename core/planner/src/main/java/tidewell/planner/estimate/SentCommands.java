@@ -457,7 +457,7 @@ public final class SentCommands {
     }
 
     /** The same up to a time, but with zero only if that may have been in force too. So it is negative if all were the other way. */
-    double furthestInForceWatts(int sign, double sinceSeconds, double untilSeconds) {
+    public double furthestInForceWatts(int sign, double sinceSeconds, double untilSeconds) {
         int first = confirmed - 1;
         while (first >= 0 && get(first, START) + delaySeconds > sinceSeconds) {
             first--;

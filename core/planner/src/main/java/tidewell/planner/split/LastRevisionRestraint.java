@@ -2,6 +2,8 @@ package tidewell.planner.split;
 
 import static tidewell.planner.tuning.BoundTuning.QUICKEST_SECONDS;
 import static tidewell.planner.tuning.BoundTuning.REPEAT_SECONDS;
+import static tidewell.planner.tuning.BoundTuning.SWING_SHARE;
+import static tidewell.planner.tuning.SteeringTuning.OVERSHOOT_MARGIN;
 import static tidewell.planner.tuning.SteeringTuning.STEERED_BAND_SHARE;
 
 import java.util.BitSet;
@@ -15,15 +17,18 @@ import tidewell.planner.survey.SetpointLeeway;
 import tidewell.planner.survey.Survey;
 import tidewell.planner.survey.Tier;
 import tidewell.planner.survey.UnitTable;
+import tidewell.planner.tuning.PoolSizes;
 
 /**
  * Makes a revision harmless as the last. Steering usually asks for more than the target, or sets quick units against slow
  * ones, and takes that back with the next revision. While that one may never reach a unit, the loads that may be in force
- * must sum to between zero and the target, whichever of them ends first. See journal/decisions/harmless-as-the-last.md.
+ * must sum to between zero and the target, whichever of them ends first. A pool that is only strained or unsettled
+ * has a little more room. See journal/decisions/harmless-as-the-last.md.
  */
 public final class LastRevisionRestraint {
 
     private final Survey survey;
+    private final RecentTargets targets;
     private final UnitTable table;
     private final SetpointLeeway leeway;
     private final Commands commands;
@@ -37,7 +42,8 @@ public final class LastRevisionRestraint {
     private double[] formerUpWatts = {};
     private double[] formerDownWatts = {};
 
-    public LastRevisionRestraint(Survey survey, Commands commands, Holds holds) {
+    public LastRevisionRestraint(Survey survey, RecentTargets targets, Commands commands, Holds holds) {
+        this.targets = targets;
         this.survey = survey;
         table = survey.table;
         leeway = new SetpointLeeway(table);
@@ -56,8 +62,11 @@ public final class LastRevisionRestraint {
         return (sign * Math.max(0, roomWatts) - levelWatts) / target.bandWatts + sign * STEERED_BAND_SHARE;
     }
 
-    /** Cuts a revision's commands, whatever made them. Returns the change in the sum of the steered units' setpoints. */
-    public double bound(IntToDoubleFunction mostLoadWatts, double bandWatts) {
+    /**
+     * Cuts a revision's commands, whatever made them, to so much load for each sign. Returns the change in the sum of the
+     * steered units' setpoints.
+     */
+    public double bound(IntToDoubleFunction mostLoadWatts) {
         findSteered();
         gather();
         changeWatts = 0;
@@ -71,13 +80,17 @@ public final class LastRevisionRestraint {
             for (int slot = 0; slot < table.rows(); slot++) {
                 excessWatts += trustsNoCut ? mostLoadWatts(slot, sign) : loadWatts(slot, sign);
             }
-            stop(sign, lower(sign, withdrawUnforeseen(sign, excessWatts)), bandWatts);
+            stop(sign, lower(sign, withdrawUnforeseen(sign, excessWatts)), targets.newest().bandWatts);
         }
         return changeWatts;
     }
 
     private boolean isStarved() {
         return survey.commitTime.leastGapSeconds > 0;
+    }
+
+    private boolean isSmall() {
+        return table.rows() <= PoolSizes.LOSSES_ERR_TOGETHER;
     }
 
     private void findSteered() {
@@ -115,11 +128,16 @@ public final class LastRevisionRestraint {
     /** No unit is given a load that another may still have. */
     private void holdBackRises(int sign, double mostWatts) {
         double excessWatts = -mostWatts;
+        double passingWatts = 0;
         double risesWatts = 0;
         for (int slot = 0; slot < table.rows(); slot++) {
-            excessWatts += mostLoadWatts(slot, sign) + fallingWatts(slot, sign);
+            excessWatts += mostLoadWatts(slot, sign);
+            passingWatts += isSmall() ? unsettledWatts(slot, sign) : isStarved() ? fallingWatts(slot, sign) : 0;
             risesWatts += commands.has(slot) ? Math.max(0, loadWatts(slot, sign) - formerLoadWatts(slot, sign)) : 0;
         }
+        // Power on its way down from a recent target is only late.
+        double lateWatts = isStarved() ? 0 : Math.max(0, targets.latelyWatts(sign, survey.nowSeconds()) - mostWatts);
+        excessWatts += Math.max(0, passingWatts - lateWatts);
         for (int slot = commands.next(0); slot >= 0 && excessWatts > 0; slot = commands.next(slot + 1)) {
             double riseWatts = loadWatts(slot, sign) - formerLoadWatts(slot, sign);
             if (riseWatts > 0) {
@@ -213,9 +231,28 @@ public final class LastRevisionRestraint {
         if (loweredWatts <= 0) {
             return 0;
         }
-        UnitResponse response = table.unit(slot).response;
-        double share = Math.max(0, 1 - QUICKEST_SECONDS / (response.deadSeconds() + response.tauSeconds()));
-        return share * loweredWatts;
+        return lingeringShare(table.unit(slot).response) * loweredWatts;
+    }
+
+    private static double lingeringShare(UnitResponse response) {
+        return Math.max(0, 1 - QUICKEST_SECONDS / (response.deadSeconds() + response.tauSeconds()));
+    }
+
+    /** The same of any load that has lately ended or been cut, and the swing past one that has lately begun. */
+    private double unsettledWatts(int slot, int sign) {
+        TrackedUnit unit = table.unit(slot);
+        double sinceSeconds = survey.nowSeconds() - unit.response.deadSeconds() - unit.response.tauSeconds();
+        double loadWatts = mostLoadWatts(slot, sign);
+        double mostWatts = unit.commands.furthestWatts(sign, sinceSeconds) * gains[slot];
+        double leastWatts = gains[slot]
+                * Math.max(
+                        0,
+                        -unit.commands.furthestInForceWatts(
+                                -sign, sinceSeconds, survey.nowSeconds() + unit.link.latencySeconds()));
+        double swingShare = Math.max(
+                SWING_SHARE * unit.kind.unmeasuredShare(), OVERSHOOT_MARGIN * table.value(slot, UnitTable.OVERSHOOT));
+        return lingeringShare(unit.response) * Math.max(0, mostWatts - loadWatts)
+                + swingShare * Math.max(0, loadWatts - leastWatts);
     }
 
     /** The most that a unit may give, if earlier commands were lost too. */

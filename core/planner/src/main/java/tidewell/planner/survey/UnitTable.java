@@ -22,7 +22,7 @@ public final class UnitTable {
     public static final int RAMP_WATTS_PER_SECOND = 2;
 
     /** The share of a step by which it swings past a new setpoint. */
-    static final int OVERSHOOT = 3;
+    public static final int OVERSHOOT = 3;
 
     /** How long total power rests at zero before it changes its sign. */
     static final int REST_SECONDS = 4;
@@ -138,13 +138,13 @@ public final class UnitTable {
     static final int MOVING = 1 << 18;
 
     /** Its setpoint is not zero. */
-    static final int LOADED = 1 << 19;
+    public static final int LOADED = 1 << 19;
 
     /** Its goal is zero. */
     public static final int IDLE = 1 << 20;
 
     /** The last survey found it within reach, or steers it blind. */
-    static final int STEERED = 1 << 21;
+    public static final int STEERED = 1 << 21;
 
     /** Its budget of commands allows a renewal. */
     public static final int RENEWABLE = 1 << 22;

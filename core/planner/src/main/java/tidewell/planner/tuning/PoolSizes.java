@@ -26,7 +26,7 @@ public final class PoolSizes {
     /** Up to here a few quick units may have to make every move. A larger log has slow units enough to take turns. */
     public static final int RESTS_ON_QUICK_UNITS = 400;
 
-    /** Up to here a pool that cannot rely on a quarter of its units misjudges their power by more than may come unasked. */
+    /** Up to here the forecast errs by more than may come unasked, when many loads end or links fail at once. */
     public static final int LOSSES_ERR_TOGETHER = 400;
 
     /** Among so many, what their counters dispute beyond its noise is seldom a band. */

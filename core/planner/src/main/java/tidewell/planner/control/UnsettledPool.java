@@ -1,0 +1,53 @@
+package tidewell.planner.control;
+
+import static tidewell.planner.tuning.BoundTuning.HARMLESS_SHARE;
+
+import tidewell.planner.estimate.SentCommands;
+import tidewell.planner.steer.LoadBounds;
+import tidewell.planner.survey.Survey;
+import tidewell.planner.survey.UnitTable;
+import tidewell.planner.tuning.PoolSizes;
+
+/**
+ * Whether a small pool's forecast is too unsure to bound its power. That is so while many of its units are out of reach or
+ * on probation, and just after holds have run out for want of a revision. See journal/decisions/power-if-heard.md.
+ */
+final class UnsettledPool {
+    /** Late meters show within this time what became of a load that ran out. */
+    private static final double UNSEEN_SECONDS = 3;
+
+    private final Survey survey;
+    private final LoadBounds bounds;
+    private double lapsedSeconds = Double.NEGATIVE_INFINITY;
+    private boolean holds;
+
+    UnsettledPool(Survey survey, LoadBounds bounds) {
+        this.survey = survey;
+        this.bounds = bounds;
+    }
+
+    /** Follows the last survey. */
+    void take(int shardsInPool) {
+        boolean small = survey.table.rows() * shardsInPool <= PoolSizes.LOSSES_ERR_TOGETHER;
+        if (small && lapsedWatts() > HARMLESS_SHARE * survey.soldWatts) {
+            lapsedSeconds = survey.nowSeconds();
+        }
+        holds = small && (bounds.isUnsure() || survey.nowSeconds() < lapsedSeconds + UNSEEN_SECONDS);
+    }
+
+    boolean holds() {
+        return holds;
+    }
+
+    /** The loads of steered units that have just run out, or will before a command can reach them. */
+    private double lapsedWatts() {
+        double watts = 0;
+        for (int slot = 0; slot < survey.table.rows(); slot++) {
+            if (survey.table.is(slot, UnitTable.STEERED) && !survey.table.is(slot, UnitTable.LOADED)) {
+                SentCommands sent = survey.table.unit(slot).commands;
+                watts += Math.abs(sent.expectedWatts(survey.nowSeconds() - UNSEEN_SECONDS));
+            }
+        }
+        return watts;
+    }
+}
