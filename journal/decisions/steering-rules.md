@@ -57,6 +57,7 @@ The whole gate was not run for any rule, so a row names one that needs it, and n
 | rule | test | without it |
 | --- | --- | --- |
 | `fitted_holds` | `StrayPowerTest`, a lost majority | All seven cases fail, with up to 21% of stray power. |
+| `if_heard` | `SilentUnitsMayHearTest` | 6.0% unasked |
 | `unread_bound` | `OvershootWithoutFaultTest`, ringing homes | 10.5% unasked |
 | `unseen_clearance` | The same, a reversal of 24 units | 3.2% unasked on seed 62. At 16e9e175 it was 3.9% on seed 81. |
 | `fall_margin` | The same, a fall after a split | The mean overshoot is 5.7 and 6.6%, for a ceiling of 2.5. |
