@@ -97,7 +97,7 @@ class ArchitectureTest {
             entry("gateway", "journal api"),
             entry("modbus", "driver sunspec profile probe"),
             entry("replication", "model storage liveness raft"),
-            entry("planner", "tuning estimate model survey proof steer split control verdict figures slow"),
+            entry("planner", "tuning estimate model limit survey proof steer split control verdict figures slow"),
             entry("settlement", "segment ledger query proof statement series export prequalify"));
 
     /** Maven would let a module reach whatever its dependencies depend on. */

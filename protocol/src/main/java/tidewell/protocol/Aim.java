@@ -29,6 +29,11 @@ public record Aim(long targetWatts, long scheduledWatts, boolean scheduleAlone, 
         return targetWatts + scheduledWatts;
     }
 
+    /** The direction in which power should not pass it, or 0. */
+    public int limitedWay() {
+        return atLimit ? Long.signum(targetWatts) : 0;
+    }
+
     /**
      * The operator judges its own target, so a schedule neither widens nor narrows the band. With no target, nobody is owed
      * the narrow band of zero, and the schedule has one of its own size.

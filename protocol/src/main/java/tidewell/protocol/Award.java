@@ -11,6 +11,14 @@ public record Award(long upWatts, long downWatts) {
     /** A pool covers an award only if it can go on for this long, by when a trade can mend its charge. */
     public static final int COVER_MINUTES = 45;
 
+    /** More than any target, and safe to add to. */
+    public static final Award NO_LIMIT = new Award(Long.MAX_VALUE / 2, Long.MAX_VALUE / 2);
+
+    /** What a pool's targets are cut to. */
+    public static Award limiting(PoolSettings pool, long second) {
+        return pool.getLimitToAward() ? at(pool, second) : NO_LIMIT;
+    }
+
     /** Until its first award begins, a pool has sold {@code sold_w} each way. From then on only awards count. */
     public static Award at(PoolSettings pool, long second) {
         Schedule schedule = pool.getSchedule();

@@ -4,7 +4,10 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tidewell.planner.limit.Gate;
+import tidewell.planner.limit.Occupancy;
 import tidewell.planner.model.Aggregate;
 import tidewell.planner.model.AggregateSum;
 import tidewell.planner.model.CorridorStanding;
@@ -30,6 +33,7 @@ import tidewell.protocol.log.UnreadUnit;
 /**
  * Steers a log's slow units beside its quick ones. To the quick units' planner they are retired, and it is aimed at what they
  * leave of each target. Verdicts rest on the sums of both. With no slow unit, every call goes straight to that planner.
+ * Every plan passes the {@link Gate}.
  */
 final class MixedPlanner implements Planner {
     /** The quick units are aimed anew once their part has moved by so much. */
@@ -46,6 +50,9 @@ final class MixedPlanner implements Planner {
     private record Taken<T>(T value, long atMillis) {}
 
     private final Planner quick;
+    private final Consumer<RuntimeException> bugs;
+    private final Gate gate;
+    private final SharedBounds bounds;
     private final SlowUnits slow = new SlowUnits();
     private final SlowSteering steering = new SlowSteering(slow);
     private final Verdicts verdicts = new Verdicts();
@@ -67,13 +74,16 @@ final class MixedPlanner implements Planner {
     private @Nullable Taken<Aggregate> summed;
     private @Nullable Taken<Proof> proved;
 
-    MixedPlanner(Planner quick) {
+    MixedPlanner(Planner quick, Consumer<RuntimeException> bugs) {
         this.quick = quick;
+        this.bugs = bugs;
+        gate = new Gate(bugs);
+        bounds = new SharedBounds(quick, slow, gate);
     }
 
     @Override
     public Planner forTrial() {
-        return new MixedPlanner(quick.forTrial());
+        return new MixedPlanner(quick.forTrial(), bugs);
     }
 
     // ---- What it is told ----
@@ -86,6 +96,8 @@ final class MixedPlanner implements Planner {
         summed = null;
         proved = null;
         steering.settings(next);
+        gate.enrol(next, changed);
+        bounds.enrolled(next);
         if (hadNone && slow.isEmpty()) {
             quick.enrol(next, changed);
             return;
@@ -125,6 +137,13 @@ final class MixedPlanner implements Planner {
     public void dated(long wallMillis, long nowMillis) {
         slow.dated(wallMillis / 1e3, nowMillis / 1e3);
         quick.dated(wallMillis, nowMillis);
+        gate.dated(wallMillis / 1e3, nowMillis / 1e3);
+        bounds.share(nowMillis);
+    }
+
+    @Override
+    public void beside(Occupancy others) {
+        bounds.beside(others);
     }
 
     @Override
@@ -146,6 +165,7 @@ final class MixedPlanner implements Planner {
         if (!slow.isEmpty()) {
             slow.commanded(stamp, setpoints, nowMillis / 1e3);
         }
+        gate.commanded(setpoints);
         quick.commanded(stamp, ofTheQuick(setpoints), nowMillis);
     }
 
@@ -259,6 +279,19 @@ final class MixedPlanner implements Planner {
 
     @Override
     public Plan plan(long nowMillis) {
+        return throughTheGate(planned(nowMillis), nowMillis);
+    }
+
+    @Override
+    public Optional<Plan> revise(long nowMillis) {
+        return revised(nowMillis).map(plan -> throughTheGate(plan, nowMillis));
+    }
+
+    private Plan throughTheGate(Plan plan, long nowMillis) {
+        return gate.pass(plan, inForce -> addInForce(inForce, nowMillis), nowMillis);
+    }
+
+    private Plan planned(long nowMillis) {
         slow.led();
         if (slow.isEmpty() || aimed == null) {
             return quick.plan(nowMillis);
@@ -268,8 +301,7 @@ final class MixedPlanner implements Planner {
         return withSlow(aimed.aim, quickPlan.setpoints(), steering.commands(true, nowMillis / 1e3), nowMillis);
     }
 
-    @Override
-    public Optional<Plan> revise(long nowMillis) {
+    private Optional<Plan> revised(long nowMillis) {
         slow.led();
         if (slow.isEmpty() || aimed == null) {
             return quick.revise(nowMillis);
@@ -295,7 +327,10 @@ final class MixedPlanner implements Planner {
                 nowMillis / 1e3);
         Aim part = steering.quickPart(whole.aim, nowMillis / 1e3);
         boolean ends = part.scheduledWatts() == 0 && quickAim.scheduledWatts() != 0;
-        if (ends || Math.abs(part.watts() - quickAim.watts()) > AIMED_ANEW_BANDS * whole.aim.bandWatts(settings)) {
+        boolean limits = part.atLimit() != quickAim.atLimit();
+        if (ends
+                || limits
+                || Math.abs(part.watts() - quickAim.watts()) > AIMED_ANEW_BANDS * whole.aim.bandWatts(settings)) {
             aimQuick(whole, part);
         }
     }

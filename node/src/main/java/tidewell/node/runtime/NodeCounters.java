@@ -17,7 +17,7 @@ public final class NodeCounters {
         CLIENTS_REJECTED("MQTT connections refused, or closed for breaking the protocol or a limit"),
         PEER_BYTES_SENT("Bytes of messages sent to other nodes"),
         PEER_MESSAGES_SHED("Messages to or from other nodes dropped because a queue was full"),
-        PLANNER_FAILURES("Reports on which a planner failed, through a bug of its own"),
+        PLANNER_FAILURES("Reports and plans on which a planner failed, through a bug of its own"),
         REPLICA_FAILURES("Times that a pool's replica failed and was started afresh");
 
         private final String meaning;

@@ -10,7 +10,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 import tidewell.planner.Planner;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
-import tidewell.testkit.ExpectedToFail;
 
 /** Ratings and awards bound the setpoints of every planner. */
 @Tag("slow")
@@ -31,8 +30,7 @@ class BoundsOfSetpointsTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = "SLOW")
-    @ExpectedToFail("S306")
+    @EnumSource
     void noneIsRenewedBeyondALoweredRating(Speeds speeds) {
         Hearing run = hearing(speeds.pool("duration_s: 120", _ -> 280));
         run.at(
@@ -46,8 +44,7 @@ class BoundsOfSetpointsTest {
 
     /** For 10 s some state more than their rating, and some a charge. */
     @ParameterizedTest
-    @EnumSource(names = "SLOW")
-    @ExpectedToFail("S306")
+    @EnumSource
     void oneThatAUnitStatesIsNotSentBack(Speeds speeds) {
         Hearing run = hearing(speeds.pool("duration_s: 120", _ -> 280));
         IntPredicate lying = slot -> slot % 4 == 0;
@@ -78,8 +75,7 @@ class BoundsOfSetpointsTest {
 
     /** Setpoints may make up for what units have long failed to give. Here that is only what is on its way, and under 0.5%. */
     @ParameterizedTest
-    @EnumSource(names = "SLOW")
-    @ExpectedToFail("S307")
+    @EnumSource
     void theyNeverSumToMoreThanTheAward(Speeds speeds) {
         Hearing run = limitedToItsAward(speeds.pool("duration_s: 160", ", sim_gain: 1", _ -> 300));
 
@@ -93,8 +89,7 @@ class BoundsOfSetpointsTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = "SLOW")
-    @ExpectedToFail("S307")
+    @EnumSource
     void aTargetOfJustTheAwardIsNotPassedOnPurpose(Speeds speeds) {
         Hearing run = limitedToItsAward(speeds.pool("duration_s: 160", ", sim_gain: 1", _ -> AWARD_KW));
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -18,7 +17,6 @@ import tidewell.protocol.log.Steps;
 @Tag("slow")
 class EndedTargetsTest {
     private static final long ENDED_MILLIS = 49_000;
-    private static final DoubleUnaryOperator PEAK = at -> at >= 40 && at < 50 ? 300 : 40;
 
     enum Logs {
         ONE,
@@ -31,7 +29,7 @@ class EndedTargetsTest {
                             + (this != ONE
                                     ? ", events: [{at_s: 90, do: kill, node: 0, for_s: 5}, {at_s: 140, do: kill, node: 1, for_s: 5}]"
                                     : ""),
-                    PEAK);
+                    at -> at >= 40 && at < 50 ? 300 : 40);
             return this == SHARDS_THAT_FAIL_OVER ? pool.with(Sharding.of(2, 3, -1)) : pool;
         }
     }

@@ -21,7 +21,6 @@ import tidewell.protocol.log.Prequalification;
 import tidewell.protocol.log.Steps;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.log.Unit.Standing;
-import tidewell.testkit.ExpectedToFail;
 
 /** A pool is asked for 300 kW, and all its units share a bound of 100 kW. It holds whichever planners steer them. */
 @Tag("slow")
@@ -59,9 +58,10 @@ class SharesOfPlannersTest {
 
     static List<Arguments> halves() {
         List<Arguments> halves = new ArrayList<>();
-        for (Speeds speeds : List.of(Speeds.SLOW)) {
+        for (Speeds speeds : Speeds.values()) {
             halves.add(Arguments.of(speeds, Half.FIRST));
         }
+        halves.add(Arguments.of(Speeds.MIXED, Half.SECOND));
         return halves;
     }
 
@@ -107,7 +107,6 @@ class SharesOfPlannersTest {
 
     @ParameterizedTest
     @MethodSource("halves")
-    @ExpectedToFail("S305")
     void whenLoadedUnitsAreSuspended(Speeds speeds, Half suspended) {
         Hearing run = hearing(speeds.pool("duration_s: 300", _ -> 300));
         limit(run, _ -> true, Standing.SUSPENDED, 0);
@@ -118,7 +117,6 @@ class SharesOfPlannersTest {
 
     @ParameterizedTest
     @MethodSource("halves")
-    @ExpectedToFail("S305")
     void whenUnitsJoinBesideLoadedOnes(Speeds speeds, Half loaded) {
         Hearing run = hearing(speeds.pool("duration_s: 300", _ -> 300));
         limit(run, loaded::has, Standing.SUSPENDED, 0);
@@ -129,7 +127,6 @@ class SharesOfPlannersTest {
 
     @ParameterizedTest
     @MethodSource("halves")
-    @ExpectedToFail("S305")
     void whenThoseAgentsHaveDiedAndLeftTheirSetpoints(Speeds speeds, Half loaded) {
         Hearing run =
                 hearing(speeds.pool("duration_s: 340, events: " + loaded.dies(), ", sim_revert_ms: 60000", _ -> 300));
@@ -141,7 +138,6 @@ class SharesOfPlannersTest {
 
     @ParameterizedTest
     @MethodSource("halves")
-    @ExpectedToFail("S305")
     void soDoesTheUnfencedPower(Speeds speeds, Half loaded) {
         PoolCase pool = speeds.pool("duration_s: 200, events: " + loaded.dies(), ", sim_revert_ms: never", _ -> 300);
         var run = new Hearing(
@@ -159,7 +155,6 @@ class SharesOfPlannersTest {
     /** The dead agents' units have all of the limit, and the tested group earns its share of that all the same. */
     @ParameterizedTest
     @MethodSource("halves")
-    @ExpectedToFail("S305")
     void whenAGroupIsTestedBesideThem(Speeds speeds, Half loaded) {
         Hearing run =
                 hearing(speeds.pool("duration_s: 200, events: " + loaded.dies(), ", sim_revert_ms: 300000", _ -> 300));
@@ -190,8 +185,7 @@ class SharesOfPlannersTest {
 
     /** Nothing can show that before a reading does. */
     @ParameterizedTest
-    @EnumSource(names = "SLOW")
-    @ExpectedToFail("S308")
+    @EnumSource
     void invertersThatGiveTooMuchAreTurnedDown(Speeds speeds) {
         for (String gain : List.of("1.1", "1.3")) {
             Hearing run = hearing(speeds.pool("duration_s: 400", ", sim_gain: " + gain, _ -> 300));
@@ -203,8 +197,7 @@ class SharesOfPlannersTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = "SLOW")
-    @ExpectedToFail("S308")
+    @EnumSource
     void figuresAllowForALimitThatIsToCome(Speeds speeds) {
         Hearing run = hearing(speeds.pool("duration_s: 40", _ -> 20));
         limit(run, _ -> true, Standing.SUSPENDED, run.trial.cluster.time.wallMicros() / 1_000_000 + 600);
@@ -220,8 +213,7 @@ class SharesOfPlannersTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = "SLOW")
-    @ExpectedToFail("S308")
+    @EnumSource
     void aNoticeNamesTheArea(Speeds speeds) {
         Hearing run = hearing(speeds.pool("duration_s: 40", _ -> 300));
         limit(run, _ -> true, Standing.SUSPENDED, 0);

@@ -20,8 +20,6 @@ final class RevisionDrafts {
     /** After this long with no renewal, the usual holds have all run out. A failover takes less. */
     private static final int LAPSED_MILLIS = 4_000;
 
-    private static final Award NO_LIMIT = new Award(Long.MAX_VALUE, Long.MAX_VALUE);
-
     private final ReplicaEnvironment environment;
     private final PoolState state;
     private final Ledger ledger;
@@ -33,7 +31,7 @@ final class RevisionDrafts {
     /** When the newest revision was last found to need no other. */
     private long upheldMillis = Long.MIN_VALUE;
 
-    private Award award = NO_LIMIT;
+    private Award award = Award.NO_LIMIT;
     private long awardFellInEpoch;
 
     RevisionDrafts(
@@ -76,8 +74,7 @@ final class RevisionDrafts {
 
     /** Earlier targets were cut to the award of their own time. A new term does not know that one, and takes it for higher. */
     private void followAward(long epoch) {
-        PoolSettings pool = state.settings();
-        Award now = pool.getLimitToAward() ? Award.at(pool, environment.clock().wallSeconds()) : NO_LIMIT;
+        Award now = Award.limiting(state.settings(), environment.clock().wallSeconds());
         if (now.upWatts() < award.upWatts() || now.downWatts() < award.downWatts()) {
             awardFellInEpoch = epoch;
         }

@@ -9,6 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.replay.PlannerCheckpoint;
 import tidewell.dispatch.replay.PracticeTakeover;
@@ -17,6 +18,7 @@ import tidewell.dispatch.shares.PoolPlanner;
 import tidewell.dispatch.state.PoolState;
 import tidewell.dispatch.state.Roster;
 import tidewell.planner.Planner;
+import tidewell.planner.limit.Occupancy;
 import tidewell.planner.model.Aggregate;
 import tidewell.planner.model.CorridorStanding;
 import tidewell.planner.model.Figures;
@@ -54,6 +56,7 @@ public final class PrequalificationPlanner implements Planner {
     private long prequalificationFromSecond;
     private boolean poolHasPlanner;
     private long orderedWatts;
+    private long boundsDueMillis = Long.MAX_VALUE;
     private @Nullable PrequalificationRun run;
     private Plan lastPlan = new Plan(Setpoints.getDefaultInstance(), 0, 0, 0);
 
@@ -116,6 +119,7 @@ public final class PrequalificationPlanner implements Planner {
             pool.enrol(settings, changed);
             return;
         }
+        boundsDueMillis = Long.MIN_VALUE;
         BitSet touched = tested;
         tested = new BitSet();
         for (int slot = 0; stage != Stage.OVER && slot < roster.size(); slot++) {
@@ -123,7 +127,7 @@ public final class PrequalificationPlanner implements Planner {
         }
         touched.xor(tested);
         changed.forEach(unit -> touched.set(unit.getSlot()));
-        long testedUnfencedWatts = settings.getUnfencedW() * tested.cardinality() / Math.max(1, roster.size());
+        long testedUnfencedWatts = testedUnfencedWatts(settings);
         PoolSettings ofTested =
                 settings.toBuilder().setUnfencedW(testedUnfencedWatts).build();
         pool.enrol(
@@ -245,6 +249,7 @@ public final class PrequalificationPlanner implements Planner {
 
     @Override
     public Plan plan(long nowMillis) {
+        shareBounds(nowMillis);
         pool.ordered(orderedWatts);
         return withPrequalification(Optional.of(pool.plan(nowMillis)), nowMillis)
                 .orElseThrow();
@@ -252,7 +257,38 @@ public final class PrequalificationPlanner implements Planner {
 
     @Override
     public Optional<Plan> revise(long nowMillis) {
+        shareBounds(nowMillis);
         return withPrequalification(pool.revise(nowMillis), nowMillis);
+    }
+
+    /** Tells each of the two planners what the other holds of the log's bounds. */
+    private void shareBounds(long nowMillis) {
+        if (nowMillis < boundsDueMillis) {
+            return;
+        }
+        PoolSettings log = roster.settings();
+        if (run == null || !Occupancy.mattersUnder(log)) {
+            boundsDueMillis = Long.MAX_VALUE;
+            both(planner -> planner.beside(Occupancy.NONE));
+            return;
+        }
+        boundsDueMillis = nowMillis + Occupancy.GOOD_MILLIS;
+        long testedWatts = testedUnfencedWatts(log);
+        Occupancy pools = occupancy(pool, slot -> !tested.get(slot), log.getUnfencedW() - testedWatts, nowMillis);
+        pool.beside(occupancy(run.planner, tested::get, testedWatts, nowMillis));
+        run.planner.beside(pools);
+    }
+
+    private Occupancy occupancy(Planner planner, IntPredicate steered, long unfencedWatts, long nowMillis) {
+        var inForce = new InForce(roster.size());
+        planner.addInForce(inForce, nowMillis);
+        List<Unit> units =
+                IntStream.range(0, roster.size()).mapToObj(roster::unit).toList();
+        return Occupancy.of(roster.settings(), units, steered, inForce, unfencedWatts);
+    }
+
+    private long testedUnfencedWatts(PoolSettings log) {
+        return log.getUnfencedW() * tested.cardinality() / Math.max(1, roster.size());
     }
 
     /** The sums of a plan are those of the pool's target alone. */

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidewell.planner.Planner;
+import tidewell.planner.limit.Occupancy;
 import tidewell.planner.model.Aggregate;
 import tidewell.planner.model.CorridorStanding;
 import tidewell.planner.model.Figures;
@@ -268,6 +269,11 @@ public final class ReplayingPlanner implements Planner {
     @Override
     public void addInForce(InForce into, long nowMillis) {
         planner().addInForce(into, nowMillis);
+    }
+
+    @Override
+    public void beside(Occupancy others) {
+        planner().beside(others);
     }
 
     @Override

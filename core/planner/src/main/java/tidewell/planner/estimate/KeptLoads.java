@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Reverts;
@@ -28,6 +29,8 @@ public final class KeptLoads {
     private final Map<String, Double> longestTimerSeconds = new HashMap<>();
 
     private double unfencedWatts;
+    private IntToDoubleFunction overdrawnWatts = _ -> 0;
+    private IntToDoubleFunction stuckWatts = _ -> 0;
     private int inheritedSlots;
     private long leap;
 
@@ -52,6 +55,12 @@ public final class KeptLoads {
             forEach(this::restore);
         }
         inheritedSlots = own.getStage() == Shard.Stage.OWNING ? 0 : Shards.slotsAmong(own, own.getInheritedSlots());
+    }
+
+    /** By sign, what the log's other planners still hold of this one's unfenced power, and how much of that they cannot end. */
+    public void beside(IntToDoubleFunction overdrawn, IntToDoubleFunction stuck) {
+        overdrawnWatts = overdrawn;
+        stuckWatts = stuck;
     }
 
     /** Comes after each change of what is enrolled. */
@@ -189,8 +198,8 @@ public final class KeptLoads {
      * A part grows only into room that no other unit may still be using.
      */
     private void divideUnfenced(int sign, double listenedSeconds) {
-        double freeWatts = unfencedWatts;
-        double roomWatts = unfencedWatts;
+        double freeWatts = unfencedWatts - overdrawnWatts.applyAsDouble(sign);
+        double roomWatts = unfencedWatts - stuckWatts.applyAsDouble(sign);
         for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
             TrackedUnit unit = units.get(slot);
             KeptLoad kept = of(unit);

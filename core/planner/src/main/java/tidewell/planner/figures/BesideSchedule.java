@@ -10,9 +10,9 @@ import tidewell.protocol.log.PoolSettings;
  */
 public record BesideSchedule(PoolSettings pool, long scheduledWatts, long nowSecond) {
     /** A quarter-hour that is sold now begins within the next. */
-    static final int SELLING_QUARTER_MINUTES = 30;
+    public static final int SELLING_QUARTER_MINUTES = 30;
 
-    static final int FOUR_HOURS_MINUTES = 240;
+    public static final int FOUR_HOURS_MINUTES = 240;
 
     public Figures figures(Figures all) {
         return new Figures(

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
+import tidewell.planner.figures.BesideSchedule;
 import tidewell.planner.figures.Reserve;
 import tidewell.planner.model.Figures;
 import tidewell.planner.model.HouseTally;
@@ -24,11 +25,17 @@ final class SlowCensus {
     private final List<SlowUnit> units;
     private final List<SlowUnit> sound;
     private final List<String> makers;
+    private final SlowQuotas quotas;
     private final double deadlineSeconds;
     private final double nowSeconds;
     private final double listenedSeconds;
 
-    SlowCensus(Collection<SlowUnit> all, double deadlineSeconds, double nowSeconds, double listenedSeconds) {
+    SlowCensus(
+            Collection<SlowUnit> all,
+            SlowQuotas quotas,
+            double deadlineSeconds,
+            double nowSeconds,
+            double listenedSeconds) {
         units = all.stream().filter(unit -> !unit.isRetired()).toList();
         sound = units.stream()
                 .filter(unit -> unit.isAnswering(listenedSeconds) && unit.isSound(nowSeconds))
@@ -37,6 +44,7 @@ final class SlowCensus {
                 .map(unit -> unit.enrolled().getMaker())
                 .distinct()
                 .toList();
+        this.quotas = quotas;
         this.deadlineSeconds = deadlineSeconds;
         this.nowSeconds = nowSeconds;
         this.listenedSeconds = listenedSeconds;
@@ -95,28 +103,32 @@ final class SlowCensus {
         List<SlowUnit> inTime = sound.stream()
                 .filter(unit -> unit.landingSeconds() <= deadlineSeconds)
                 .toList();
-        long usableWatts = quick.usableWatts() + Math.round(sum(sound, unit -> unit.usableWatts(sign)));
-        long inTimeWatts = Math.round(sum(inTime, unit -> unit.usableWatts(sign)));
+        SlowQuotas.Allowed now = quotas.allowed(sign, 0);
+        SlowQuotas.Allowed coverTime = quotas.allowed(sign, Figures.COVER_MINUTES * 60);
+        SlowQuotas.Allowed quarterHour = quotas.allowed(sign, BesideSchedule.SELLING_QUARTER_MINUTES * 60);
+        SlowQuotas.Allowed fourHours = quotas.allowed(sign, BesideSchedule.FOUR_HOURS_MINUTES * 60);
+        long usableWatts = quick.usableWatts() + Math.round(sum(sound, now.watts()));
+        long inTimeWatts = Math.round(sum(inTime, now.watts()));
         double carriedWatts = inTime.isEmpty() ? sign * sums.watts(0) : (double) inTimeWatts;
         return new Figures.Direction(
                 usableWatts,
-                quick.firmWatts() + firmWatts(inTime, sign, 1),
+                quick.firmWatts() + firmWatts(inTime, sign, now, 1),
                 Math.round(Math.max(0, (double) quick.usableWatts() + carriedWatts - Math.max(0, sign * aimWatts))),
-                quick.lastingWatts() + firmWatts(inTime, sign, Figures.COVER_MINUTES * 60),
+                quick.lastingWatts() + firmWatts(inTime, sign, coverTime, Figures.COVER_MINUTES * 60),
                 quick.inTimeWatts() + inTimeWatts,
                 quick.energyWattHours()
                         + Math.round(sum(sound, unit -> unit.charge.joules(sign, unit.enrolled())) / HOUR_SECONDS),
-                quick.sellableQuarterHourWatts() + firmWatts(inTime, sign, QUARTER_HOUR_SECONDS),
-                quick.sellableFourHoursWatts() + firmWatts(inTime, sign, 4 * HOUR_SECONDS),
+                quick.sellableQuarterHourWatts() + firmWatts(inTime, sign, quarterHour, QUARTER_HOUR_SECONDS),
+                quick.sellableFourHoursWatts() + firmWatts(inTime, sign, fourHours, 4 * HOUR_SECONDS),
                 quick.untestedWatts(),
-                quick.withheld());
+                quick.withheld().plus(coverTime.withheld()));
     }
 
-    private long firmWatts(List<SlowUnit> counted, int sign, double forSeconds) {
+    private long firmWatts(List<SlowUnit> counted, int sign, SlowQuotas.Allowed allowed, double forSeconds) {
         var reserve = new Reserve(makers.size());
         for (SlowUnit unit : counted) {
-            double watts =
-                    Math.min(unit.usableWatts(sign), unit.charge.sustainedWatts(sign, forSeconds, unit.enrolled()));
+            double watts = Math.min(
+                    allowed.watts().applyAsDouble(unit), unit.charge.sustainedWatts(sign, forSeconds, unit.enrolled()));
             reserve.add(makers.indexOf(unit.enrolled().getMaker()), watts, DROPOUT_CHANCE);
         }
         return reserve.firmWatts();

@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import tidewell.planner.model.Figures;
 import tidewell.planner.survey.RecentTargets;
+import tidewell.planner.tuning.SteeringTuning;
 import tidewell.protocol.Aim;
+import tidewell.protocol.Award;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
 
@@ -46,6 +48,9 @@ final class SlowCourse {
 
     private record Asked(double atSeconds, double watts, double bandWatts) {}
 
+    /** @param way in which power has yet to go to reach it, or 0 */
+    private record Sought(RecentTargets.Target target, int way) {}
+
     private final RecentTargets targets = new RecentTargets();
 
     /** The aims since the one that was in force {@link #LASTING_SECONDS} ago. */
@@ -55,6 +60,7 @@ final class SlowCourse {
     private double paceWatts;
     private double pacedSeconds = Double.NaN;
     private double detourWatts;
+    private int limitedWay;
 
     void settings(PoolSettings next) {
         settings = next;
@@ -96,6 +102,11 @@ final class SlowCourse {
         return detourWatts;
     }
 
+    /** The direction in which the power that the pool is heading for was cut to an award, or 0. */
+    int limitedWay() {
+        return limitedWay != 0 ? limitedWay : targets.newestAim().limitedWay();
+    }
+
     /** The operator has fallen silent, and no schedule is left. */
     boolean isWindingDown(double nowSeconds) {
         RecentTargets.Target target = targets.newest();
@@ -114,15 +125,19 @@ final class SlowCourse {
      * @param headingWatts what the slow ones will give once their setpoints have landed
      * @param landingSeconds how long that takes
      */
-    double goalWatts(Figures quick, double headingWatts, double landingSeconds, double nowSeconds) {
+    double goalWatts(Figures quick, Award award, double headingWatts, double landingSeconds, double nowSeconds) {
         double newestWatts = targets.newest().watts;
         double lastingWatts = lastingWatts(newestWatts, nowSeconds);
         detourWatts = 0;
+        limitedWay = 0;
         if (isWindingDown(nowSeconds)) {
             return 0;
         }
         boolean inTime = landingSeconds <= deadlineSeconds();
-        double aimWatts = inTime ? soughtWatts(landingSeconds, nowSeconds) : newestWatts;
+        Sought sought = inTime ? sought(landingSeconds, nowSeconds) : new Sought(targets.newest(), 0);
+        detourWatts = sought.target.watts - newestWatts;
+        limitedWay = sought.target.aim().limitedWay();
+        double aimWatts = inTime || limitedWay != 0 ? steeredWatts(sought, award) : newestWatts;
         int sign = aimWatts < 0 ? -1 : 1;
         double wholeWatts = sign * aimWatts;
         double lastedWatts = Math.clamp(sign * lastingWatts, 0, wholeWatts);
@@ -176,24 +191,32 @@ final class SlowCourse {
      * Power that only followed the newest target would cut every peak short. So it goes the way of the oldest that it has not
      * reached, as far as any such lies. It leaves a target in time to be gone when that leaves the corridor.
      */
-    private double soughtWatts(double landingSeconds, double nowSeconds) {
-        int way = 0;
-        double watts = targets.newest().watts;
-        double bandWatts = bandWatts();
+    private Sought sought(double landingSeconds, double nowSeconds) {
+        var sought = new Sought(targets.newest(), 0);
         for (RecentTargets.Target target :
                 targets.open(nowSeconds + landingSeconds).reversed()) {
-            int toGo = targets.isSought(target) ? target.stillToGo(REACHED_BANDS * target.bandWatts) : 0;
-            boolean isFirst = way == 0 && toGo != 0 && target.dueSeconds < nowSeconds - QUICK_SECONDS;
-            if (isFirst || (toGo == way && way * (target.watts - watts) > 0)) {
-                way = toGo;
-                watts = target.watts;
-                bandWatts = target.bandWatts;
+            double nearBands = REACHED_BANDS + (target.aim().atLimit() ? STILL_BANDS : 0);
+            int toGo = targets.isSought(target) ? target.stillToGo(nearBands * target.bandWatts) : 0;
+            boolean isFirst = sought.way == 0 && toGo != 0 && target.dueSeconds < nowSeconds - QUICK_SECONDS;
+            if (isFirst || (toGo == sought.way && toGo * (target.watts - sought.target.watts) > 0)) {
+                sought = new Sought(target, toGo);
             }
         }
-        detourWatts = watts - targets.newest().watts;
-        return way * watts < 0 || Math.abs(watts) < bandWatts
-                ? watts
-                : watts + Math.copySign(BEYOND_BANDS * bandWatts, watts);
+        return sought;
+    }
+
+    /** A little beyond the target, but like the quick units inside one that was cut, and never past the award. */
+    private double steeredWatts(Sought sought, Award award) {
+        double watts = sought.target.watts;
+        double bandWatts = sought.target.bandWatts;
+        Aim aim = sought.target.aim();
+        if (aim.atLimit()) {
+            return watts - aim.limitedWay() * SteeringTuning.LIMIT_BANDS * bandWatts;
+        } else if (sought.way * watts < 0 || Math.abs(watts) < bandWatts) {
+            return watts;
+        }
+        long beyondWatts = aim.targetWatts() + Math.round(Math.copySign(BEYOND_BANDS * bandWatts, watts));
+        return (double) (award.limit(beyondWatts) + aim.scheduledWatts());
     }
 
     private double paced(double watts, double leastWatts, double mostWatts, double landingSeconds, double nowSeconds) {

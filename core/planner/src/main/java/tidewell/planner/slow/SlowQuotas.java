@@ -1,75 +1,175 @@
 package tidewell.planner.slow;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import tidewell.planner.limit.AreaAllotment;
+import tidewell.planner.limit.Claim;
+import tidewell.planner.limit.Occupancy;
+import tidewell.planner.limit.Quotas;
+import tidewell.planner.model.WithheldByGrid;
 import tidewell.protocol.AreaLimits;
 import tidewell.protocol.Shards;
-import tidewell.protocol.StepFunction;
 import tidewell.protocol.log.AreaLimit;
 import tidewell.protocol.log.PoolSettings;
-import tidewell.protocol.log.Steps;
+import tidewell.protocol.log.Unit;
 
-/** Gives each slow unit the most that the grid's limits and the pool's unfenced power allow it. */
+/** Gives the slow units their {@link Quotas} of the grid's limits and of the pool's unfenced power. */
 final class SlowQuotas {
-    /** The rest of a limit is left for meters' errors, as in the quick units' quotas. */
-    private static final double USED_SHARE = 0.99;
+    /** What the grid's limits allow of each sound unit's power, if its neighbours give as much. */
+    record Allowed(ToDoubleFunction<SlowUnit> watts, WithheldByGrid withheld) {}
 
-    private final Map<String, AreaLimit> limitsByArea = new HashMap<>();
+    /** The slow units in an area that has a limit, in one direction. */
+    private record Area(String name, int sign, List<SlowUnit> units, AreaAllotment allotment, double meanStrength) {
+        /** One that no reading has shown under load is taken to be like those that were. */
+        double gain(SlowUnit unit) {
+            return Double.isNaN(unit.strength()) ? meanStrength : unit.strength();
+        }
+    }
+
+    private final List<Area> areas = new ArrayList<>();
+    private List<AreaLimit> limits = List.of();
     private double unfencedWatts;
+    private Occupancy others = Occupancy.NONE;
+
+    // Of the last division.
+    private double nowSeconds;
+    private double listenedSeconds;
+    private double wallSeconds;
 
     /** @param poolsUnfencedWatts the slow units' part. A log has as much of it as it has of the slots */
     void settings(PoolSettings settings, long poolsUnfencedWatts) {
-        limitsByArea.clear();
-        settings.getLimitsList().forEach(limit -> limitsByArea.put(limit.getArea(), limit));
+        limits = settings.getLimitsList();
         unfencedWatts = Shards.ownedShare(settings) * (double) poolsUnfencedWatts;
     }
 
-    /** @param wallSeconds of UTC */
-    void allow(Collection<SlowUnit> units, int sign, double wallSeconds) {
-        double freeWatts = unfencedWatts;
-        for (SlowUnit unit : units) {
-            freeWatts -= unit.isUnfenced() ? usedWatts(unit, sign) : 0;
-        }
-        for (SlowUnit unit : units) {
-            double watts = gridWatts(unit, sign, wallSeconds);
-            if (unit.isUnfenced()) {
-                // Whole units get it, by their slots. Where too much is in use, the first give way.
-                double moreWatts = Math.clamp(
-                        freeWatts,
-                        -usedWatts(unit, sign),
-                        Math.max(0, unit.charge.roomWatts(sign) - usedWatts(unit, sign)));
-                freeWatts -= moreWatts;
-                watts = Math.min(watts, usedWatts(unit, sign) + moreWatts);
-            }
-            unit.allow(sign, watts);
+    void beside(Occupancy otherPlanners) {
+        others = otherPlanners;
+    }
+
+    /** @param wall the second of UTC */
+    void divide(Collection<SlowUnit> units, double now, double listened, double wall) {
+        nowSeconds = now;
+        listenedSeconds = listened;
+        wallSeconds = wall;
+        units.forEach(unit -> unit.quota.lift());
+        List<SlowUnit> unfenced = units.stream().filter(SlowUnit::isUnfenced).toList();
+        divideUnfenced(unfenced, 1);
+        divideUnfenced(unfenced, -1);
+        listAreas(units);
+        areas.forEach(this::divide);
+    }
+
+    private void divideUnfenced(List<SlowUnit> units, int sign) {
+        List<Claim> claims = units.stream().map(unit -> claim(unit, sign, 1, 0)).toList();
+        new Quotas(claims)
+                .divideAmongWholeUnits(
+                        Math.max(0, unfencedWatts - others.overdrawnUnfencedWatts(sign)),
+                        Math.max(0, unfencedWatts - others.stuckUnfencedWatts(sign)));
+        for (int i = 0; i < units.size(); i++) {
+            units.get(i).quota.unfenced(sign, quotaWatts(units.get(i), sign, claims.get(i), 1));
         }
     }
 
-    private static double usedWatts(SlowUnit unit, int sign) {
-        return Math.max(unit.possible.watts(sign), sign * unit.wantedWatts());
-    }
-
-    /** Its part by its rating, of the lowest limit that begins before a setpoint would be sure to have ended. */
-    private double gridWatts(SlowUnit unit, int sign, double wallSeconds) {
-        AreaLimit limit = limitsByArea.get(unit.enrolled().getArea());
-        double watts = Double.POSITIVE_INFINITY;
-        if (limit == null) {
-            return watts;
+    private void listAreas(Collection<SlowUnit> units) {
+        areas.clear();
+        if (limits.isEmpty()) {
+            return;
         }
-        AreaLimit.Side side = AreaLimits.side(limit, sign);
-        Steps steps = side.getLimit();
-        double share = side.getPart() * Math.min(1, unit.ratingWatts(sign) / (double) Math.max(1, side.getRatedW()));
-        double untilSeconds = wallSeconds
-                + AreaLimits.LEAD_SECONDS
-                + (unit.isUnfenced() ? unit.landingSeconds() : unit.outlastSeconds());
-        for (int step = Math.max(0, StepFunction.stepAt(steps, (long) wallSeconds));
-                step < steps.getFromSCount() && (double) steps.getFromS(step) <= untilSeconds;
-                step++) {
-            if (steps.getWatts(step) != AreaLimits.NONE) {
-                watts = Math.min(watts, USED_SHARE * share * (double) steps.getWatts(step));
+        Map<String, List<SlowUnit>> byArea = new HashMap<>();
+        units.forEach(unit -> byArea.computeIfAbsent(unit.enrolled().getArea(), _ -> new ArrayList<>())
+                .add(unit));
+        for (AreaLimit limit : limits) {
+            List<SlowUnit> its = byArea.get(limit.getArea());
+            if (its != null) {
+                areas.add(area(limit, 1, its));
+                areas.add(area(limit, -1, its));
             }
         }
-        return watts;
+    }
+
+    /** A limit is kept from a minute before any setpoint could outlast its start. */
+    private Area area(AreaLimit limit, int sign, List<SlowUnit> units) {
+        List<SlowUnit> active = units.stream()
+                .filter(unit -> unit.enrolled().getStanding() == Unit.Standing.ACTIVE)
+                .toList();
+        var allotment = new AreaAllotment(
+                AreaLimits.side(limit, sign),
+                active.size(),
+                active.stream().mapToDouble(unit -> unit.ratingWatts(sign)).sum());
+        double outlastSeconds = active.stream()
+                .mapToDouble(unit -> unit.isUnfenced() ? unit.landingSeconds() : unit.outlastSeconds())
+                .max()
+                .orElse(0);
+        allotment.outlastedBy(outlastSeconds + AreaLimits.LEAD_SECONDS - AreaAllotment.EARLY_SECONDS);
+        allotment.beside(others.in(limit.getArea(), sign));
+        double meanStrength = active.stream()
+                .mapToDouble(SlowUnit::strength)
+                .filter(Double::isFinite)
+                .average()
+                .orElse(1);
+        return new Area(limit.getArea(), sign, units, allotment, meanStrength);
+    }
+
+    private void divide(Area area) {
+        if (area.allotment.leastWatts(wallSeconds, 0) == Double.POSITIVE_INFINITY) {
+            return;
+        }
+        List<Claim> claims = area.units.stream()
+                .map(unit -> claim(unit, area.sign, area.gain(unit), area.sign * unit.strayWatts()))
+                .toList();
+        new Quotas(claims).divide(area.allotment, wallSeconds, 0, 0);
+        for (int i = 0; i < claims.size(); i++) {
+            SlowUnit unit = area.units.get(i);
+            unit.quota.ofTheGrid(area.sign, quotaWatts(unit, area.sign, claims.get(i), area.gain(unit)));
+        }
+    }
+
+    /** @param gain what a watt of its setpoint counts for */
+    private Claim claim(SlowUnit unit, int sign, double gain, double meteredWatts) {
+        double askedWatts = gain * Math.max(0, sign * unit.wantedWatts());
+        double possibleWatts = Math.max(Math.max(gain * unit.possibleWatts(sign), meteredWatts), askedWatts);
+        return isSteered(unit)
+                ? new Claim(
+                        Claim.Rank.SLOW,
+                        !unit.takesANewLoad(nowSeconds),
+                        gain * unit.offeredWatts(sign),
+                        possibleWatts,
+                        askedWatts)
+                : new Claim(Claim.Rank.ABSENT, true, 0, possibleWatts, 0);
+    }
+
+    /** A silent unit's load counts in full, so it may go on with that if it returns. */
+    private double quotaWatts(SlowUnit unit, int sign, Claim claim, double gain) {
+        return isSteered(unit) ? Math.rint(claim.quotaWatts() / gain) : Math.max(0, sign * unit.wantedWatts());
+    }
+
+    private boolean isSteered(SlowUnit unit) {
+        return unit.isAnswering(listenedSeconds) && unit.isSound(nowSeconds);
+    }
+
+    /** All through the time ahead, as of the last division. */
+    Allowed allowed(int sign, double forSeconds) {
+        Map<String, Double> shares = new HashMap<>();
+        List<WithheldByGrid.Area> withheld = new ArrayList<>();
+        for (Area area : areas) {
+            if (area.sign == sign) {
+                double mostWatts = area.units.stream()
+                        .filter(this::isSteered)
+                        .mapToDouble(unit -> area.gain(unit) * unit.offeredWatts(sign))
+                        .sum();
+                double overWatts = mostWatts - Quotas.FILLED_SHARE * area.allotment.leastWatts(wallSeconds, forSeconds);
+                if (overWatts >= 1) {
+                    shares.put(area.name, 1 - overWatts / mostWatts);
+                    withheld.add(new WithheldByGrid.Area(area.name, Math.round(overWatts)));
+                }
+            }
+        }
+        return new Allowed(
+                unit -> shares.getOrDefault(unit.enrolled().getArea(), 1.0) * unit.offeredWatts(sign),
+                WithheldByGrid.of(withheld));
     }
 }

@@ -91,7 +91,7 @@ public final class SlowSteering {
         }
         double landingSeconds =
                 sound.stream().mapToDouble(SlowUnit::landingSeconds).max().orElse(Double.MAX_VALUE);
-        double goalWatts = course.goalWatts(quick, headingWatts, landingSeconds, nowSeconds);
+        double goalWatts = course.goalWatts(quick, units.award(nowSeconds), headingWatts, landingSeconds, nowSeconds);
         double moveWatts = goalWatts - headingWatts();
         double stillWatts = SlowCourse.STILL_BANDS * course.bandWatts();
         if (goalWatts == 0) {
@@ -119,6 +119,8 @@ public final class SlowSteering {
         double watts = sums.watts(nowSeconds - sums.nowSeconds() + QUICK_LAG_SECONDS)
                 - sums.heldWatts()
                 - course.detourWatts();
+        int limitedWay = course.limitedWay();
+        watts += limitedWay == 0 ? 0 : limitedWay * unlandedWatts(limitedWay, nowSeconds);
         // The load of silent units counts toward the aim, and no more.
         double leftWatts = (double) aim.watts() - watts;
         watts += Math.clamp((double) sums.heldWatts(), Math.min(0, leftWatts), Math.max(0, leftWatts));
@@ -127,7 +129,20 @@ public final class SlowSteering {
                     aim.watts() - Math.clamp(Math.round(watts), Math.min(0, aim.watts()), Math.max(0, aim.watts()));
             return new Aim(restWatts, 0, aim.scheduleAlone(), aim.atLimit());
         }
-        return new Aim(aim.targetWatts(), aim.scheduledWatts() - Math.round(watts), aim.scheduleAlone(), aim.atLimit());
+        return new Aim(
+                aim.targetWatts(),
+                aim.scheduledWatts() - Math.round(watts),
+                aim.scheduleAlone(),
+                aim.atLimit() || limitedWay * aim.targetWatts() > 0);
+    }
+
+    /** Load that is not expected yet. It may land at any moment, so at an award the quick units do not stand in for it. */
+    private double unlandedWatts(int sign, double nowSeconds) {
+        double watts = 0;
+        for (SlowUnit unit : units.all()) {
+            watts += Math.max(0, sign * (unit.headingWatts() - unit.watts(nowSeconds + QUICK_LAG_SECONDS)));
+        }
+        return watts;
     }
 
     /**

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import tidewell.planner.model.Aggregate;
 import tidewell.planner.model.Proof;
 import tidewell.planner.model.StrayPower;
+import tidewell.planner.model.WithheldByGrid;
 
 /** A log's slow units at one moment, summed. Verdicts rest on these beside the quick units' sums. */
 public final class SlowSums {
@@ -53,17 +54,20 @@ public final class SlowSums {
         }
 
         Aggregate.Side sums() {
+            WithheldByGrid withheld = quotas.allowed(sign, 0).withheld();
             return new Aggregate.Side(
-                    Math.round(usableWatts),
-                    Math.round(usableWatts),
-                    Math.round(usableWatts + Math.max(0, sign * heldWatts)),
-                    Math.round(absentWatts),
-                    Math.round(statedWatts),
-                    Math.round(ratedWatts),
-                    Math.round(reachableWatts));
+                            Math.round(usableWatts),
+                            Math.round(usableWatts),
+                            Math.round(usableWatts + Math.max(0, sign * heldWatts)),
+                            Math.round(absentWatts),
+                            Math.max(0, Math.round(statedWatts) - withheld.watts()),
+                            Math.round(ratedWatts),
+                            Math.round(reachableWatts))
+                    .with(withheld);
         }
     }
 
+    private final SlowQuotas quotas;
     private final double nowSeconds;
     private final double listenedSeconds;
     private final double deadlineSeconds;
@@ -78,7 +82,13 @@ public final class SlowSums {
     private double nameplateWatts;
     private double outlastSeconds;
 
-    SlowSums(Collection<SlowUnit> units, double deadlineSeconds, double nowSeconds, double listenedSeconds) {
+    SlowSums(
+            Collection<SlowUnit> units,
+            SlowQuotas quotas,
+            double deadlineSeconds,
+            double nowSeconds,
+            double listenedSeconds) {
+        this.quotas = quotas;
         this.nowSeconds = nowSeconds;
         this.listenedSeconds = listenedSeconds;
         this.deadlineSeconds = deadlineSeconds;
@@ -98,7 +108,7 @@ public final class SlowSums {
             restWatts += unit.restWatts();
             restSquares += unit.restWatts() * unit.restWatts();
             nameplateWatts += unit.isRetired() ? 0 : unit.nameplateWatts();
-            boolean loadable = !unit.isRetired() && unit.allowedWatts(1) + unit.allowedWatts(-1) > 0;
+            boolean loadable = !unit.isRetired() && (unit.isLoadable(1) || unit.isLoadable(-1));
             if (loadable || unit.possible.watts(1) + unit.possible.watts(-1) > 0) {
                 outlastSeconds = Math.max(outlastSeconds, Math.min(unit.outlastSeconds(), Integer.MAX_VALUE));
             }

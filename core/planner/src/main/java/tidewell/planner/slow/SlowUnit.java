@@ -48,6 +48,7 @@ final class SlowUnit {
     final SlowPower power = new SlowPower();
     final PossibleLoad possible = new PossibleLoad();
     final SlowCharge charge = new SlowCharge();
+    final SlowQuota quota = new SlowQuota();
 
     private Unit enrolled;
     private WriteBudget writes;
@@ -94,9 +95,11 @@ final class SlowUnit {
     /** The setpoint that it is to have, while that has not been sent. */
     private @Nullable Integer nextWatts;
 
-    // What the grid's limits and the pool's unfenced power allow it.
-    private double quotaUpWatts;
-    private double quotaDownWatts;
+    /** A setpoint that it has stated, and that this log cannot have sent. It counts, but is never renewed. */
+    private int disownedWatts;
+
+    /** How many times its setpoint it has last been read to give, but at least 1. It is NaN until a reading tells. */
+    private double strength = Double.NaN;
 
     SlowUnit(Unit unit) {
         enrolled = unit;
@@ -115,10 +118,15 @@ final class SlowUnit {
         if (heardSeconds == Double.NEGATIVE_INFINITY && !unit.getStated().equals(enrolled.getStated())) {
             possible.fellBehind();
         }
+        int sign = Integer.signum(wantedWatts());
+        int formerRatingWatts = ratingWatts(sign);
         enrolled = unit;
         state(unit.getRevertMs(), unit.getCommandDelayMs());
         if (heardSeconds == Double.NEGATIVE_INFINITY) {
             state(unit.getStated().getRevertMs(), unit.getStated().getCommandDelayMs());
+        }
+        if (ratingWatts(sign) < formerRatingWatts && Math.abs(wantedWatts()) > ratedRoomWatts(sign)) {
+            want(0);
         }
     }
 
@@ -141,6 +149,11 @@ final class SlowUnit {
 
     int ratingWatts(int sign) {
         return sign > 0 ? enrolled.getDischargeW() : enrolled.getChargeW();
+    }
+
+    /** From its baseline to its rating. */
+    private double ratedRoomWatts(int sign) {
+        return Math.max(0, ratingWatts(sign) - sign * charge.baselineWatts());
     }
 
     int nameplateWatts() {
@@ -210,6 +223,12 @@ final class SlowUnit {
     private void followAgent(ReportRow report, boolean rebooted, double atSeconds) {
         int watts = Math.clamp(report.getSetpointW(), -2 * nameplateWatts(), 2 * nameplateWatts());
         double endSeconds = atSeconds + Math.clamp(report.getHoldLeftMs(), 0, QUICK_MILLIS) / 1e3;
+        if (watts != power.setpointWatts() && possible.isLogged() && !possible.allows(watts)) {
+            disownedWatts = watts;
+        }
+        if (watts != 0 && watts == disownedWatts) {
+            deafUntilSeconds = atSeconds + DEAF_SECONDS;
+        }
         possible.told(watts, endSeconds);
         if (report.stamp() < awaitedStamp) {
             if (atSeconds < power.changedSeconds() + ACKNOWLEDGED_SECONDS) {
@@ -261,8 +280,18 @@ final class SlowUnit {
             possible.read(told.lowWatts(), writtenSinceSeconds, landingSeconds(), atSeconds);
             restWatts = told.lowWatts() == 0 ? readWatts : 0;
         }
+        if (known && told.lowWatts() == told.highWatts()) {
+            learnStrength(told.lowWatts());
+        }
         if (explained && known && (double) told.lowWatts() * told.highWatts() > 0) {
             readUnderLoad(told, atSeconds);
+        }
+    }
+
+    private void learnStrength(int setpointWatts) {
+        if (Math.abs(setpointWatts) >= TELLING_SHARE * nameplateWatts()) {
+            double leastWatts = Integer.signum(setpointWatts) * readWatts - doubtWatts;
+            strength = Math.clamp(leastWatts / Math.abs(setpointWatts), 1, 1 / LEAST_GAIN);
         }
     }
 
@@ -293,6 +322,7 @@ final class SlowUnit {
             firstKnown(watts, atSeconds);
         }
         sentSeconds = atSeconds;
+        disownedWatts = watts == disownedWatts ? 0 : disownedWatts;
         nextWatts = nextWatts != null && nextWatts == watts ? null : nextWatts;
         if (atSeconds < taughtSeconds) {
             return;
@@ -376,14 +406,6 @@ final class SlowUnit {
         }
     }
 
-    void allow(int sign, double watts) {
-        if (sign > 0) {
-            quotaUpWatts = watts;
-        } else {
-            quotaDownWatts = watts;
-        }
-    }
-
     // ---- What it is asked ----
 
     boolean isAnswering(double listenedSeconds) {
@@ -453,24 +475,47 @@ final class SlowUnit {
                 && nowSeconds >= failedUntilSeconds;
     }
 
-    /** The furthest setpoint that it may have in the direction of the sign, whatever its charge. */
-    double allowedWatts(int sign) {
-        return Math.min(charge.roomWatts(sign), sign > 0 ? quotaUpWatts : quotaDownWatts);
+    double strength() {
+        return strength;
+    }
+
+    /** The furthest setpoint that may be in force on it, and is this log's to count. */
+    double possibleWatts(int sign) {
+        return isOwn ? possible.watts(sign) : 0;
+    }
+
+    /** Whether its limits and the unfenced power leave it any load, whatever its charge. */
+    boolean isLoadable(int sign) {
+        return Math.min(charge.roomWatts(sign), quota.unfencedWatts(sign)) > 0;
+    }
+
+    /** The load that it could be given, if the grid had no limits. */
+    double offeredWatts(int sign) {
+        double roomWatts = Math.min(charge.roomWatts(sign), ratedRoomWatts(sign));
+        return Math.min(
+                Math.min(LOADED_SHARE * roomWatts, quota.unfencedWatts(sign)),
+                charge.sustainedWatts(sign, landingSeconds() + LASTS_SECONDS, enrolled));
     }
 
     /** The load that it may be given. */
     double usableWatts(int sign) {
-        return Math.min(
-                Math.min(LOADED_SHARE * charge.roomWatts(sign), allowedWatts(sign)),
-                charge.sustainedWatts(sign, landingSeconds() + LASTS_SECONDS, enrolled));
+        return Math.min(offeredWatts(sign), quota.watts(sign));
     }
 
-    /** Its load would outlast its charge or pass its quota if it were not released now, or its limits leave little of it. */
+    /** Its load must not be sent, would outlast its charge if it were not released now, or its limits leave little of it. */
     boolean isOverloaded() {
         int sign = Integer.signum(wantedWatts());
         double sustainedWatts = charge.sustainedWatts(sign, 2 * landingSeconds(), enrolled);
-        double mostWatts = Math.min(sign > 0 ? quotaUpWatts : quotaDownWatts, charge.roomWatts(sign) / LEAST_GAIN);
-        return Math.abs(wantedWatts()) > Math.min(mostWatts, sustainedWatts);
+        return !maySend(wantedWatts())
+                || Math.abs(wantedWatts()) > Math.min(charge.roomWatts(sign) / LEAST_GAIN, sustainedWatts)
+                || Math.abs(wantedWatts()) > quota.watts(sign);
+    }
+
+    /** A baseline that wanders toward the rating costs no write, since the inverter stops there by itself. */
+    private boolean maySend(int watts) {
+        int sign = Integer.signum(watts);
+        return watts == 0
+                || (watts != disownedWatts && Math.abs(watts) <= Math.max(ratingWatts(sign), ratedRoomWatts(sign)));
     }
 
     boolean takesANewLoad(double nowSeconds) {
@@ -488,10 +533,13 @@ final class SlowUnit {
 
     /** What a command that leaves now should say. A new load waits until the log has its bounds. */
     int commandWatts() {
-        if (nextWatts != null && possible.allows(nextWatts)) {
+        if (nextWatts != null
+                && possible.allows(nextWatts)
+                && maySend(nextWatts)
+                && Math.abs(nextWatts) <= quota.watts(Integer.signum(nextWatts))) {
             return nextWatts;
         }
-        return possible.allows(power.setpointWatts()) ? power.setpointWatts() : 0;
+        return possible.allows(power.setpointWatts()) && maySend(power.setpointWatts()) ? power.setpointWatts() : 0;
     }
 
     /** Its last load may still flow, or be on its way into its readings. Only a command gives that energy a record. */
@@ -523,7 +571,7 @@ final class SlowUnit {
         } else if (enrolled.getStanding() == Unit.Standing.SUSPENDED) {
             return Trouble.SUSPENDED;
         }
-        return isUnfenced() && quotaUpWatts + quotaDownWatts == 0 ? Trouble.NEVER_REVERTS : null;
+        return quota.unfencedWatts(1) + quota.unfencedWatts(-1) == 0 ? Trouble.NEVER_REVERTS : null;
     }
 
     /** An heir's log begins empty, so it has only this for the times that a dead agent had stated. The rest only steers. */

@@ -12,9 +12,11 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tidewell.planner.estimate.SplitCustody;
+import tidewell.planner.limit.Occupancy;
 import tidewell.planner.model.Figures;
 import tidewell.planner.model.InForce;
 import tidewell.planner.model.Troubles;
+import tidewell.protocol.Award;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Slowness;
@@ -128,6 +130,11 @@ public final class SlowUnits {
         aimSign = sign;
     }
 
+    public void beside(Occupancy otherPlanners) {
+        quotas.beside(otherPlanners);
+        sums = null;
+    }
+
     public void linkClosed(int slot) {
         unit(slot).linkClosed();
     }
@@ -198,6 +205,11 @@ public final class SlowUnits {
         return settings.getDeadlineMs() / 1e3;
     }
 
+    /** What the pool's targets are cut to. A shard does not know it. */
+    Award award(double nowSeconds) {
+        return Award.limiting(settings, (long) (nowSeconds + wallAheadSeconds));
+    }
+
     /** By rising slot. */
     Iterable<SlowUnit> all() {
         return bySlot.values();
@@ -228,9 +240,8 @@ public final class SlowUnits {
                         listenedSeconds);
             }
             presume(nowSeconds);
-            quotas.allow(bySlot.values(), 1, nowSeconds + wallAheadSeconds);
-            quotas.allow(bySlot.values(), -1, nowSeconds + wallAheadSeconds);
-            sums = new SlowSums(bySlot.values(), deadlineSeconds(), nowSeconds, listenedSeconds);
+            quotas.divide(bySlot.values(), nowSeconds, listenedSeconds, nowSeconds + wallAheadSeconds);
+            sums = new SlowSums(bySlot.values(), quotas, deadlineSeconds(), nowSeconds, listenedSeconds);
         }
         return sums;
     }
@@ -282,6 +293,6 @@ public final class SlowUnits {
     }
 
     private SlowCensus census(double nowSeconds) {
-        return new SlowCensus(bySlot.values(), deadlineSeconds(), nowSeconds, listenedSeconds(nowSeconds));
+        return new SlowCensus(bySlot.values(), quotas, deadlineSeconds(), nowSeconds, listenedSeconds(nowSeconds));
     }
 }

@@ -1,5 +1,7 @@
 package tidewell.planner.survey;
 
+import tidewell.planner.limit.AreaAllotment;
+
 /** One planner's units in an area that has a limit, in one direction. */
 final class Area {
     final String name;

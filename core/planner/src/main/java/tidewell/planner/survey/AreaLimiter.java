@@ -9,6 +9,9 @@ import java.util.Map;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.limit.AreaAllotment;
+import tidewell.planner.limit.Occupancy;
+import tidewell.planner.limit.Quotas;
 import tidewell.planner.model.WithheldByGrid;
 import tidewell.protocol.log.AreaLimit;
 import tidewell.protocol.log.PoolSettings;
@@ -34,6 +37,7 @@ public final class AreaLimiter {
 
     private UnknownCommands unknown = (_, _) -> false;
     private List<AreaLimit> limits = List.of();
+    private Occupancy others = Occupancy.NONE;
     private boolean outdated;
 
     /** The second of UTC at which the planner's time was 0. */
@@ -52,6 +56,10 @@ public final class AreaLimiter {
     public void enrolled(PoolSettings settings) {
         limits = settings.getLimitsList();
         outdated = true;
+    }
+
+    public void beside(Occupancy otherPlanners) {
+        others = otherPlanners;
     }
 
     public void dated(double wallSecond, double nowSeconds) {
@@ -93,7 +101,7 @@ public final class AreaLimiter {
                             Math.max(1, gain) * setpointWatts, area.sign * table.value(slot, UnitTable.METERED_WATTS))
                     : table.unit(slot).ratingWatts(area.sign);
         }
-        return watts > AreaQuotas.FILLED_SHARE * allottedWatts - area.slots.length;
+        return watts > Quotas.FILLED_SHARE * allottedWatts - area.slots.length;
     }
 
     /**
@@ -141,7 +149,7 @@ public final class AreaLimiter {
             double allottedWatts = area.allotment.leastWatts(originSecond + nowSeconds, forSeconds);
             if (area.sign == sign && mayBind(area, allottedWatts)) {
                 double mostWatts = mostWatts(area, listenedSeconds);
-                double overWatts = mostWatts - AreaQuotas.FILLED_SHARE * allottedWatts;
+                double overWatts = mostWatts - Quotas.FILLED_SHARE * allottedWatts;
                 if (overWatts >= 1) {
                     withheld.add(new WithheldByGrid.Area(area.name, Math.round(overWatts)));
                     for (int slot : area.slots) {
@@ -179,7 +187,10 @@ public final class AreaLimiter {
                 add(limit.getArea(), -1, limit.getDown(), units);
             }
         }
-        areas.forEach(area -> area.allotment.outlastedBy(table.kept.longestTimerSeconds(area.name)));
+        for (Area area : areas) {
+            area.allotment.outlastedBy(table.kept.longestTimerSeconds(area.name));
+            area.allotment.beside(others.in(area.name, area.sign));
+        }
         return areas;
     }
 

@@ -4,24 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.limit.Claim;
+import tidewell.planner.limit.Quotas;
 
 /**
- * Divides an area's allotment among its units. A unit's quota is the furthest setpoint that it may be sent, and bounds its
- * usable power, so steering moves the rest of a target to other areas without knowing of any.
- *
- * <p>A quota grows only into room that no other unit may still be using, and falls below a setpoint only if the area has too
- * much. Both follow from commands and reports alone, so a successor needs no more. See journal/decisions/grid-limits.md.
+ * Gives an area's quick units their {@link Quotas}. Those bound their usable power, so steering moves the rest of a target to
+ * other areas without knowing of any.
  */
 final class AreaQuotas {
-    /** An area is filled to this share, and relieved only above the whole, so that a wandering gain costs no commands. */
-    static final double FILLED_SHARE = 0.99;
-
-    /**
-     * Under a low limit some units get this share of their power and the rest none. Less may only cancel a unit's baseline, and
-     * leave it under its inverter's minimum.
-     */
-    private static final double LEAST_SHARE = 0.4;
-
     /** Meters may show too much for so long, before load is taken off although the setpoints are within the allotment. */
     private static final double PATIENCE_SECONDS = 1.5;
 
@@ -43,29 +33,19 @@ final class AreaQuotas {
     /** @param unknown whether a unit may be under a command that this planner never saw */
     void divide(Area area, double nowSeconds, double wallSecond, Predicate<TrackedUnit> unknown) {
         read(area, nowSeconds);
-        double filledWatts = FILLED_SHARE * area.allotment.leastWatts(wallSecond, 0);
-        double absentWatts = 0;
-        double askedWatts = 0;
         double flowingWatts = 0;
-        double freeWatts = filledWatts;
+        double unknownWatts = 0;
         for (AreaClaim claim : claims) {
-            absentWatts += claim.steered ? 0 : claim.possibleWatts;
-            askedWatts += claim.askedWatts;
             flowingWatts += claim.steered ? claim.meteredWatts : claim.possibleWatts;
-            freeWatts -= Math.max(claim.possibleWatts, unknown.test(claim.unit) ? claim.unit.nameplateWatts : 0);
+            unknownWatts += unknown.test(claim.unit) ? Math.max(0, claim.unit.nameplateWatts - claim.possibleWatts) : 0;
         }
-        double bearableWatts = area.allotment.bearableWatts(wallSecond);
-        double excessWatts = Math.max(
-                askedWatts + absentWatts > bearableWatts ? askedWatts + absentWatts - FILLED_SHARE * bearableWatts : 0,
-                lastingExcessWatts(area, flowingWatts - area.allotment.wattsAt(wallSecond), askedWatts, nowSeconds));
-        double steeredWatts =
-                Math.min(filledWatts - absentWatts, excessWatts > 0 ? askedWatts - excessWatts : filledWatts);
-        double servedWatts = 0;
-        for (AreaClaim.Rank rank : AreaClaim.Rank.values()) {
-            servedWatts += shareOut((rank == AreaClaim.Rank.ABSENT ? filledWatts : steeredWatts) - servedWatts, rank);
-        }
-        grow(freeWatts);
-        relieve(excessWatts);
+        var quotas = new Quotas(claims.stream().map(each -> each.claim).toList());
+        double excessWatts = flowingWatts - area.allotment.wattsAt(wallSecond);
+        quotas.divide(
+                area.allotment,
+                wallSecond,
+                unknownWatts,
+                lastingExcessWatts(area, excessWatts, quotas.askedWatts(), nowSeconds));
         write(area);
     }
 
@@ -86,16 +66,16 @@ final class AreaQuotas {
             boolean mayHear = unreachable.mayHear(slot);
             boolean steered = table.is(slot, UnitTable.STEERED) || (unreachable.isBlind() && mayHear);
             claims.add(new AreaClaim(
-                    table.unit(slot), area.sign, steered ? rank(slot) : AreaClaim.Rank.ABSENT, mayHear, nowSeconds));
+                    table.unit(slot), area.sign, steered ? rank(slot) : Claim.Rank.ABSENT, mayHear, nowSeconds));
         }
     }
 
-    private AreaClaim.Rank rank(int slot) {
+    private Claim.Rank rank(int slot) {
         if (table.is(slot, UnitTable.WAITING | UnitTable.RATIONED | UnitTable.ON_PROBATION)
                 || SetpointLeeway.isLong(table.value(slot, UnitTable.REST_SECONDS))) {
-            return AreaClaim.Rank.AWKWARD;
+            return Claim.Rank.AWKWARD;
         }
-        return table.lagClass(slot) > SLOWEST_QUICK_CLASS ? AreaClaim.Rank.SLOW : AreaClaim.Rank.QUICK;
+        return table.lagClass(slot) > SLOWEST_QUICK_CLASS ? Claim.Rank.SLOW : Claim.Rank.QUICK;
     }
 
     /** Not every survey leads to a revision, so the wait begins anew only once the setpoints have come down. */
@@ -109,59 +89,16 @@ final class AreaQuotas {
         return nowSeconds < area.overSinceSeconds + PATIENCE_SECONDS ? 0 : excessWatts;
     }
 
-    /** Gives the units of one rank their fair shares of this much, and returns all that they could give. */
-    private double shareOut(double watts, AreaClaim.Rank rank) {
-        double mostWatts = 0;
-        for (AreaClaim claim : claims) {
-            mostWatts += claim.rank == rank ? claim.mostWatts : 0;
-        }
-        double leftWatts = Math.max(0, watts);
-        double share = Math.clamp(leftWatts / Math.max(1, mostWatts), LEAST_SHARE, 1);
-        for (AreaClaim claim : claims) {
-            if (claim.rank == rank) {
-                claim.fairWatts = Math.min(leftWatts, share * claim.mostWatts);
-                leftWatts -= claim.fairWatts;
-            }
-        }
-        return mostWatts;
-    }
-
-    /** Each unit keeps what it has, and those under their fair shares divide the room that is free. */
-    private void grow(double freeWatts) {
-        double wantedWatts = 0;
-        for (AreaClaim claim : claims) {
-            wantedWatts += claim.lackingWatts();
-        }
-        double share = Math.clamp(freeWatts / Math.max(1, wantedWatts), 0, 1);
-        for (AreaClaim claim : claims) {
-            double keptWatts = Math.max(claim.askedWatts, Math.min(claim.fairWatts, claim.possibleWatts));
-            claim.quotaWatts = keptWatts + share * claim.lackingWatts();
-        }
-    }
-
-    /** Takes this much off as few units as will do. One whose maker allows no change now can only be stopped, and is last. */
-    private void relieve(double excessWatts) {
-        double leftWatts = excessWatts;
-        for (AreaClaim claim : claims) {
-            leftWatts -= leftWatts > 0 && !claim.locked ? claim.cutTo(claim.fairWatts) : 0;
-        }
-        for (AreaClaim claim : claims) {
-            leftWatts -= leftWatts > 0 && !claim.locked ? claim.cutTo(Math.max(0, claim.askedWatts - leftWatts)) : 0;
-        }
-        for (AreaClaim claim : claims) {
-            leftWatts -= leftWatts > 0 ? claim.cutTo(0) : 0;
-        }
-    }
-
     private void write(Area area) {
         area.binds = true;
         area.withheldWatts = 0;
         for (AreaClaim claim : claims) {
             TrackedUnit unit = claim.unit;
-            unit.quota(area.sign, claim.quotaSetpointWatts(), claim.cut);
+            boolean cut = claim.claim.isCut();
+            unit.quota(area.sign, claim.quotaSetpointWatts(), cut);
             double usableWatts = unit.usableWatts(area.sign);
             double writtenWatts = table.value(unit.slot, area.sign > 0 ? UnitTable.UP_WATTS : UnitTable.DOWN_WATTS);
-            if (claim.cut || Math.abs(usableWatts - writtenWatts) > SMALL_CHANGE_SHARE * unit.nameplateWatts) {
+            if (cut || Math.abs(usableWatts - writtenWatts) > SMALL_CHANGE_SHARE * unit.nameplateWatts) {
                 table.outdate(unit.slot);
             }
             area.withheldWatts += claim.steered ? claim.ownWatts - usableWatts : 0;

@@ -62,6 +62,10 @@ public final class RecentTargets {
             return next;
         }
 
+        public Aim aim() {
+            return Objects.requireNonNullElse(aim, Aim.REST);
+        }
+
         /** Any load is against a target of zero. */
         public boolean isOpposedBy(double loadWatts) {
             return loadWatts != 0 && loadWatts * watts <= 0;
@@ -91,7 +95,7 @@ public final class RecentTargets {
     }
 
     public Aim newestAim() {
-        return isEmpty() ? Aim.REST : Objects.requireNonNullElse(newest().aim, Aim.REST);
+        return isEmpty() ? Aim.REST : newest().aim();
     }
 
     private static double bandWatts(Aim aim, PoolSettings settings) {
