@@ -25,6 +25,7 @@ import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.settlement.proof.Checkpoint;
+import tidewell.testkit.ExpectedToFail;
 
 /** A backup brings back everything, and neither it nor a restore harms what is there. */
 @Timeout(120)
@@ -270,6 +271,34 @@ class BackupTest extends BackupFixture {
         apply("units", UNITS + units("a", 7, 8));
         target("a");
         succeed(new BackupCommand(), backup());
+    }
+
+    @Test
+    @ExpectedToFail("R304")
+    void aBackupWithoutTheCatalogHasTheLimitsOfAPoolThatHasHadNoTarget() throws Exception {
+        Path catalog = NodeConfig.read(cluster.config(0)).data().resolve("catalog");
+        apply("pools", "pool,sold_kw\nc,100\n");
+        apply("units", UNITS + units("c", 0, 2));
+        apply("units", "unit,area\nc-0,F7\n");
+        cluster.stop(0);
+        copy(catalog, folder.resolve("old"));
+        cluster.start(0);
+        apply(
+                "limits",
+                "area,from,max_up_kw\nF7," + Instant.now().plusSeconds(7_200).truncatedTo(ChronoUnit.SECONDS)
+                        + ",2.5\n");
+        cluster.stop(0);
+        Folders.delete(catalog);
+        copy(folder.resolve("old"), catalog);
+        cluster.start(0);
+        Eventually.holds(
+                "it is noticed", () -> cluster.get(0, "/v1/fleet").body().contains("the catalog has lost"));
+
+        assertThat(fail(new BackupCommand(), backup())).contains("own roster is saved");
+        loseEverything();
+        succeed(new RestoreCommand(), backup());
+
+        assertThat(read("/v1/limits")).contains("F7", "2.5");
     }
 
     @Test

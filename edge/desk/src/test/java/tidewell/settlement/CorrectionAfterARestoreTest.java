@@ -17,6 +17,7 @@ import tidewell.protocol.Pools;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.log.Order;
 import tidewell.protocol.unit.Report;
+import tidewell.testkit.ExpectedToFail;
 
 /** A restore or a vouch has put another chain in the place of the one that a statement was issued from. */
 @Tag("slow")
@@ -287,6 +288,40 @@ class CorrectionAfterARestoreTest {
         assertThat(root.resolve("out/p01/2027-01_UTC/statement/owners.csv"))
                 .content()
                 .contains(",4,0,0,0,");
+    }
+
+    @Test
+    @ExpectedToFail("M303")
+    void aMonthIsUnfinishedWhileADayThatItSumsIs() throws IOException {
+        issue(record(4, 4, false));
+        Books restored = record(2, 2, true);
+        restored.command(1_001, 18 * 24 * HOUR, 4_000, 1_000);
+
+        Desk.Run run = issueMonthFromABackupOf(restored);
+
+        assertThat(run.text()).contains("stands");
+        assertThat(root.resolve("out/p01/2027-01_UTC/statement/unfinished.txt"))
+                .content()
+                .contains("2027-01-15");
+    }
+
+    @Test
+    @ExpectedToFail("M304")
+    void aBackupFinishesADayAfterWhichThePoolRested() throws IOException {
+        Books books = record(2, 2, true);
+        books.replicas.pass(20 * HOUR);
+
+        issueMonthFromABackupOf(books);
+
+        assertThat(root.resolve("out/p01/2027-01-15_UTC/statement")).isDirectoryNotContaining("glob:**/unfinished.txt");
+    }
+
+    private Desk.Run issueMonthFromABackupOf(Books books) throws IOException {
+        try (var desk = new Desk(books.replicas)) {
+            desk.run("backup", root.resolve("backup"));
+        }
+        return Desk.offline(
+                "statement", "--month=2027-01", "--archive", root.resolve("backup"), "--out", root.resolve("out"));
     }
 
     @Test
