@@ -25,7 +25,6 @@ import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.settlement.proof.Checkpoint;
-import tidewell.testkit.ExpectedToFail;
 
 /** A backup brings back everything, and neither it nor a restore harms what is there. */
 @Timeout(120)
@@ -274,11 +273,13 @@ class BackupTest extends BackupFixture {
     }
 
     @Test
-    @ExpectedToFail("R304")
     void aBackupWithoutTheCatalogHasTheLimitsOfAPoolThatHasHadNoTarget() throws Exception {
         Path catalog = NodeConfig.read(cluster.config(0)).data().resolve("catalog");
         apply("pools", "pool,sold_kw\nc,100\n");
         apply("units", UNITS + units("c", 0, 2));
+        Eventually.holds(
+                "its log runs",
+                () -> cluster.get(0, "/v1/pools/c/roster.csv").body().contains("c-1"));
         apply("units", "unit,area\nc-0,F7\n");
         cluster.stop(0);
         copy(catalog, folder.resolve("old"));
@@ -287,6 +288,7 @@ class BackupTest extends BackupFixture {
                 "limits",
                 "area,from,max_up_kw\nF7," + Instant.now().plusSeconds(7_200).truncatedTo(ChronoUnit.SECONDS)
                         + ",2.5\n");
+        apply("pools", "pool,keep_target_ms\na,30000\n");
         cluster.stop(0);
         Folders.delete(catalog);
         copy(folder.resolve("old"), catalog);

@@ -77,7 +77,7 @@ class EveryRouteAndRoleTest {
             admin node viewer finance backup
               GET P/owners.csv P/proof.json
             admin node viewer backup
-              GET /v1/fleet /v1/revocations P/moves.bin
+              GET /v1/fleet /v1/revocations P/moves.bin P/settings.bin
               GET /v1/logs/{log}/head /v1/logs/{log}/tail /v1/logs/{log}/links/{page} /v1/logs/{log}/segments/{number}
             operator
               POST P/targets

@@ -291,7 +291,6 @@ class CorrectionAfterARestoreTest {
     }
 
     @Test
-    @ExpectedToFail("M303")
     void aMonthIsUnfinishedWhileADayThatItSumsIs() throws IOException {
         issue(record(4, 4, false));
         Books restored = record(2, 2, true);

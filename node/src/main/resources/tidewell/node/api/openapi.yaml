@@ -1172,6 +1172,21 @@ paths:
           content: {application/json: {schema: {type: object}}}
         "307": {$ref: "#/components/responses/Elsewhere"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/pools/{pool}/settings.bin:
+    get:
+      operationId: loggedSettings
+      tags: [record]
+      x-access: copy
+      summary: The settings as the pool's own log has them, for `tidewell backup`
+      parameters:
+        - $ref: "#/components/parameters/pool"
+        - $ref: "#/components/parameters/seal"
+      responses:
+        "200":
+          description: A `PoolSettings` of log.proto.
+          content: {application/octet-stream: {}}
+        "307": {$ref: "#/components/responses/Elsewhere"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/pools/{pool}/moves.bin:
     get:
       operationId: moves

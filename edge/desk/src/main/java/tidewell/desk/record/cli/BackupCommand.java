@@ -273,9 +273,14 @@ public final class BackupCommand extends ClusterCommand {
         var after = new Backup(before.folder(), before.entry().withRecord(logs));
         Optional<SavedPool> saved = backup.savedFleet(remote.name());
         long segments = after.entry().extent(remote.name()).segments();
-        PoolSettings logged = saved.isPresent() && logs.equals(before.entry().logs())
-                ? saved.get().getSettings()
-                : FleetTables.logged(before.folder(), segments);
+        PoolSettings logged;
+        if (segments == 0) {
+            logged = PoolSettings.parseFrom(remote.read("settings.bin"));
+        } else if (saved.isPresent() && logs.equals(before.entry().logs())) {
+            logged = saved.get().getSettings();
+        } else {
+            logged = FleetTables.logged(before.folder(), segments);
+        }
         var moves = ByteString.newOutput();
         // A pool has no roster in the middle of a split. The units that were saved before may do for its record.
         SavedPool fleet = attempts.of(remote.name(), () -> {
@@ -284,8 +289,8 @@ public final class BackupCommand extends ClusterCommand {
                     remote.read("moves.bin").writeTo(moves);
                     return roster;
                 })
-                // The listing is of a catalog that may be old. Only a pool with no sealed settings has nothing better.
-                .map(pool -> segments == 0 || logged.getSoldW() == 0
+                // The listing is of a catalog that may be old. Only a log with no settings has nothing better.
+                .map(pool -> logged.getSoldW() == 0
                         ? pool
                         : pool.toBuilder().setSettings(logged).build())
                 .or(() -> saved.map(

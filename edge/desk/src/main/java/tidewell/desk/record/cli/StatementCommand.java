@@ -153,7 +153,11 @@ public final class StatementCommand implements Subcommand, Callable<Integer> {
             attempts.fail(pool + ": " + month, "it has no sums, since these days have no statement: " + lacking);
         } else if (month != null) {
             var issues = Issues.of(out, pool, month, days.getLast().zone());
-            Optional<String> unfinished = unfinished(issues, basis, days.getLast());
+            Optional<String> unfinished = unfinished(issues, basis, days.getLast())
+                    .or(() -> issued.entrySet().stream()
+                            .filter(each -> each.getValue().isUnfinished())
+                            .map(each -> "Unfinished: so is the statement of " + each.getKey() + ".")
+                            .findFirst());
             tell(issues, issues.issue(basis.segments(), unfinished, new MonthTotals(pool, issued)), unfinished);
         }
     }

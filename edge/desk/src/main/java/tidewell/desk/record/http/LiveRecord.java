@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import tidewell.common.InputException;
 import tidewell.protocol.Shards;
+import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 import tidewell.settlement.Question;
@@ -192,5 +193,9 @@ final class LiveRecord {
             throw unsettled;
         }
         return units;
+    }
+
+    PoolSettings settings() {
+        return view.tail().settings();
     }
 }

@@ -118,6 +118,12 @@ public final class SettlementRoutes {
                 (asked, out) -> out.write(Json.MAPPER.writeValueAsBytes(ConditionsScan.since(
                         asked.question().selection().fromMicros(),
                         asked.record().alone()))));
+        routes.get(
+                "settings.bin",
+                Access.COPY,
+                "application/octet-stream",
+                "",
+                (asked, out) -> asked.record().settings().writeTo(out));
         routes.get("moves.bin", Access.COPY, "application/octet-stream", "", (asked, out) -> {
             for (Unit unit : asked.record().units()) {
                 if (unit.getMoves() > 0 || !unit.getTransfer().isEmpty() || unit.getFormerMakersCount() > 0) {
