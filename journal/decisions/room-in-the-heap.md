@@ -15,6 +15,8 @@ The live heap for a real unit was [measured](leader-only.md) at 5.0 KB where its
 
 Both leave 192 MB for the young generation and the node's own parts, or half of a smaller heap. Direct links have their own limit.
 
+The first form counted only units. A tester then ended a node of 700 MB with a table of 5,000 empty pools. One node with 600 pools had 206 KB live for each, and 240 KB once each had a unit and a target. So a log counts as 48 units.
+
 ## Who knows the heap
 
 Each node states it in its poll. Storing it in the node's row would also cover a node that is away, but changes a stored format, and that node protects itself anyway.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -38,7 +39,7 @@ class SmallHeapTest {
         Outcome refused = cluster.ask(0, enrol(20_000));
 
         assertThat(refused.getStatus()).isEqualTo(Outcome.Status.INVALID);
-        assertThat(refused.toString()).contains("node 2", "20,001 units", "64 MB", "-Xmx235m");
+        assertThat(refused.toString()).contains("node 2", "20,001 units", "64 MB", "-Xmx236m");
         assertThat(cluster.pool("p0").getUnits()).isZero();
         assertThat(cluster.ask(0, enrol(5_000)).getStatus()).isEqualTo(Outcome.Status.DONE);
     }
@@ -52,15 +53,27 @@ class SmallHeapTest {
         assertThat(cluster.node(2).replicas()).extracting(ReplicaView::pool).containsExactly("p1");
         assertThat(cluster.node(2).catalog().waits()).singleElement().satisfies(wait -> {
             assertThat(wait.logs()).containsExactly("p0");
-            assertThat(wait.action()).contains("-Xmx235m");
+            assertThat(wait.action()).contains("-Xmx236m");
         });
         assertThat(cluster.ask(0, Edits.pools(200, 200)).getStatus())
                 .as("a change that adds no unit")
                 .isEqualTo(Outcome.Status.DONE);
 
-        restartNodeTwo(235L << 20);
+        restartNodeTwo(236L << 20);
         assertThat(cluster.node(2).replicas()).hasSize(2);
         assertThat(cluster.node(2).catalog().waits()).isEmpty();
+    }
+
+    @Test
+    void aTableOfTooManyPoolsIsRefusedToo() {
+        cluster.heaps.put(2, SMALL);
+        cluster.run(2_000);
+
+        Outcome refused = cluster.ask(
+                0, Edits.pools(LongStream.generate(() -> 100).limit(200).toArray()));
+
+        assertThat(refused.getProblem()).contains("node 2", "200 pools and shards", "-Xmx113m");
+        assertThat(cluster.directory().poolRows()).hasSize(2);
     }
 
     private void restartNodeTwo(long heapBytes) {

@@ -72,7 +72,7 @@ public final class RequestHandler {
         if (request.hasLimits() || request.hasUnits()) {
             LimitEditor.checkSize(draft);
         }
-        if (request.hasUnits() || request.hasRestore()) {
+        if (request.hasUnits() || request.hasPools() || request.hasRestore()) {
             HeapCheck.check(draft, census);
         }
         if (request.hasSignature()) {

@@ -13,44 +13,44 @@ import tidewell.catalog.wire.PoolRow;
 /**
  * The logs that a node does not start, since they would end it and all its other pools.
  *
- * @param units of all the logs that it has been given
+ * @param wanted by all the logs that it has been given
  */
-record HeapShortage(Set<String> logs, long units) {
-    static final HeapShortage NONE = new HeapShortage(Set.of(), 0);
+record HeapShortage(Set<String> logs, HeapRoom wanted) {
+    static final HeapShortage NONE = new HeapShortage(Set.of(), HeapRoom.NONE);
 
     /** Nodes with the same logs and heap choose alike, so that those which run have their majorities. */
     private static final Comparator<PoolRow> FIRST_SERVED = Comparator.comparingInt(
                     (PoolRow log) -> -log.getSettings().getPriority())
-            .thenComparingLong(HeapRoom::unitsOf)
+            .thenComparingLong(log -> HeapRoom.of(log).units())
             .thenComparing(log -> log.getSettings().getName());
 
     /** @param running these go on in any case */
     static HeapShortage of(Directory directory, int node, Set<String> running, long heapBytes) {
         var toStart = new ArrayList<PoolRow>();
-        long held = 0;
+        HeapRoom held = HeapRoom.NONE;
         for (PoolRow log : directory.poolRows()) {
             if (!Directory.hosts(log).contains(node)) {
                 continue;
             }
             if (running.contains(log.getSettings().getName())) {
-                held += HeapRoom.unitsOf(log);
+                held = held.plus(HeapRoom.of(log));
             } else {
                 toStart.add(log);
             }
         }
         toStart.sort(FIRST_SERVED);
         var left = new TreeSet<String>();
-        long leftUnits = 0;
+        HeapRoom wanted = held;
         for (PoolRow log : toStart) {
-            long units = HeapRoom.unitsOf(log);
-            if (units == 0 || HeapRoom.leastBytes(held + units) <= heapBytes) {
-                held += units;
+            HeapRoom room = HeapRoom.of(log);
+            wanted = wanted.plus(room);
+            if (held.plus(room).leastBytes() <= heapBytes) {
+                held = held.plus(room);
             } else {
                 left.add(log.getSettings().getName());
-                leftUnits += units;
             }
         }
-        return new HeapShortage(left, held + leftUnits);
+        return new HeapShortage(left, wanted);
     }
 
     Optional<WaitForPerson> trouble(int node) {
@@ -58,8 +58,8 @@ record HeapShortage(Set<String> logs, long units) {
                 ? Optional.empty()
                 : Optional.of(new WaitForPerson(
                         "node " + node + " does not run " + logs.size()
-                                + " of its pools and shards, since its heap has no room for their units",
-                        HeapRoom.remedy(units) + ".",
+                                + " of its pools and shards, since its heap has no room for them",
+                        wanted.remedy() + ".",
                         List.copyOf(logs)));
     }
 }
