@@ -40,7 +40,7 @@ public record AddedRatings(long dischargeWatts, long chargeWatts) {
         return watts == 0
                 ? Stream.empty()
                 : Stream.of(Change.Item.newBuilder()
-                        .setSubject(Change.Item.Subject.UNIT)
+                        .setSubject(Change.Item.Subject.SETTINGS)
                         .setColumn(column)
                         .setAfter(BigDecimal.valueOf(watts, 3)
                                 .stripTrailingZeros()
