@@ -119,6 +119,20 @@ class BaselineHasATimeTest {
                 .allSatisfy(kw -> assertThat(kw).isCloseTo(beforeKw, within(0.1 * beforeKw)));
     }
 
+    /** Half of the units are between two logs from about second 6 to second 22. Their houses take 600 kW. */
+    @Test
+    void housesBetweenTwoLogsAreStillRead() {
+        Hearing run = led("seed: 1", Sharding.of(2, 3, 4));
+
+        run.trial.runPastTheLastTarget(0);
+
+        assertThat(run.recording.revisions.stream()
+                        .filter(revision -> revision.atMillis() > 10_000 && revision.atMillis() < 18_000)
+                        .map(revision -> revision.allocation().getBaselineDoubtW()))
+                .isNotEmpty()
+                .allSatisfy(watts -> assertThat(watts).isLessThan(60_000));
+    }
+
     @Test
     void silentHousesOutlastARestartOfAllNodes() {
         Hearing run = led("""

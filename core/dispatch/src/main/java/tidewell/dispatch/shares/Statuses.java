@@ -49,6 +49,8 @@ public final class Statuses {
                 .setUnknownUnits(unheard.unknownUnits())
                 .setSpreadW(unheard.spreadWatts())
                 .addAllLateDoubtW(unheard.late().doubtWattsByAge())
+                .setLeavingUnits(unheard.leaving().units())
+                .setLeavingW(unheard.leaving().watts())
                 .build();
     }
 
@@ -58,7 +60,8 @@ public final class Statuses {
                 unheard.getDoubtW(),
                 unheard.getUnknownUnits(),
                 unheard.getSpreadW(),
-                new LateBaselines(unheard.getLateDoubtWList()));
+                new LateBaselines(unheard.getLateDoubtWList()),
+                new UnheardBaseline.Leaving(unheard.getLeavingUnits(), unheard.getLeavingW()));
     }
 
     private static Optional<UnheardBaseline> unheardBaseline(List<ShardStatus> shards) {

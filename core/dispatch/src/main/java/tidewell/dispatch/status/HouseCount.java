@@ -15,7 +15,12 @@ final class HouseCount {
     /** What one set of figures says of the houses. */
     record Sums(int units, int answering, long answeringWatts, UnheardBaseline unheard) {
         static Sums of(Figures figures, UnheardBaseline unheard) {
-            return new Sums(figures.units(), figures.answering(), figures.baselineWatts(), unheard);
+            UnheardBaseline.Leaving leaving = unheard.leaving();
+            return new Sums(
+                    figures.units() + leaving.units(),
+                    figures.answering() + leaving.units(),
+                    figures.baselineWatts() + leaving.watts(),
+                    unheard);
         }
 
         private int known() {
@@ -65,6 +70,11 @@ final class HouseCount {
                     unknown, first.possibleFor(unknown, lackWatts), doubtWatts, true, nowMillis));
         }
         doubtStrangers();
+    }
+
+    /** Whether these may have some units twice: in the older figures of the log that handed them over, and in their heir's. */
+    boolean mayCountTwice(Sums next) {
+        return next.unheard.leaving().units() > 0 && next.units > sums.known() + missing.units();
     }
 
     /**

@@ -45,6 +45,9 @@ final class HouseForecast {
      * @param horizonMillis how far ahead the forecast is declared
      */
     void read(HouseCount.Sums sums, boolean whole, long declaredSecond, long horizonMillis, long nowMillis) {
+        if (count.mayCountTwice(sums)) {
+            return;
+        }
         double seconds = Math.max(0, nowMillis - count.readMillis()) / 1e3;
         double joinedWatts = count.read(sums, whole, nowMillis);
         if (joinedWatts != 0) {

@@ -103,6 +103,16 @@ class HouseForecastTest {
     }
 
     @Test
+    void unitsThatBothLogsCountForAMomentDoNotDoubleIt() {
+        var leaving = new HouseTally();
+        IntStream.range(0, 500).forEach(_ -> leaving.leaving(1e3, 0, 5e3));
+        read(new HouseCount.Sums(1_500, 1_500, 1_500_000, leaving.sum()), false);
+        read(sums(UNITS, 0, 0), false);
+
+        assertThat(houses.forecastWatts()).isEqualTo(1e6);
+    }
+
+    @Test
     void unitsThatLeaveCountOnlyForTheSecondsThatWereDeclaredWithThem() {
         read(sums(800, 0, 0), true);
 

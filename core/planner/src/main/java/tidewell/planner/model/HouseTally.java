@@ -21,6 +21,8 @@ public final class HouseTally {
     private double allSquares;
     private double silentWatts;
     private int unknownUnits;
+    private int leavingUnits;
+    private double leavingWatts;
 
     /** @param ageSeconds of the oldest power that its baseline may describe, or NaN if it has never stated one */
     public void answering(double watts, double ageSeconds, double nameplateWatts) {
@@ -41,6 +43,13 @@ public final class HouseTally {
         }
     }
 
+    /** Of a unit that is between two logs, and has stated a baseline. */
+    public void leaving(double watts, double ageSeconds, double nameplateWatts) {
+        leavingUnits++;
+        leavingWatts += watts;
+        answering(watts, ageSeconds, nameplateWatts);
+    }
+
     private void add(int age, double watts, double nameplateWatts, double share) {
         double sizeWatts = Math.max(Math.abs(watts), LEAST_SIZE_SHARE * nameplateWatts);
         sums[age] += share * watts;
@@ -58,7 +67,8 @@ public final class HouseTally {
                 doubtWatts(AWAITED_SECONDS, AWAITED_SECONDS + 1),
                 unknownUnits,
                 Math.round(Math.sqrt(allSquares)),
-                new LateBaselines(late));
+                new LateBaselines(late),
+                new UnheardBaseline.Leaving(leavingUnits, Math.round(leavingWatts)));
     }
 
     private long doubtWatts(int fromAge, int belowAge) {

@@ -8,9 +8,13 @@ package tidewell.planner.model;
  * @param unknownUnits those whose baseline this planner has never had, and that are in no sum
  * @param spreadWatts what all houses change by together, if each changes by its own size and none like another
  * @param late the doubt of the houses that later readings will show
+ * @param leaving those that a log still counts while it hands their units over. They are in no other figure but the doubts
  */
-public record UnheardBaseline(long watts, long doubtWatts, int unknownUnits, long spreadWatts, LateBaselines late) {
-    public static final UnheardBaseline NONE = new UnheardBaseline(0, 0, 0, 0, LateBaselines.NONE);
+public record UnheardBaseline(
+        long watts, long doubtWatts, int unknownUnits, long spreadWatts, LateBaselines late, Leaving leaving) {
+    public record Leaving(int units, long watts) {}
+
+    public static final UnheardBaseline NONE = new UnheardBaseline(0, 0, 0, 0, LateBaselines.NONE, new Leaving(0, 0));
 
     private static final double FADING_SECONDS = 3_600;
 
@@ -25,11 +29,12 @@ public record UnheardBaseline(long watts, long doubtWatts, int unknownUnits, lon
                 doubtWatts + other.doubtWatts,
                 unknownUnits + other.unknownUnits,
                 Math.round(Math.hypot((double) spreadWatts, (double) other.spreadWatts)),
-                late.plus(other.late));
+                late.plus(other.late),
+                new Leaving(leaving.units + other.leaving.units, leaving.watts + other.leaving.watts));
     }
 
     public UnheardBaseline olderBy(long millis) {
-        return new UnheardBaseline(watts, doubtWatts, unknownUnits, spreadWatts, late.olderBy(millis));
+        return new UnheardBaseline(watts, doubtWatts, unknownUnits, spreadWatts, late.olderBy(millis), leaving);
     }
 
     /** Once the answering units, whose baselines sum to this, have fallen silent too. */
@@ -39,6 +44,7 @@ public record UnheardBaseline(long watts, long doubtWatts, int unknownUnits, lon
                 doubtWatts + Math.max(Math.abs(answeringWatts), late.doubtWatts(0)),
                 unknownUnits,
                 spreadWatts,
-                LateBaselines.NONE);
+                LateBaselines.NONE,
+                leaving);
     }
 }

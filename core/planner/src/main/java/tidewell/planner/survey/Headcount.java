@@ -90,6 +90,19 @@ public final class Headcount {
         }
     }
 
+    /** A unit between two logs is retired in both, and reports to the first until the second has it. */
+    public void addLeavingHouse(UnitTable table, int slot, double listenedSeconds) {
+        double ageSeconds = table.value(slot, UnitTable.BASELINE_AGE_SECONDS)
+                + listenedSeconds
+                - table.seconds(slot, UnitTable.REPORTED);
+        if (!Double.isNaN(ageSeconds)) {
+            houses.leaving(
+                    table.value(slot, UnitTable.BASELINE_WATTS),
+                    ageSeconds,
+                    table.value(slot, UnitTable.NAMEPLATE_WATTS));
+        }
+    }
+
     public UnheardBaseline unheardBaseline() {
         return houses.sum();
     }
