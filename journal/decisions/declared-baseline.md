@@ -66,4 +66,4 @@ With 500 units, `real-calm` on the same seeds delivered 92.7% in place of 100. T
 
 In the simulator a unit that trips keeps its baseline. If its baseline goes too, the pool is off by that much for as long as the unit is silent, and can only say `unconfirmed`. `DeclaredBaselineTest` has that case.
 
-A statement's bounds do not allow for the houses' movement while the pool was down, since no revision says how large that was.
+[A later decision](baseline-has-a-time.md) gives each baseline a time, and replaces the costs above.

@@ -1,0 +1,13 @@
+# N305: The rest of a pool made up the houses of units that left
+
+Found by: the sweep of 0.8.0 (the leads of verdicts and users).
+
+**Showed.** As a group left for its test, the other units gave its houses' 20 kW on top, and the targets were `met`. Settled delivery was up to 90 kW off as a group left and returned. Moves, retirements and enrolments did the same.
+
+**Cause.** A change of the pool's units passed for a change of its houses.
+
+**Fix.** A declared value holds for the units that the pool had when it was declared. Later values have the new ones at once.
+
+**Tests.** `BaselineHasATimeTest.theRestDoNotMakeUpTheHousesOfUnitsThatLeaveOrJoin` and `norThoseOfAGroupUnderTest`, and two in `HouseForecastTest`.
+
+**Cost.** Those houses are in doubt for the lead and 10 s. A node that restarts within that time does not know of the change, and as the coordinator would have the rest make it up.
