@@ -18,6 +18,7 @@ import tidewell.protocol.Shards;
 import tidewell.protocol.log.LastingLoads;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
+import tidewell.testkit.ExpectedToFail;
 
 /** A move, a split and a rising share of a limit wait until the logs say that the loads in their way have ended. */
 @Tag("slow")
@@ -123,10 +124,26 @@ class WaitsForLoadTest {
         assertThat(stages()).containsExactly(Shard.Stage.OWNING, Shard.Stage.OWNING);
     }
 
+    /** Agents may have died since it began. Until the heir owns the units, their parent counts the load. */
+    @ExpectedToFail("K315")
+    @Test
+    void norDoesAHandoverEnd() {
+        split();
+        cluster.await(() -> stages().contains(Shard.Stage.RELEASED), LONG_MILLIS);
+        cluster.loads.put("p0", LastingLoads.newBuilder().addUnevenSplits(2).build());
+        cluster.run(LONG_MILLIS);
+        assertThat(stages()).containsExactly(Shard.Stage.RELEASED, Shard.Stage.WAITING);
+
+        cluster.loads.clear();
+        cluster.run(LONG_MILLIS);
+        assertThat(stages()).containsExactly(Shard.Stage.OWNING, Shard.Stage.OWNING);
+    }
+
     @Test
     void norDoesItsNextHandover() {
+        cluster.epoch = 1;
         split();
-        cluster.run(10_000);
+        cluster.await(() -> stages().contains(Shard.Stage.OWNING), LONG_MILLIS);
         cluster.loads.put("p0", LastingLoads.newBuilder().addUnevenSplits(2).build());
         cluster.run(LONG_MILLIS);
         assertThat(stages()).containsExactly(Shard.Stage.OWNING, Shard.Stage.WAITING);

@@ -11,6 +11,7 @@ import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
+import tidewell.testkit.ExpectedToFail;
 
 /** A planner with no lessons takes the first setpoint that it learns of a slow unit to have stood all along. */
 class FirstSlowReportTest {
@@ -28,6 +29,7 @@ class FirstSlowReportTest {
                         .setChargeW(5_000)
                         .setCapacityWh(10_000)
                         .setCommandDelayMs(30_000)
+                        .setRevertMs(120_000)
                         .build()));
         return planner;
     }
@@ -66,6 +68,19 @@ class FirstSlowReportTest {
                 500);
 
         assertThat(wattsAfterAReport()).isEqualTo(WATTS);
+    }
+
+    @ExpectedToFail("K316")
+    @Test
+    void aReleaseThatItsAgentNeverAnswersTakesNothingOff() {
+        assertThat(wattsAfterAReport()).isEqualTo(WATTS);
+        planner.commanded(
+                Stamp.of(2, 0),
+                Setpoints.newBuilder().addSlots(0).addWatts(0).addHoldMs(7_000).build(),
+                1_500);
+
+        assertThat(planner.aggregate(60_000).forecastWatts().getFirst()).isEqualTo(WATTS);
+        assertThat(planner.aggregate(200_000).forecastWatts().getFirst()).isZero();
     }
 
     /** A successor replays the last reports that it has, which may be older than its lessons. */
