@@ -10,4 +10,4 @@
 
 **Test.** `WaitsForLoadTest` and `LoadAuditTest`.
 
-**Cost.** The split waits for those loads to end. Agents that die within a handover, which takes 16 s, can still leave an heir over its share.
+**Cost.** The split waits for those loads to end. Agents that die just as a handover begins were left to [K315](K315-agents-died-as-a-handover-began.md).

@@ -40,6 +40,7 @@ public final class Reverts {
         return unit.getStanding() == Unit.Standing.RETIRED
                 && !unit.getHandedOver()
                 && !unit.getUnderTest()
+                && !unit.getMoving()
                 && unit.getTransfer().isEmpty();
     }
 

@@ -18,7 +18,6 @@ import tidewell.protocol.Shards;
 import tidewell.protocol.log.LastingLoads;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
-import tidewell.testkit.ExpectedToFail;
 
 /** A move, a split and a rising share of a limit wait until the logs say that the loads in their way have ended. */
 @Tag("slow")
@@ -125,7 +124,6 @@ class WaitsForLoadTest {
     }
 
     /** Agents may have died since it began. Until the heir owns the units, their parent counts the load. */
-    @ExpectedToFail("K315")
     @Test
     void norDoesAHandoverEnd() {
         split();

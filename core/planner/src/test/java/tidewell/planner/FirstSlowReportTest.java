@@ -11,7 +11,6 @@ import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 /** A planner with no lessons takes the first setpoint that it learns of a slow unit to have stood all along. */
 class FirstSlowReportTest {
@@ -70,7 +69,6 @@ class FirstSlowReportTest {
         assertThat(wattsAfterAReport()).isEqualTo(WATTS);
     }
 
-    @ExpectedToFail("K316")
     @Test
     void aReleaseThatItsAgentNeverAnswersTakesNothingOff() {
         assertThat(wattsAfterAReport()).isEqualTo(WATTS);

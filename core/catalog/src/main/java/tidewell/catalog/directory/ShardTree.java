@@ -149,6 +149,8 @@ public record ShardTree(PoolRow pool) {
                         : unit.toBuilder()
                                 .setStanding(Unit.Standing.RETIRED)
                                 .setHandedOver(owning && unit.getStanding() == Unit.Standing.ACTIVE)
+                                .setMoving(
+                                        unit.getMoving() || (owning && unit.getStanding() == Unit.Standing.SUSPENDED))
                                 .build())
                 .toList();
     }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tidewell.catalog.directory.Directory;
 import tidewell.catalog.directory.ShardTree;
 import tidewell.catalog.placement.ShardHandover;
+import tidewell.catalog.placement.ShardSplitter;
 import tidewell.catalog.sync.CatalogSender;
 import tidewell.catalog.wire.Envelope;
 import tidewell.catalog.wire.HandoverStep;
@@ -128,7 +129,8 @@ public final class UnaidedHandovers {
                         number -> parent.filter(_ -> number == listed.getParent())
                                 .filter(view -> view.ready() && view.coordinator() == self)
                                 .map(ReplicaView::epoch),
-                        clock.nowMillis()));
+                        clock.nowMillis()))
+                .filter(step -> ShardSplitter.mayReach(step, new ShardTree(row), parent.flatMap(ReplicaView::loads)));
         if (clock.nowMillis() < watch.overdueMillis) {
             return false;
         }

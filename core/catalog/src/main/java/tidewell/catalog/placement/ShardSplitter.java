@@ -13,6 +13,7 @@ import tidewell.catalog.directory.ShardTree;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.ReplicaReport;
 import tidewell.protocol.Shards;
+import tidewell.protocol.log.LastingLoads;
 import tidewell.protocol.log.Shard;
 
 /** Splits a pool's logs as it grows, and takes the new shards through their {@link ShardHandover}. */
@@ -78,7 +79,7 @@ public final class ShardSplitter {
         return pool.getUnits() / present > Shards.MAX_UNITS_IN_ONE_LOG ? Math.min(most, CHILDREN_OF_A_SHARD) : 1;
     }
 
-    /** Into how many the log with this number is to be split, if any of those has yet to begin taking over. Otherwise 1. */
+    /** Into how many the log with this number is to be split, if any of those has yet to be closed. Otherwise 1. */
     public static int heirsAwaited(ShardTree tree, int number) {
         List<Shard> heirs = tree.shards().stream()
                 .filter(shard -> shard.getParent() == number)
@@ -86,17 +87,27 @@ public final class ShardSplitter {
         if (heirs.isEmpty()) {
             return ShardHandover.isUnderWay(tree) ? 1 : childrenDue(tree);
         }
-        return heirs.stream().anyMatch(heir -> heir.getStage() == Shard.Stage.WAITING) ? heirs.size() : 1;
+        return heirs.stream().allMatch(Shards::isClosed) ? 1 : heirs.size();
     }
 
-    /** A waiting shard begins only while no heir of its parent would inherit more load than its share of a limit. */
-    private static boolean mayReach(Shard next, ShardTree tree, Directory directory, NodeCensus census) {
-        return tree.shards().get(next.getNumber()).getStage() != Shard.Stage.WAITING
-                || directory
-                        .poolRow(Shards.group(tree.pool().getSettings().getName(), next.getParent()))
-                        .flatMap(parent -> census.loads(parent, tree.pool().getSplitVersion()))
-                        .filter(loads -> !loads.getUnevenSplitsList().contains(heirsAwaited(tree, next.getParent())))
+    /**
+     * A handover neither begins nor ends while an heir would inherit more load than its share of a limit. By its end every agent
+     * that died under the parent's commands has been missed.
+     *
+     * @param parents what the shard's parent says, if it is known
+     */
+    public static boolean mayReach(Shard next, ShardTree tree, Optional<LastingLoads> parents) {
+        boolean begins = tree.shards().get(next.getNumber()).getStage() == Shard.Stage.WAITING;
+        return !(begins || next.getStage() == Shard.Stage.CLOSED)
+                || parents.filter(loads -> !loads.getUnevenSplitsList().contains(heirsAwaited(tree, next.getParent())))
                         .isPresent();
+    }
+
+    private static Optional<LastingLoads> parentsLoads(
+            Shard heir, ShardTree tree, Directory directory, NodeCensus census) {
+        return directory
+                .poolRow(Shards.group(tree.pool().getSettings().getName(), heir.getParent()))
+                .flatMap(parent -> census.loads(parent, tree.pool().getSplitVersion()));
     }
 
     /** Gives each of the pool's logs that has no children this many, and returns their rows, still to be placed. */
@@ -124,7 +135,10 @@ public final class ShardSplitter {
                 .or(() -> handoverByPool
                         .computeIfAbsent(pool, _ -> new ShardHandover())
                         .next(tree, epochs, census.nowMillis())
-                        .filter(next -> mayReach(next, tree, draft.base().directory(), census)))
+                        .filter(next -> mayReach(
+                                next,
+                                tree,
+                                parentsLoads(next, tree, draft.base().directory(), census))))
                 .ifPresent(shard -> {
                     redefine(draft, pool).getSettingsBuilder().setShards(shard.getNumber(), shard);
                     if (shard.getStage() == Shard.Stage.OWNING) {

@@ -94,8 +94,10 @@ final class LoadAudit {
         AreaLimit.Side side = AreaLimits.side(limit, sign);
         Steps steps = side.getLimit();
         double ratedWatts = Math.max(1, side.getRatedW());
-        double ownWatts =
-                slots.stream().mapToDouble(slot -> ratingWatts(slot, sign)).sum();
+        double ownWatts = slots.stream()
+                .filter(slot -> !roster.unit(slot).getHandedOver())
+                .mapToDouble(slot -> ratingWatts(slot, sign))
+                .sum();
         List<Integer> lasting = slots.stream().filter(loaded::get).toList();
         for (int step = Math.max(0, StepFunction.stepAt(steps, wallSeconds));
                 step < steps.getFromSCount() && !lasting.isEmpty();
@@ -168,10 +170,12 @@ final class LoadAudit {
         return sums;
     }
 
-    /** What earns the log its share. */
+    /** What earns the log its share, or its heir. */
     private double ratingWatts(int slot, int sign) {
         Unit unit = roster.unit(slot);
-        return unit.getStanding() != Unit.Standing.ACTIVE ? 0 : sign > 0 ? unit.getDischargeW() : unit.getChargeW();
+        return unit.getStanding() != Unit.Standing.ACTIVE && !unit.getHandedOver()
+                ? 0
+                : sign > 0 ? unit.getDischargeW() : unit.getChargeW();
     }
 
     private double watts(List<Integer> slots, int sign) {

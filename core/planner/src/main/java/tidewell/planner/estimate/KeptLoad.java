@@ -239,11 +239,12 @@ public final class KeptLoad {
     }
 
     private boolean isReleased() {
-        return isUnfenced() && Reverts.isReleased(unit.enrolled()) && unit.unasked.custody() == SplitCustody.SETTLED;
+        return isUnfenced() && Reverts.isReleased(unit.enrolled()) && unit.unasked.custody() != SplitCustody.ARRIVING;
     }
 
     private boolean isLeaving() {
-        return unit.unasked.custody() == SplitCustody.LEAVING && (unit.isHandedOver() || logged != null);
+        return unit.unasked.custody() == SplitCustody.LEAVING
+                && (unit.isHandedOver() || (logged != null && !isReleased()));
     }
 
     /** No reading shows what it gives, and it may still have a load. */

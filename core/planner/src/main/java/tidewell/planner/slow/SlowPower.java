@@ -67,6 +67,15 @@ final class SlowPower {
         settledWatts = gain * watts;
     }
 
+    /** The last change may never have reached its agent. The pool errs low, so one that took load off has not happened. */
+    void doubtLastChange() {
+        if (!changes.isEmpty() && Math.abs(changes.getLast().formerSetpointWatts) > Math.abs(setpointWatts)) {
+            Change last = changes.removeLast();
+            setpointWatts = last.formerSetpointWatts;
+            settledWatts -= last.byWatts;
+        }
+    }
+
     /** It may have had this setpoint since before anything that is known here. */
     void presume(int watts) {
         setpointWatts = watts;

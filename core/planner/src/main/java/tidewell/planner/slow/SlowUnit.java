@@ -71,6 +71,9 @@ final class SlowUnit {
     /** The last command that changed its setpoint, until a report has shown what became of it. */
     private long awaitedStamp = Stamp.NONE;
 
+    /** The last of those that it fell silent under. */
+    private long doubtedStamp = Stamp.NONE;
+
     private double gapEndSeconds = Double.NEGATIVE_INFINITY;
     private double deafUntilSeconds = Double.NEGATIVE_INFINITY;
     private double failedUntilSeconds = Double.NEGATIVE_INFINITY;
@@ -360,7 +363,7 @@ final class SlowUnit {
                     nowSeconds);
             steeredElsewhere = false;
         }
-        boolean released = isUnfenced() && custody == SplitCustody.SETTLED && Reverts.isReleased(enrolled);
+        boolean released = isUnfenced() && custody != SplitCustody.ARRIVING && Reverts.isReleased(enrolled);
         if (released) {
             possible.released();
         }
@@ -368,6 +371,10 @@ final class SlowUnit {
         isOwn = custody != SplitCustody.LEFT && !released;
         if (!isAnswering(listenedSeconds) && !isPresumed()) {
             nextWatts = null;
+            if (awaitedStamp != Stamp.NONE && awaitedStamp != doubtedStamp) {
+                doubtedStamp = awaitedStamp;
+                power.doubtLastChange();
+            }
             if (isRetired() && isOwn) {
                 // An heir has only its lesson for the load of a retired slot.
                 possible.told(power.setpointWatts(), holdEndSeconds);
