@@ -8,8 +8,9 @@ import tidewell.protocol.log.PoolSettings;
  *
  * @param scheduleAlone the target has run out, and the schedule goes on
  * @param atLimit the target was cut to the pool's award, which power should not pass
+ * @param stopped by the control room, so no unit gets a load, not even to cancel another's
  */
-public record Aim(long targetWatts, long scheduledWatts, boolean scheduleAlone, boolean atLimit) {
+public record Aim(long targetWatts, long scheduledWatts, boolean scheduleAlone, boolean atLimit, boolean stopped) {
     public static final Aim REST = new Aim(0, 0);
 
     public Aim(long targetWatts, long scheduledWatts) {
@@ -18,6 +19,10 @@ public record Aim(long targetWatts, long scheduledWatts, boolean scheduleAlone, 
 
     public Aim(long targetWatts, long scheduledWatts, boolean scheduleAlone) {
         this(targetWatts, scheduledWatts, scheduleAlone, false);
+    }
+
+    public Aim(long targetWatts, long scheduledWatts, boolean scheduleAlone, boolean atLimit) {
+        this(targetWatts, scheduledWatts, scheduleAlone, atLimit, false);
     }
 
     /** All that a revision was asked for, which its allocated, held and short power sum to. */
@@ -45,6 +50,6 @@ public record Aim(long targetWatts, long scheduledWatts, boolean scheduleAlone, 
     /** A share of this, for a shard that is one of so many. Under a schedule their bands add up to the pool's. */
     public Aim share(long shareWatts, int shards) {
         long partWatts = scheduledWatts == 0 ? shareWatts : targetWatts / shards;
-        return new Aim(partWatts, shareWatts - partWatts, false, atLimit);
+        return new Aim(partWatts, shareWatts - partWatts, scheduleAlone, atLimit, stopped);
     }
 }

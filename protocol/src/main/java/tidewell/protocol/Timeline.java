@@ -209,7 +209,8 @@ public final class Timeline {
                 revision.getPhase().getFollowedW(),
                 revision.getScheduledW(),
                 revision.getScheduledW() != 0 && (outlived || revision.getDroppedDueUs() != 0),
-                revision.getBeyondAwardW() != 0);
+                revision.getBeyondAwardW() != 0,
+                revision.getOrder().getKind() == Order.Kind.STOP);
     }
 
     /**

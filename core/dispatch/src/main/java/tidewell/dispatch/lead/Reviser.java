@@ -213,8 +213,9 @@ public final class Reviser {
         return dueMillis.isPresent() && untilNextMillis <= hushMillis && untilNextMillis > -lateMillis;
     }
 
-    boolean propose(Allocation.Builder allocation, Plan plan, long dueMillis, long givenUpWatts, Leave leave) {
-        requireSound(plan.setpoints());
+    boolean propose(Allocation.Builder allocation, Plan planned, long dueMillis, long givenUpWatts, Leave leave) {
+        requireSound(planned.setpoints());
+        Plan plan = unloadedUnderAStop(allocation, planned);
         List<ClockEcho> echoes = peers.echoes();
         int askedMillis = plan.setpoints().getFenceMs();
         int linksMillis = askedMillis == 0 ? state.settings().getFenceMs() : askedMillis;
@@ -235,9 +236,7 @@ public final class Reviser {
             poolToken = allocation.getPoolToken();
             leases.tokenChanged();
         }
-        Setpoints own = shedder.revised(
-                state.heirs().withoutTheirUnits(unloadedUnderAStop(allocation, plan.setpoints())),
-                environment.nowMillis());
+        Setpoints own = shedder.revised(state.heirs().withoutTheirUnits(plan.setpoints()), environment.nowMillis());
         TargetReplacement replacement = shedder.replacement();
         replacement.follow(allocation, dueMillis, state.settings());
         // A hold may begin at the very end of its window.
@@ -274,13 +273,15 @@ public final class Reviser {
     }
 
     /** A stop loads no unit. The planner would keep some against each other, and a test's until the log has the stop. */
-    private static Setpoints unloadedUnderAStop(AllocationOrBuilder revision, Setpoints planned) {
-        return revision.getOrder().getKind() == Order.Kind.STOP
-                ? planned.toBuilder()
-                        .clearWatts()
-                        .addAllWatts(Collections.nCopies(planned.getWattsCount(), 0))
-                        .build()
-                : planned;
+    private static Plan unloadedUnderAStop(AllocationOrBuilder revision, Plan plan) {
+        if (revision.getOrder().getKind() != Order.Kind.STOP) {
+            return plan;
+        }
+        Setpoints zeros = plan.setpoints().toBuilder()
+                .clearWatts()
+                .addAllWatts(Collections.nCopies(plan.setpoints().getWattsCount(), 0))
+                .build();
+        return new Plan(zeros, 0, plan.heldWatts(), 0, plan.ifHeardWatts(), plan.unknownWatts());
     }
 
     private static Setpoints withHoldsCut(int byMillis, int longestMillis, Setpoints planned) {

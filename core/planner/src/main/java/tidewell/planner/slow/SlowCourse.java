@@ -1,7 +1,5 @@
 package tidewell.planner.slow;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import tidewell.planner.model.Figures;
 import tidewell.planner.survey.RecentTargets;
 import tidewell.planner.tuning.SteeringTuning;
@@ -15,9 +13,6 @@ import tidewell.protocol.log.PoolSettings;
  * So they take only what the quick units cannot, and move by under a band at a time unless the target is missed anyway.
  */
 final class SlowCourse {
-    /** A target is worth their writes once it has stood for so long. */
-    private static final double LASTING_SECONDS = 120;
-
     /** The quick units are left what their energy keeps up for so long, and no more than this share of their power. */
     private static final double ENDURANCE_SECONDS = Figures.COVER_MINUTES * 60;
 
@@ -31,6 +26,9 @@ final class SlowCourse {
 
     /** Quick units cancel load beyond the target while it comes off at that pace, but for no longer than this. */
     private static final double CANCELLED_SECONDS = 1_800;
+
+    /** They never cancel a silent unit's load. With so much of that beyond the target, it is missed at any pace. */
+    private static final double UNCANCELLED_BANDS = 2;
 
     /** Power that has come this near has reached a target. A move of under the next is not worth a write. */
     private static final double REACHED_BANDS = 0.55;
@@ -46,21 +44,22 @@ final class SlowCourse {
     /** A smaller load may be under an inverter's minimum, and shows little in a reading. */
     private static final double LEAST_LOAD_WATTS = 1_500;
 
-    private record Asked(double atSeconds, double watts, double bandWatts) {}
-
     /** @param way in which power has yet to go to reach it, or 0 */
     private record Sought(RecentTargets.Target target, int way) {}
 
     private final RecentTargets targets = new RecentTargets();
 
-    /** The aims since the one that was in force {@link #LASTING_SECONDS} ago. */
-    private final Deque<Asked> asked = new ArrayDeque<>();
+    private final LastingAim lasting;
 
     private PoolSettings settings = PoolSettings.getDefaultInstance();
     private double paceWatts;
     private double pacedSeconds = Double.NaN;
     private double detourWatts;
     private int limitedWay;
+
+    SlowCourse(LastingAim lasting) {
+        this.lasting = lasting;
+    }
 
     void settings(PoolSettings next) {
         settings = next;
@@ -107,12 +106,13 @@ final class SlowCourse {
         return limitedWay != 0 ? limitedWay : targets.newestAim().limitedWay();
     }
 
-    /** The operator has fallen silent, and no schedule is left. */
+    /** The pool is stopped, or its operator has fallen silent and no schedule is left. */
     boolean isWindingDown(double nowSeconds) {
         RecentTargets.Target target = targets.newest();
-        return targets.newestAim().scheduledWatts() == 0
-                && (targets.isNewestAmended() || target.watts == 0)
-                && nowSeconds > target.dueSeconds + settings.getKeepTargetMs() / 1e3;
+        return targets.newestAim().stopped()
+                || (targets.newestAim().scheduledWatts() == 0
+                        && (targets.isNewestAmended() || target.watts == 0)
+                        && nowSeconds > target.dueSeconds + settings.getKeepTargetMs() / 1e3);
     }
 
     /** By the best guess. */
@@ -123,11 +123,18 @@ final class SlowCourse {
     /**
      * @param quick the figures of the quick units alone
      * @param headingWatts what the slow ones will give once their setpoints have landed
+     * @param heldWatts the part of that which silent ones give
      * @param landingSeconds how long that takes
      */
-    double goalWatts(Figures quick, Award award, double headingWatts, double landingSeconds, double nowSeconds) {
+    double goalWatts(
+            Figures quick,
+            Award award,
+            double headingWatts,
+            double heldWatts,
+            double landingSeconds,
+            double nowSeconds) {
         double newestWatts = targets.newest().watts;
-        double lastingWatts = lastingWatts(newestWatts, nowSeconds);
+        double lastingWatts = lasting.watts(newestWatts, bandWatts(), nowSeconds);
         detourWatts = 0;
         limitedWay = 0;
         if (isWindingDown(nowSeconds)) {
@@ -158,33 +165,14 @@ final class SlowCourse {
                 ? 0
                 : Math.min(
                         QUICK_SHARE * against.usableWatts(),
-                        PACE_BANDS * widestBandWatts() * CANCELLED_SECONDS / landingSeconds);
+                        PACE_BANDS * lasting.widestBandWatts() * CANCELLED_SECONDS / landingSeconds);
         double opposedWatts = Math.clamp((double) with.usableWatts() - wholeWatts, 0, cancelledWatts);
-        watts = watts > wholeWatts + cancelledWatts ? wholeWatts : watts < -opposedWatts ? 0 : watts;
+        boolean uncancelled = Math.min(sign * heldWatts, watts - wholeWatts) > UNCANCELLED_BANDS * bandWatts();
+        watts = uncancelled || watts > wholeWatts + cancelledWatts ? wholeWatts : watts < -opposedWatts ? 0 : watts;
         double neededWatts = alone
                 ? wholeWatts
                 : inTime ? wholeWatts - QUICK_SHARE * with.usableWatts() : lastedWatts - with.usableWatts();
         return sign * (neededWatts > 0 ? Math.max(watts, neededWatts) : watts);
-    }
-
-    /** A signal that only passes through zero will soon allow a quick pace again. */
-    private double widestBandWatts() {
-        return asked.stream().mapToDouble(Asked::bandWatts).max().orElse(bandWatts());
-    }
-
-    /** The part of the newest aim that has been asked without a break. */
-    private double lastingWatts(double newestWatts, double nowSeconds) {
-        asked.add(new Asked(nowSeconds, newestWatts, bandWatts()));
-        boolean lasted = false;
-        while (asked.getFirst().atSeconds <= nowSeconds - LASTING_SECONDS) {
-            lasted = asked.removeFirst().atSeconds > nowSeconds - 2 * LASTING_SECONDS;
-        }
-        double watts =
-                lasted || asked.getFirst().atSeconds < nowSeconds - LASTING_SECONDS + QUICK_SECONDS ? newestWatts : 0;
-        for (Asked each : asked) {
-            watts = Math.clamp(watts, Math.min(0, each.watts), Math.max(0, each.watts));
-        }
-        return watts;
     }
 
     /**

@@ -14,27 +14,37 @@ final class SlowLessons {
 
     private static final int MOST_LESSON_BYTES = 224;
 
+    /** The lesson of the aim stands like a unit's, at a place that none has. A planner that does not know it passes over it. */
+    private static final int PLACE_OF_THE_AIM = Integer.MAX_VALUE / 2;
+
     private SlowLessons() {}
 
     /** @param units of the slots from one on, in steps of so many */
-    static ByteString before(ByteString quick, List<SlowUnit> units, int fromSlot, int step, double nowSeconds) {
+    static ByteString before(
+            ByteString quick, LastingAim aim, List<SlowUnit> units, int fromSlot, int step, double nowSeconds) {
         if (units.isEmpty()) {
             return quick;
         }
-        var bytes = ByteBuffer.allocate((1 + units.size()) * MOST_LESSON_BYTES)
+        var bytes = ByteBuffer.allocate((2 + units.size()) * MOST_LESSON_BYTES)
                 .putInt(VERSION)
-                .putInt(units.size());
+                .putInt(1 + units.size());
         var lesson = Lesson.into(bytes, nowSeconds);
+        put(bytes, PLACE_OF_THE_AIM, () -> aim.recall(lesson, nowSeconds));
         for (SlowUnit unit : units) {
-            int start = bytes.putInt((unit.slot() - fromSlot) / step).putInt(0).position();
-            unit.recall(lesson, nowSeconds);
-            bytes.putInt(start - Integer.BYTES, bytes.position() - start);
+            put(bytes, (unit.slot() - fromSlot) / step, () -> unit.recall(lesson, nowSeconds));
         }
         return ByteString.copyFrom(bytes.flip()).concat(quick);
     }
 
+    private static void put(ByteBuffer bytes, int place, Runnable writing) {
+        int start = bytes.putInt(place).putInt(0).position();
+        writing.run();
+        bytes.putInt(start - Integer.BYTES, bytes.position() - start);
+    }
+
     /** Returns the quick units' part. */
-    static ByteString teach(ByteString piece, IntFunction<@Nullable SlowUnit> byPlace, double takenSeconds) {
+    static ByteString teach(
+            ByteString piece, LastingAim aim, IntFunction<@Nullable SlowUnit> byPlace, double takenSeconds) {
         if (piece.size() < Integer.BYTES
                 || piece.substring(0, Integer.BYTES).asReadOnlyByteBuffer().getInt() != VERSION) {
             return piece;
@@ -42,10 +52,13 @@ final class SlowLessons {
         ByteBuffer bytes = piece.asReadOnlyByteBuffer().slice().position(Integer.BYTES);
         var lesson = Lesson.from(bytes, takenSeconds);
         for (int left = bytes.getInt(); left > 0; left--) {
-            SlowUnit unit = byPlace.apply(bytes.getInt());
+            int place = bytes.getInt();
+            SlowUnit unit = byPlace.apply(place);
             int end = bytes.getInt() + bytes.position();
             if (unit != null) {
                 unit.recall(lesson, takenSeconds);
+            } else if (place == PLACE_OF_THE_AIM) {
+                aim.recall(lesson, takenSeconds);
             }
             bytes.position(end);
         }

@@ -32,7 +32,7 @@ public final class SlowSteering {
     private static final double QUICK_LAG_SECONDS = 1;
 
     private final SlowUnits units;
-    private final SlowCourse course = new SlowCourse();
+    private final SlowCourse course;
     private Figures quick = Figures.NONE;
     private double quickSeconds = Double.NEGATIVE_INFINITY;
     private double decidedSeconds = Double.NEGATIVE_INFINITY;
@@ -41,6 +41,7 @@ public final class SlowSteering {
 
     public SlowSteering(SlowUnits units) {
         this.units = units;
+        course = new SlowCourse(units.lasting);
     }
 
     public void settings(PoolSettings settings) {
@@ -91,7 +92,13 @@ public final class SlowSteering {
         }
         double landingSeconds =
                 sound.stream().mapToDouble(SlowUnit::landingSeconds).max().orElse(Double.MAX_VALUE);
-        double goalWatts = course.goalWatts(quick, units.award(nowSeconds), headingWatts, landingSeconds, nowSeconds);
+        double goalWatts = course.goalWatts(
+                quick,
+                units.award(nowSeconds),
+                headingWatts,
+                (double) units.sums(nowSeconds).heldWatts(),
+                landingSeconds,
+                nowSeconds);
         double moveWatts = goalWatts - headingWatts();
         double stillWatts = SlowCourse.STILL_BANDS * course.bandWatts();
         if (goalWatts == 0) {

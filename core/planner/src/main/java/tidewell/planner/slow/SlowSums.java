@@ -47,7 +47,9 @@ public final class SlowSums {
                 double ownWatts = Math.max(loadWatts, unit.isSound(nowSeconds) ? unit.usableWatts(sign) : 0);
                 usableWatts += answering ? ownWatts : 0;
                 absentWatts += answering ? 0 : Math.max(0, unit.ratingWatts(sign) - loadWatts);
-                statedWatts += answering ? Math.max(ownWatts, unit.charge.roomWatts(sign)) - ownWatts : 0;
+                statedWatts += answering && !unit.isRationed(nowSeconds)
+                        ? Math.max(ownWatts, unit.charge.roomWatts(sign)) - ownWatts
+                        : 0;
                 ratedWatts += unit.ratingWatts(sign) + Math.max(0, -sign * unit.charge.baselineWatts());
                 reachableWatts += answering && unit.landingSeconds() <= deadlineSeconds ? ownWatts : sign * watts;
             }

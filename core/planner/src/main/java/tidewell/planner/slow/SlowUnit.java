@@ -98,6 +98,9 @@ final class SlowUnit {
     /** The setpoint that it is to have, while that has not been sent. */
     private @Nullable Integer nextWatts;
 
+    /** It could be given a new load in time for a target that came now. */
+    private boolean ready = true;
+
     /** A setpoint that it has stated, and that this log cannot have sent. It counts, but is never renewed. */
     private int disownedWatts;
 
@@ -499,9 +502,20 @@ final class SlowUnit {
     /** The load that it could be given, if the grid had no limits. */
     double offeredWatts(int sign) {
         double roomWatts = Math.min(charge.roomWatts(sign), ratedRoomWatts(sign));
-        return Math.min(
+        double watts = Math.min(
                 Math.min(LOADED_SHARE * roomWatts, quota.unfencedWatts(sign)),
                 charge.sustainedWatts(sign, landingSeconds() + LASTS_SECONDS, enrolled));
+        return ready ? watts : Math.clamp(sign * wantedWatts(), 0, watts);
+    }
+
+    /** One that can take no new load in time offers only the load that it has. */
+    void judgeReadiness(double deadlineSeconds, double nowSeconds) {
+        ready = takesANewLoad(nowSeconds + Math.max(0, deadlineSeconds - landingSeconds()));
+    }
+
+    /** It has itself said that it takes no new load in time. */
+    boolean isRationed(double nowSeconds) {
+        return !ready && nowSeconds >= deafUntilSeconds;
     }
 
     /** The load that it may be given. */
@@ -578,7 +592,7 @@ final class SlowUnit {
         } else if (enrolled.getStanding() == Unit.Standing.SUSPENDED) {
             return Trouble.SUSPENDED;
         }
-        return quota.unfencedWatts(1) + quota.unfencedWatts(-1) == 0 ? Trouble.NEVER_REVERTS : null;
+        return ready && quota.unfencedWatts(1) + quota.unfencedWatts(-1) == 0 ? Trouble.NEVER_REVERTS : null;
     }
 
     /** An heir's log begins empty, so it has only this for the times that a dead agent had stated. The rest only steers. */

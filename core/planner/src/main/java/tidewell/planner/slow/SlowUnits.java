@@ -41,6 +41,8 @@ public final class SlowUnits {
     /** Keeps an entry small enough not to hold up a target. */
     private static final int MOST_CHANGES = 10_000;
 
+    final LastingAim lasting = new LastingAim();
+
     private final NavigableMap<Integer, SlowUnit> bySlot = new TreeMap<>();
     private final BitSet slots = new BitSet();
 
@@ -181,13 +183,16 @@ public final class SlowUnits {
         List<SlowUnit> taught = bySlot.subMap(fromSlot, Math.max(fromSlot, toSlot)).values().stream()
                 .filter(unit -> (unit.slot() - fromSlot) % step == 0)
                 .toList();
-        return SlowLessons.before(quick, taught, fromSlot, step, nowSeconds);
+        return SlowLessons.before(quick, lasting, taught, fromSlot, step, nowSeconds);
     }
 
     /** Returns the quick units' part of the lessons. */
     public ByteString learn(int fromSlot, int toSlot, ByteString lessons, double takenSeconds) {
         return SlowLessons.teach(
-                lessons, place -> fromSlot + place < toSlot ? bySlot.get(fromSlot + place) : null, takenSeconds);
+                lessons,
+                lasting,
+                place -> fromSlot + place < toSlot ? bySlot.get(fromSlot + place) : null,
+                takenSeconds);
     }
 
     // ---- What they are asked ----
@@ -238,6 +243,7 @@ public final class SlowUnits {
                         custody.apply(unit.slot()),
                         nowSeconds,
                         listenedSeconds);
+                unit.judgeReadiness(deadlineSeconds(), nowSeconds);
             }
             presume(nowSeconds);
             quotas.divide(bySlot.values(), nowSeconds, listenedSeconds, nowSeconds + wallAheadSeconds);
