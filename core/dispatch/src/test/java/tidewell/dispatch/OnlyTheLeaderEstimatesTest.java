@@ -141,7 +141,7 @@ class OnlyTheLeaderEstimatesTest {
 
         bench.run(PoolFigures.PATIENCE_MILLIS);
         assertThat(follower.status().figures().deliveredWatts()).isZero();
-        assertThat(follower.status().figures().makers()).containsExactly(new Figures.Maker("acme", 0, 2, 0));
+        assertThat(follower.status().figures().makers()).containsExactly(new Figures.Maker("acme", 0, 2, 0, 2));
     }
 
     @Test
