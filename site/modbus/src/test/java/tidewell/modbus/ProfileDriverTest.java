@@ -221,6 +221,25 @@ class ProfileDriverTest {
         assertThat(device.isSteered()).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"4000, 62000", "-2000, 62000", "4000, 600000"})
+    @tidewell.testkit.ExpectedToFail("I320")
+    void whatItMayGiveUntilItsTimerWhileItsLinkIsLostIsInItsNextRecord(int watts, int lostMillis) throws Exception {
+        start();
+        keep(watts, 4_000);
+        device.reachable = false;
+        pass(lostMillis);
+        device.reachable = true;
+        pass(45_000);
+        keep(500, 2_000);
+        pass(4_000);
+
+        Counters next = List.copyOf(journal.records()).getLast().getCounters();
+        int flag = watts > 0 ? Counters.Flag.UNCOUNTED_UP_VALUE : Counters.Flag.UNCOUNTED_DOWN_VALUE;
+        assertThat(next.getFlags() & flag).isPositive();
+        assertThat(next.getDoubtJ()).isBetween(60 * Math.abs(watts), 2 * 60 * Math.abs(watts));
+    }
+
     @Test
     void aSettingThatIsNotAsRequiredWithdrawsItOrStopsItsStart() throws Exception {
         start();
