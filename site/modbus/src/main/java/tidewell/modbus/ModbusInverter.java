@@ -17,6 +17,7 @@ import tidewell.modbus.driver.Limits;
 import tidewell.modbus.driver.Pause;
 import tidewell.modbus.driver.SiteReading;
 import tidewell.modbus.sunspec.SiteMeter;
+import tidewell.protocol.Reverts;
 import tidewell.protocol.unit.Report;
 
 /**
@@ -35,6 +36,7 @@ final class ModbusInverter implements Inverter, Driver.Steering {
     private final Delivery delivery;
     private final Setpoint setpoint;
     private final Losses losses = new Losses();
+    private final UnreadLoad unread = new UnreadLoad();
     private final Options options;
     private final @Nullable SiteMeter siteMeter;
     private final Consumer<String> complaints;
@@ -95,6 +97,7 @@ final class ModbusInverter implements Inverter, Driver.Steering {
                 .ifPresent(reading ->
                         delivery.metered(reading, driver.netWattHours(), site, following, clockMillis.getAsLong()));
         if (meterWatts().isPresent()) {
+            unread.read(clockMillis.getAsLong());
             tellWhatItLacks();
         }
         if (following && delivery.astray()) {
@@ -251,6 +254,7 @@ final class ModbusInverter implements Inverter, Driver.Steering {
             }
             mayBeSteered = false;
         }
+        unread.released(clockMillis.getAsLong());
         delivery.released(clockMillis.getAsLong());
     }
 
@@ -276,6 +280,7 @@ final class ModbusInverter implements Inverter, Driver.Steering {
         }
         endMillis = nowMillis + holdMillis;
         setpoint.written(watts, nowMillis);
+        unread.steered(setpointWatts, outlastMillis(), nowMillis);
         driver.set(watts, holdMillis);
     }
 
@@ -301,8 +306,19 @@ final class ModbusInverter implements Inverter, Driver.Steering {
         if (!Double.isNaN(adjustedWatts) || driver.needsRewrite(endMillis - nowMillis)) {
             double watts = Double.isNaN(adjustedWatts) ? setpoint.writtenWatts() : adjustedWatts;
             setpoint.written(watts, nowMillis);
+            unread.rewritten(outlastMillis(), nowMillis);
             driver.rewrite(watts, endMillis - nowMillis);
         }
+    }
+
+    /** The records' own doubt has the time of a hold. */
+    private long outlastMillis() {
+        return driver.endsHolds() ? 0 : Reverts.outlastMillis(driver.revertMillis(), 0);
+    }
+
+    @Override
+    public double takeUncountedJoules() {
+        return unread.takeJoules(clockMillis.getAsLong());
     }
 
     @Override

@@ -223,7 +223,6 @@ class ProfileDriverTest {
 
     @ParameterizedTest
     @CsvSource({"4000, 62000", "-2000, 62000", "4000, 600000"})
-    @tidewell.testkit.ExpectedToFail("I320")
     void whatItMayGiveUntilItsTimerWhileItsLinkIsLostIsInItsNextRecord(int watts, int lostMillis) throws Exception {
         start();
         keep(watts, 4_000);
