@@ -22,20 +22,30 @@ class LoadOfRetiredSlotsTest {
     private static final String SLOW = QUICK + ", writes_per_day: 288";
     private static final String NEVER = "revert_ms: never, sim_revert_ms: never";
     private static final String DEATH = "{at_s: 100, do: agent_dies, units: {maker: m1}}";
-    /** Slow units are loaded only while the quick ones fall short. */
-    private static final String OTHERS_AWAY = "{at_s: 0, do: silence, units: {maker: m2}, for_s: 100}";
-
     private static final String RESTART = ", {at_s: 125, do: kill, node: [0, 1, 2], for_s: 3}";
 
     private static PoolCase pool(String columns, String events) {
         String keys = "units: 100, duration_s: 330, drops_per_h: 0, deadline_s: 30, maker_shares: [15, 85], "
-                + "maker_columns: {m1: {%s}}, events: [%s, %s]".formatted(columns, OTHERS_AWAY, events);
+                + "maker_columns: {m1: {%s}}, events: [%s]".formatted(columns, events);
         return Hearing.withTargets(Hearing.pool(keys), _ -> 0.5);
     }
 
+    /** Slow units are loaded only while the quick ones fall short, so the others are suspended until the agents die. */
+    private static Hearing loaded(PoolCase pool, PoolSettings.Builder settings) {
+        var run = new Hearing(pool, settings.setUnfencedW(10_000_000).build(), Planner::create);
+        run.at(0, () -> run.trial.cluster.amend(unit -> others(unit, Unit.Standing.SUSPENDED)));
+        run.at(100_000, () -> run.trial.cluster.amend(unit -> others(unit, Unit.Standing.ACTIVE)));
+        return run;
+    }
+
+    private static Unit others(Unit unit, Unit.Standing standing) {
+        return unit.getMaker().equals("m1")
+                ? unit
+                : unit.toBuilder().setStanding(standing).build();
+    }
+
     private static Hearing retired(PoolCase pool, boolean moving) {
-        var run = new Hearing(
-                pool, pool.settings().toBuilder().setUnfencedW(10_000_000).build(), Planner::create);
+        Hearing run = loaded(pool, pool.settings().toBuilder());
         run.at(
                 110_000,
                 () -> run.trial.cluster.amend(unit -> unit.getMaker().equals("m1")
@@ -109,7 +119,7 @@ class LoadOfRetiredSlotsTest {
 
         assertNeverDouble(run);
         assertCoveredInTheEnd(run);
-        assertThat(meanKw(run, 175_000, 188_000))
+        assertThat(meanKw(run, 170_000, 182_000))
                 .as("counted in two logs")
                 .isGreaterThan(meanKw(run, 108_000, 112_000) - run.bandKw(0));
     }
@@ -126,7 +136,7 @@ class LoadOfRetiredSlotsTest {
     @ValueSource(strings = {QUICK, SLOW, NEVER})
     void norDoesATestOfTheirGroupEndIt(String columns) {
         PoolCase pool = pool(columns, DEATH);
-        PoolSettings.Builder settings = pool.settings().toBuilder().setUnfencedW(10_000_000);
+        PoolSettings.Builder settings = pool.settings().toBuilder();
         var slots = IntStream.range(0, pool.units().size())
                 .filter(slot -> pool.units().get(slot).nameplate().maker().equals("m1"))
                 .boxed()
@@ -143,6 +153,6 @@ class LoadOfRetiredSlotsTest {
                 .setUp(1)
                 .setDown(1);
 
-        assertNeverDouble(new Hearing(pool, settings.build(), Planner::create));
+        assertNeverDouble(loaded(pool, settings));
     }
 }
