@@ -1,6 +1,6 @@
 # N305: The rest of a pool made up the houses of units that left
 
-Found by: the sweep of 0.8.0 (the leads of verdicts and users).
+Found by: the sweep of 0.8.0 (the leads of verdicts and users), and a tester with a script.
 
 **Showed.** As a group left for its test, the other units gave its houses' 20 kW on top, and the targets were `met`. Settled delivery was up to 90 kW off as a group left and returned. Moves, retirements and enrolments did the same.
 
@@ -10,4 +10,4 @@ Found by: the sweep of 0.8.0 (the leads of verdicts and users).
 
 **Tests.** `BaselineHasATimeTest.theRestDoNotMakeUpTheHousesOfUnitsThatLeaveOrJoin` and `norThoseOfAGroupUnderTest`, and two in `HouseForecastTest`.
 
-**Cost.** Those houses are in doubt for the lead and 10 s. A node that restarts within that time does not know of the change, and as the coordinator would have the rest make it up.
+**Cost.** Those houses are in doubt for the lead and 10 s. A restart within that time is [N308](N308-restart-forgets-houses-that-left.md).

@@ -20,6 +20,7 @@ import tidewell.protocol.log.Steps;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
+import tidewell.testkit.ExpectedToFail;
 
 /** Under a declared baseline, a house that is unknown, or was read before the judged instant, is in doubt. */
 @Tag("slow")
@@ -267,6 +268,18 @@ class BaselineHasATimeTest {
         assertUnitsGiveOnlyTheTarget(run);
         assertThat(declaredKw(run, 70)).isLessThan(0.9 * declaredKw(run, 30));
         assertThat(declaredKw(run, 115)).isCloseTo(declaredKw(run, 30), within(0.05 * declaredKw(run, 30)));
+    }
+
+    @Test
+    @ExpectedToFail("N308")
+    void norAfterARestartWithinTheLead() {
+        Hearing run = led("events: [{at_s: 16, do: kill, node: [0, 1, 2], for_s: 1}]");
+        stand(run, Unit.Standing.SUSPENDED);
+        run.at(10_000, () -> stand(run, Unit.Standing.RETIRED));
+
+        run.trial.runPastTheLastTarget(0);
+
+        assertUnitsGiveOnlyTheTarget(run);
     }
 
     @Test
