@@ -177,12 +177,9 @@ public final class Gate {
     /** Of the limits that hold now, before this planner's loads. */
     private Map<String, Room> areaRooms(int sign, long nowMillis) {
         Map<String, double[]> ratedWatts = new HashMap<>();
-        settings.getLimitsList().forEach(limit -> ratedWatts.put(limit.getArea(), new double[1]));
-        for (int slot = 0; !ratedWatts.isEmpty() && slot < units.size(); slot++) {
-            double[] sum = ratedWatts.get(units.get(slot).getArea());
-            if (sum != null) {
-                sum[0] += Occupancy.earningWatts(units.get(slot), sign);
-            }
+        for (int slot = 0; settings.getLimitsCount() > 0 && slot < units.size(); slot++) {
+            Unit unit = units.get(slot);
+            ratedWatts.computeIfAbsent(unit.getArea(), _ -> new double[1])[0] += Occupancy.earningWatts(unit, sign);
         }
         Map<String, Room> rooms = new HashMap<>();
         for (AreaLimit limit : settings.getLimitsList()) {
@@ -190,7 +187,7 @@ public final class Gate {
             long limitWatts = AreaLimits.wattsAt(side.getLimit(), (long) (nowMillis / 1e3 + wallAheadSeconds));
             if (limitWatts != AreaLimits.NONE) {
                 List<Occupancy.Use> theirs = others.in(limit.getArea(), sign);
-                double allRatedWatts = ratedWatts.get(limit.getArea())[0]
+                double allRatedWatts = ratedWatts.getOrDefault(limit.getArea(), new double[1])[0]
                         + theirs.stream().mapToDouble(Occupancy.Use::ratedWatts).sum();
                 double watts = tolerated(AreaAllotment.shareOf(side, allRatedWatts) * (double) limitWatts)
                         - theirs.stream().mapToDouble(Occupancy.Use::loadWatts).sum();
