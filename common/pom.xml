@@ -4,7 +4,7 @@
   <parent>
     <groupId>tidewell</groupId>
     <artifactId>tidewell</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>tidewell-common</artifactId>
   <description>Reads the tables, YAML files and command lines that people write.</description>

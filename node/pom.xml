@@ -4,7 +4,7 @@
   <parent>
     <groupId>tidewell</groupId>
     <artifactId>tidewell</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>tidewell-node</artifactId>
   <description>The dispatch process: threads, sockets, disks and operator interfaces.</description>

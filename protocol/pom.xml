@@ -4,7 +4,7 @@
   <parent>
     <groupId>tidewell</groupId>
     <artifactId>tidewell</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>tidewell-protocol</artifactId>
   <description>Messages, value types, and the ports that the state machines are given.</description>

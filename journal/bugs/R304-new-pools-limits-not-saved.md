@@ -10,4 +10,4 @@ Found by: a tester.
 
 **Test.** `BackupTest.aBackupWithoutTheCatalogHasTheLimitsOfAPoolThatHasHadNoTarget`.
 
-**Cost.** Nodes of 0.8.0 lack that route, so against them this release's `backup` fails for such a pool.
+**Cost.** None.

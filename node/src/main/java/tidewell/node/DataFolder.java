@@ -17,8 +17,8 @@ import tidewell.common.Yaml;
 
 /** A node's folder, held for as long as the process lives. Its label says whose it is, and in which format. */
 final class DataFolder implements AutoCloseable {
-    /** It covers every file in the folder. Format 3 is that of 0.7.0, 2 of 0.6.0, and 1 of all before. They refuse this one. */
-    private static final int FORMAT = 4;
+    /** It covers every file in the folder. Format 4 is that of 0.8.0, 3 of 0.7.0, 2 of 0.6.0, and 1 of all before. They refuse this one. */
+    private static final int FORMAT = 5;
 
     private static final String LABEL = "label.yaml";
 

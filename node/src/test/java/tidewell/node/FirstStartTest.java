@@ -77,7 +77,7 @@ class FirstStartTest {
             assertThat(start.get()).isTrue();
 
             cluster.start(0);
-            assertThat(label).content().as("0.7.0 refuses any above 3").contains("format: 4");
+            assertThat(label).content().as("0.8.0 refuses any above 4").contains("format: 5");
         }
     }
 

@@ -89,8 +89,8 @@ class StartTest {
             assertThatThrownBy(() -> cluster.start(1)).hasMessageContaining("is held by another node that is running");
             cluster.stop(0);
             assertThatThrownBy(() -> cluster.start(1)).hasMessageContaining("belongs to node 0");
-            Files.writeString(folder.resolve("data0/label.yaml"), CheckedLines.text(List.of("{format: 5}")));
-            assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("has format 5");
+            Files.writeString(folder.resolve("data0/label.yaml"), CheckedLines.text(List.of("{format: 6}")));
+            assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("has format 6");
         }
     }
 

@@ -83,7 +83,7 @@ class RealDiskTest {
 
         assertThatThrownBy(() -> open(1, "zero"))
                 .isInstanceOf(UncheckedIOException.class)
-                .hasMessageContaining("holds group pool of node 0 in format 4, but this is group pool of node 1");
+                .hasMessageContaining("holds group pool of node 0 in format 5, but this is group pool of node 1");
         assertThat(log).hasBinaryContent(before);
     }
 

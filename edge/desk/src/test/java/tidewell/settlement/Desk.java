@@ -57,7 +57,7 @@ final class Desk implements Logs, AutoCloseable {
     /** Its copy of the catalog is from before the pool, until a confirmed read brings it up to date. */
     volatile boolean hasAnOldCopy;
 
-    volatile String release = "0.8.0";
+    volatile String release = "0.9.0";
     volatile boolean poolIsUp = true;
     volatile Runnable beforeAnswer = () -> {};
 

@@ -141,13 +141,13 @@ class WholeBackupTest {
     void aFolderStaysReadableForTheReleaseThatTheNodesRun() throws IOException {
         Path file = backup.resolve("_backup.json");
         ObjectNode list =
-                ((ObjectNode) Json.MAPPER.readTree(file)).put("format", 3).without("checksum");
+                ((ObjectNode) Json.MAPPER.readTree(file)).put("format", 4).without("checksum");
         String earlier = list.put(
                         "checksum", Hash.of(Json.MAPPER.writeValueAsBytes(list)).toString())
                 .toString();
         Files.writeString(file, earlier);
 
-        desk.release = "0.7.0";
+        desk.release = "0.8.0";
         expect(2, desk.run("backup", backup), "the nodes run an earlier release");
         assertThat(file).hasContent(earlier);
         expect(2, desk.run("backup", root.resolve("new")), "the nodes run an earlier release");

@@ -11,8 +11,8 @@ import java.util.zip.CRC32C;
 
 /** Encodes and cuts up what the catalog stores and sends. */
 public final class CatalogCodec {
-    /** All is written in this one. Format 1 is that of 0.5.0 and before, and 2 of up to 0.7.0. They differ only by the fields that they lack. */
-    public static final int FORMAT = 3;
+    /** All is written in this one. Format 1 is that of 0.5.0 and before, 2 of up to 0.7.0, and 3 of 0.8.0. They differ only by the fields that they lack. */
+    public static final int FORMAT = 4;
 
     /** Small enough that a piece never holds up a pool's messages on the connection that they share. */
     private static final int PART_BYTES = 256 * 1024;

@@ -7,8 +7,8 @@ package tidewell.replication.model;
 public final class Formats {
     static final int FIRST = 1;
 
-    /** All is written in this one. 0.5.0 wrote 1, and 2 once a voter had been given up. 0.7.0 wrote 3. */
-    public static final int NEWEST = 4;
+    /** All is written in this one. 0.5.0 wrote 1, and 2 once a voter had been given up. 0.7.0 wrote 3, and 0.8.0 wrote 4. */
+    public static final int NEWEST = 5;
 
     private Formats() {}
 

@@ -130,7 +130,7 @@ public final class NodesCommand implements Subcommand {
 
     @Command(
             description =
-                    "Restarts nodes in turn. Each is rested first, and the next waits until all are ready again. It cannot upgrade from 0.6.0 or earlier: restart all nodes together for that.")
+                    "Restarts nodes in turn. Each is rested first, and the next waits until all are ready again. It cannot upgrade from 0.8.0 or earlier: restart all nodes together for that.")
     void restart(
             @Mixin Vigil vigil,
             @Parameters(paramLabel = "NODE", description = "Default: all.") @Nullable List<Integer> ids,
@@ -170,7 +170,7 @@ public final class NodesCommand implements Subcommand {
             run(command, before);
         }
         vigil.awaitThroughOutage(listing -> Objects.equals(listing.node(id).process(), before.process())
-                ? List.of("waiting for node " + id + " to restart. If it is upgraded from 0.6.0 or earlier, it waits"
+                ? List.of("waiting for node " + id + " to restart. If it is upgraded from 0.8.0 or earlier, it waits"
                         + " until you restart all the others too")
                 : listing.unsettled());
         if (!drained) {

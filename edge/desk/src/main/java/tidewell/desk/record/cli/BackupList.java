@@ -37,10 +37,11 @@ record BackupList(int format, boolean updating, SortedMap<String, Entry> pools, 
     /**
      * In 2, the fleet may have the times of changes and the slots that were given anew. In 3, a revocation may name its issuer.
      * In 4, units may have revert times and dated labels, which an earlier release would drop.
+     * In 5, they may say that they are moving, and which load they may still have.
      */
-    private static final int FORMAT = 4;
+    private static final int FORMAT = 5;
 
-    private static final Version FIRST_RELEASE_OF_FORMAT = Version.parse("0.8.0");
+    private static final Version FIRST_RELEASE_OF_FORMAT = Version.parse("0.9.0");
 
     private static final String CHECKSUM = "checksum";
     private static final String FLEET = "fleet-";
