@@ -135,7 +135,16 @@ class LoadOfRetiredSlotsTest {
     @ParameterizedTest
     @ValueSource(strings = {QUICK, SLOW, NEVER})
     void norDoesATestOfTheirGroupEndIt(String columns) {
-        PoolCase pool = pool(columns, DEATH);
+        assertNeverDouble(tested(pool(columns, DEATH)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {QUICK, SLOW})
+    void norARestartDuringThatTest(String columns) {
+        assertNeverDouble(tested(pool(columns, DEATH + RESTART.replace("125", "145"))));
+    }
+
+    private static Hearing tested(PoolCase pool) {
         PoolSettings.Builder settings = pool.settings().toBuilder();
         var slots = IntStream.range(0, pool.units().size())
                 .filter(slot -> pool.units().get(slot).nameplate().maker().equals("m1"))
@@ -153,6 +162,6 @@ class LoadOfRetiredSlotsTest {
                 .setUp(1)
                 .setDown(1);
 
-        assertNeverDouble(loaded(pool, settings));
+        return loaded(pool, settings);
     }
 }

@@ -80,7 +80,7 @@ final class PossibleLoad {
         return endSeconds(outlastSeconds) + LINGERS_SECONDS;
     }
 
-    /** The desk has said that its inverter has no load. */
+    /** The desk has said that its inverter has no load, or any that it has is a test's. */
     void released() {
         narrowTo(0);
     }
@@ -104,6 +104,10 @@ final class PossibleLoad {
     /** The furthest load that the log allows it, with its sign. */
     int loggedWatts() {
         return logged == null ? 0 : logged.getMostW() >= -logged.getLeastW() ? logged.getMostW() : logged.getLeastW();
+    }
+
+    boolean isLoggedAsSilent() {
+        return logged != null && logged.getSilent();
     }
 
     boolean isLogged() {
@@ -145,10 +149,11 @@ final class PossibleLoad {
     }
 
     /** What the log should have, if it is to be sent this setpoint next. It is asked only while no such entry is on its way. */
-    KeptSetpoint propose(int nextWatts, int revertMillis, int commandDelayMillis) {
+    KeptSetpoint propose(int nextWatts, int revertMillis, int commandDelayMillis, boolean silent) {
         proposed = KeptSetpoint.newBuilder()
                 .setRevertMs(revertMillis)
                 .setCommandDelayMs(commandDelayMillis)
+                .setSilent(silent)
                 .setLeastW(Math.min(-downWatts, nextWatts))
                 .setMostW(Math.max(upWatts, nextWatts))
                 .build();

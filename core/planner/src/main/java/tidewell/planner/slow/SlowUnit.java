@@ -95,6 +95,8 @@ final class SlowUnit {
     /** Its load is this log's to count: no heir has it, and the desk has not released it. */
     private boolean isOwn = true;
 
+    private boolean silent;
+
     /** The setpoint that it is to have, while that has not been sent. */
     private @Nullable Integer nextWatts;
 
@@ -355,10 +357,9 @@ final class SlowUnit {
      * @param inherited a log that is not this one may have loaded it
      */
     void advance(boolean inherited, SplitCustody custody, double nowSeconds, double listenedSeconds) {
-        // The rows of a unit under test are another planner's, and nothing is presumed of a slot that its unit has
-        // left.
+        // Nothing is presumed of a slot that its unit has left.
         boolean mayHaveALoad = possible.isLogged() || enrolled.getMoving();
-        if (!isRetired() || (mayHaveALoad && !enrolled.getUnderTest() && custody != SplitCustody.LEFT)) {
+        if (!isRetired() || (mayHaveALoad && !isSteeredByATest() && custody != SplitCustody.LEFT)) {
             possible.catchUp(
                     ratingWatts(1),
                     ratingWatts(-1),
@@ -367,12 +368,13 @@ final class SlowUnit {
             steeredElsewhere = false;
         }
         boolean released = isUnfenced() && custody != SplitCustody.ARRIVING && Reverts.isReleased(enrolled);
-        if (released) {
+        if (released || (isSteeredByATest() && isPresumed())) {
             possible.released();
         }
         possible.expire(outlastSeconds(), nowSeconds);
         isOwn = custody != SplitCustody.LEFT && !released;
-        if (!isAnswering(listenedSeconds) && !isPresumed()) {
+        silent = !isAnswering(listenedSeconds);
+        if (silent && !isPresumed()) {
             nextWatts = null;
             if (awaitedStamp != Stamp.NONE && awaitedStamp != doubtedStamp) {
                 doubtedStamp = awaitedStamp;
@@ -392,6 +394,11 @@ final class SlowUnit {
         }
         charge.draw(watts(nowSeconds), Double.isNaN(reckonedSeconds) ? 0 : Math.max(0, nowSeconds - reckonedSeconds));
         reckonedSeconds = nowSeconds;
+    }
+
+    /** Its row then has the test's load, which is none of this planner's. */
+    private boolean isSteeredByATest() {
+        return enrolled.getUnderTest() && !possible.isLoggedAsSilent();
     }
 
     /** No report, command or lesson has shown its setpoint, as after a restart of all nodes or a restore. */
@@ -573,7 +580,7 @@ final class SlowUnit {
     KeptSetpoint toLog() {
         boolean loaded = possible.watts(1) + possible.watts(-1) > 0;
         return loaded || (!isRetired() && wasEverHeard())
-                ? possible.propose(wantedWatts(), revertMillis, commandDelayMillis)
+                ? possible.propose(wantedWatts(), revertMillis, commandDelayMillis, loaded && silent)
                 : null;
     }
 
