@@ -16,12 +16,14 @@ public final class NodeSeeds implements LongFunction<Run> {
     public static final NodeSeeds SHIPPED = new NodeSeeds(Optional.empty());
 
     private final Method world;
+    private final Method transitions;
 
     /** A class that is in {@code changedClasses} takes the place of the product's. */
     public NodeSeeds(Optional<Path> changedClasses) {
         var loader = new Rewiring(List.of(VirtualJdk.class, VirtualHeap.class, CommandChecker.class), changedClasses);
         try {
             world = loader.loadClass(NodeWorld.class.getName()).getMethod("run", long.class, boolean.class);
+            transitions = loader.loadClass(TransitionWorld.class.getName()).getMethod("run", long.class);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("the world cannot be loaded", e);
         }
@@ -29,18 +31,23 @@ public final class NodeSeeds implements LongFunction<Run> {
 
     @Override
     public Run apply(long seed) {
-        return run(seed, false);
+        return run(world, seed, false);
     }
 
     public Run inMarkets(long seed) {
-        return run(seed, true);
+        return run(world, seed, true);
     }
 
-    private Run run(long seed, boolean inMarkets) {
+    /** A seed of the {@link TransitionWorld}. */
+    public Run withTransitions(long seed) {
+        return run(transitions, seed);
+    }
+
+    private static Run run(Method method, Object... seedAndMore) {
         try {
-            return (Run) world.invoke(null, seed, inMarkets);
+            return (Run) method.invoke(null, seedAndMore);
         } catch (IllegalAccessException | InvocationTargetException e) {
-            throw new IllegalStateException("seed " + seed + " broke the world itself", e);
+            throw new IllegalStateException("seed " + seedAndMore[0] + " broke the world itself", e);
         }
     }
 }

@@ -11,7 +11,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import tidewell.catalog.directory.ShardTree;
 import tidewell.catalog.directory.StoredNodes;
+import tidewell.catalog.placement.ShardSplitter;
 import tidewell.common.Folders;
 import tidewell.common.InputException;
 import tidewell.desk.fleet.Offers;
@@ -25,6 +27,7 @@ import tidewell.node.mqtt.Uplink;
 import tidewell.node.oncall.SelfCheck;
 import tidewell.node.runtime.NodeCounters;
 import tidewell.node.runtime.TaskFailures;
+import tidewell.protocol.Shards;
 import tidewell.replication.ReplicaStatus;
 import tidewell.verification.machine.Computer;
 import tidewell.verification.machine.Network;
@@ -185,6 +188,16 @@ final class Nodes {
     boolean knows(int node, String log) {
         return find(node)
                 .flatMap(running -> running.core().catalog().directory().poolRow(log))
+                .isPresent();
+    }
+
+    /** By this node's directory, no unit is leaving the pool, and it has all the shards that it should. */
+    boolean hasNoJobUnderWay(int node, String pool) {
+        return find(node)
+                .flatMap(running -> running.core().catalog().directory().poolRow(pool))
+                .filter(row -> row.getTransfers() == 0
+                        && !Shards.isBeingSplit(row.getSettings())
+                        && ShardSplitter.childrenDue(new ShardTree(row)) == 1)
                 .isPresent();
     }
 

@@ -24,6 +24,8 @@ public enum Check {
     FLEET,
     /** No area's true power passes a confirmed limit by over 3% for longer than a deadline. */
     WITHIN_LIMITS,
+    /** No pool's true power is beyond its aim, or against it, for longer than a deadline. */
+    NO_DOUBLE_DELIVERY,
     /** A backup verifies, and a restore brings it back. */
     BACKED_UP,
     /** A starved node sheds work, and plans nothing on a stale picture. */
