@@ -16,6 +16,7 @@ The live heap for a real unit was [measured](leader-only.md) at 5.0 KB where its
 Both leave 192 MB for the young generation and the node's own parts, or half of a smaller heap. Direct links have their own limit.
 
 The first form counted only units. A tester then ended a node of 700 MB with a table of 5,000 empty pools. One node with 600 pools had 206 KB live for each, and 240 KB once each had a unit and a target. So a log counts as 48 units.
+The next tester ended one with retired slots, which took about 3 KB each, and so count as half a unit. That tester also lost a pool by replacing each machine with a smaller one, since a node that held a log back said that it was ready. It no longer does.
 
 ## Who knows the heap
 

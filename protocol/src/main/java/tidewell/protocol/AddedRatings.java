@@ -2,6 +2,7 @@ package tidewell.protocol;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import tidewell.protocol.log.Change;
 import tidewell.protocol.log.Unit;
@@ -10,8 +11,17 @@ import tidewell.protocol.log.Unit;
 public record AddedRatings(long dischargeWatts, long chargeWatts) {
     public static final AddedRatings NONE = new AddedRatings(0, 0);
 
-    private static final String DISCHARGE = "added_discharge_kw";
-    private static final String CHARGE = "added_charge_kw";
+    /** By which units. */
+    public enum Kind {
+        /** Those that the pool had: they leave, come back, or are rated anew. */
+        CHANGED,
+        /** Those that are new to it, of which its record shows nothing yet. */
+        JOINED;
+
+        private String column(String way) {
+            return name().toLowerCase(Locale.ROOT) + "_" + way + "_kw";
+        }
+    }
 
     public static AddedRatings by(Unit unit) {
         return unit.getStanding() == Unit.Standing.ACTIVE
@@ -19,8 +29,8 @@ public record AddedRatings(long dischargeWatts, long chargeWatts) {
                 : NONE;
     }
 
-    public static AddedRatings in(Change change) {
-        return new AddedRatings(watts(change, DISCHARGE), watts(change, CHARGE));
+    public static AddedRatings in(Change change, Kind kind) {
+        return new AddedRatings(watts(change, kind.column("discharge")), watts(change, kind.column("charge")));
     }
 
     public AddedRatings plus(AddedRatings other) {
@@ -31,8 +41,8 @@ public record AddedRatings(long dischargeWatts, long chargeWatts) {
         return new AddedRatings(-dischargeWatts, -chargeWatts);
     }
 
-    public List<Change.Item> items() {
-        return Stream.concat(item(DISCHARGE, dischargeWatts), item(CHARGE, chargeWatts))
+    public List<Change.Item> items(Kind kind) {
+        return Stream.concat(item(kind.column("discharge"), dischargeWatts), item(kind.column("charge"), chargeWatts))
                 .toList();
     }
 

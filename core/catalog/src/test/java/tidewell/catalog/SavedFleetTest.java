@@ -29,6 +29,7 @@ import tidewell.catalog.wire.PrequalificationEdit;
 import tidewell.catalog.wire.UnitEdit;
 import tidewell.catalog.wire.UnitQuery;
 import tidewell.catalog.wire.UnitRow;
+import tidewell.protocol.AddedRatings;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Prequalification;
@@ -91,8 +92,11 @@ class SavedFleetTest {
         cluster.run(5_000);
         cluster.insist(0, CatalogRequest.newBuilder().setEnlist(true));
         cluster.insist(0, CatalogRequest.newBuilder().setRestore(fleet));
+        var today = Edits.pools(100, 100, 100);
+        today.getPoolsBuilder().setOverBackup(true);
+        cluster.insist(0, today);
         cluster.run(5_000);
-        assertThat(cluster.directory().poolRows()).hasSize(2).allSatisfy(pool -> {
+        assertThat(cluster.directory().poolRows()).hasSize(3).allSatisfy(pool -> {
             assertThat(pool.getFounding()).isEqualTo(Founding.FOUNDED);
             assertThat(pool.getWantedReplicas()).isEqualTo(3);
         });
@@ -128,6 +132,21 @@ class SavedFleetTest {
                 .filteredOn(unit -> unit.getName().equals("u0"))
                 .extracting(unit -> unit.hasFormerSlot() + " " + unit.getFormerSlot() + " " + unit.getHasLaterSlot())
                 .containsExactly("false 0 true", "true 0 false", "false 0 false");
+    }
+
+    @Test
+    void aLostPoolsRecordIsToldOfTheUnitsThatHaveLeftSinceTheBackup() throws InterruptedException {
+        var fleet = save(() -> {}).toBuilder();
+        fleet.getPoolsBuilder(0).getSettingsBuilder().clearRecordedLogs().addRecordedLogs(Shards.NONE);
+        cluster.insist(0, Edits.units(Stream.of(Edits.unit("u0", "p0").setStanding(Unit.Standing.RETIRED))));
+
+        var request = CatalogRequest.newBuilder().setRestore(fleet);
+        request.getSignatureBuilder().setBy("admin");
+        cluster.insist(0, request);
+
+        assertThat(cluster.pool("p0").getChangesList())
+                .map(change -> AddedRatings.in(change, AddedRatings.Kind.CHANGED))
+                .containsExactly(new AddedRatings(-5_000, -5_000));
     }
 
     @Test

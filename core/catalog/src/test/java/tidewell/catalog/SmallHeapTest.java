@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tidewell.catalog.hosting.ReplicaView;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.Outcome;
+import tidewell.protocol.log.Unit;
 
 /** No change of the fleet ends a node. A heap of 64 MB has room for about 5,000 units. */
 @Tag("slow")
@@ -55,6 +56,7 @@ class SmallHeapTest {
             assertThat(wait.logs()).containsExactly("p0");
             assertThat(wait.action()).contains("-Xmx236m");
         });
+        assertThat(cluster.node(2).catalog().holdsBack()).as("it is not ready").isTrue();
         assertThat(cluster.ask(0, Edits.pools(200, 200)).getStatus())
                 .as("a change that adds no unit")
                 .isEqualTo(Outcome.Status.DONE);
@@ -74,6 +76,22 @@ class SmallHeapTest {
 
         assertThat(refused.getProblem()).contains("node 2", "200 pools and shards", "-Xmx113m");
         assertThat(cluster.directory().poolRows()).hasSize(2);
+    }
+
+    @Test
+    void retiredSlotsCountToo() {
+        cluster.heaps.put(2, SMALL);
+        cluster.run(2_000);
+        cluster.insist(0, enrol(4_000));
+        cluster.insist(
+                0,
+                Edits.units(IntStream.range(0, 4_000)
+                        .mapToObj(i -> Edits.unit("u" + i, "p0").setStanding(Unit.Standing.RETIRED))));
+
+        Outcome refused =
+                cluster.ask(0, Edits.units(IntStream.range(0, 4_000).mapToObj(i -> Edits.unit("v" + i, "p0"))));
+
+        assertThat(refused.getProblem()).contains("node 2", "6,001 units");
     }
 
     private void restartNodeTwo(long heapBytes) {

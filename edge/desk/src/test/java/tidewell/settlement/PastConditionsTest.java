@@ -52,7 +52,7 @@ class PastConditionsTest {
         var change = Change.newBuilder()
                 .setVersion(1)
                 .setTakenUs(replicas.time.wallMicros())
-                .addAllItems(new AddedRatings(-5_500, 0).items());
+                .addAllItems(new AddedRatings(-5_500, 0).items(AddedRatings.Kind.CHANGED));
         replicas.commit(Entry.newBuilder()
                 .setEnrolment(Enrolment.newBuilder().addChanges(change))
                 .build());
@@ -61,7 +61,7 @@ class PastConditionsTest {
         PastConditions conditions = since(replicas, START - 60);
 
         assertThat(conditions.fromSecond()).isEqualTo(START - 60);
-        assertThat(conditions.added()).containsExactly(new PastConditions.Step(START + 20, -5.5, 0));
+        assertThat(conditions.changed()).containsExactly(new PastConditions.Step(START + 20, -5.5, 0));
         assertThat(conditions.withheld()).containsExactly(new PastConditions.Step(START, 70, 0));
         assertThat(conditions.tests())
                 .containsExactly(new PastConditions.Stretch(

@@ -125,6 +125,17 @@ class WholeBackupTest {
     }
 
     @Test
+    void damageInWhatAKilledUpdateLeftStopsNoLaterOne() throws IOException {
+        var segments = new SegmentFolder(backup.resolve("p01"));
+        Files.writeString(segments.file(segments.highest() + 1), "damaged");
+        Files.writeString(backup.resolve("p01/checkpoint.txt"), "damaged");
+        pool.run(20);
+
+        expect(0, desk.run("backup", backup), "pool p01");
+        expect(0, verify(), "ok pool p01");
+    }
+
+    @Test
     void aPoolWhoseHistoryCannotBeComparedKeepsItsSavedFleet() throws IOException {
         String units = Files.readString(backup.resolve("p01/units.csv"));
         desk.poolIsUp = false;

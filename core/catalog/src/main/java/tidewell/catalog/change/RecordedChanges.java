@@ -1,6 +1,7 @@
 package tidewell.catalog.change;
 
 import java.time.Instant;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,8 @@ public final class RecordedChanges {
 
     private final Map<String, Change.Builder> byPool = new TreeMap<>();
     private final Map<String, Integer> unlistedByPool = new HashMap<>();
-    private final Map<String, AddedRatings> addedByPool = new HashMap<>();
+    private final Map<AddedRatings.Kind, Map<String, AddedRatings>> addedByPool =
+            new EnumMap<>(AddedRatings.Kind.class);
     private int enrolled;
     private int changed;
     private int unitBytes;
@@ -53,9 +55,9 @@ public final class RecordedChanges {
         unlistedChanges += noteUnit(pool, unit, differences, ++changed <= MAX_CHANGED) ? 0 : 1;
     }
 
-    public void added(String pool, AddedRatings ratings) {
+    public void added(String pool, AddedRatings.Kind kind, AddedRatings ratings) {
         if (!ratings.equals(AddedRatings.NONE)) {
-            addedByPool.merge(pool, ratings, AddedRatings::plus);
+            addedByPool.computeIfAbsent(kind, _ -> new HashMap<>()).merge(pool, ratings, AddedRatings::plus);
         }
     }
 
@@ -79,7 +81,8 @@ public final class RecordedChanges {
                 .setSubject(Subject.UNIT)
                 .setColumn("unlisted_units")
                 .setAfter(units.toString()));
-        addedByPool.forEach((pool, ratings) -> in(pool).addAllItems(ratings.items()));
+        addedByPool.forEach(
+                (kind, pools) -> pools.forEach((pool, ratings) -> in(pool).addAllItems(ratings.items(kind))));
         if (unlistedChanges > 0) {
             tally.warn(
                     "the record of changes only counts the last %d changed units. To have each listed, use smaller tables"

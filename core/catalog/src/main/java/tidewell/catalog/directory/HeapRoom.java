@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import tidewell.catalog.wire.PoolRow;
+import tidewell.protocol.log.PoolSettings;
 
 /** The room that some logs and their units take in a node's heap. See journal/decisions/room-in-the-heap.md. */
 public record HeapRoom(int logs, long units) {
@@ -21,9 +22,14 @@ public record HeapRoom(int logs, long units) {
     /** The young generation and the node's own parts, which take half of a small heap. */
     private static final long FIXED_BYTES = 192L << 20;
 
-    /** A log that has been split hands its units on. */
+    /** A retired slot counts as half a unit. So do those that a pool's own log has handed to its shards. */
     public static HeapRoom of(PoolRow log) {
-        return new HeapRoom(1, log.getSettings().getShardsCount() > 0 ? 0 : log.getUnits());
+        PoolSettings settings = log.getSettings();
+        return new HeapRoom(
+                1,
+                settings.getShardsCount() > 0
+                        ? settings.getShards(0).getInheritedSlots() / 2
+                        : ((long) log.getSlots() + log.getUnits()) / 2);
     }
 
     public static Map<Integer, HeapRoom> byNode(Directory directory) {

@@ -28,6 +28,7 @@ import tidewell.catalog.wire.PoolRow;
 import tidewell.catalog.wire.UnitRow;
 import tidewell.common.Names;
 import tidewell.common.Replicas;
+import tidewell.protocol.AddedRatings;
 import tidewell.protocol.BackupMarks;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.PoolSettings;
@@ -112,6 +113,9 @@ final class FleetRestorer {
             if (!filled.contains(pool) && saved.getRecordedLogsCount() > 0) {
                 takeStatedTimes(pool);
             }
+            if (!filled.contains(pool) && saved.getRecordedLogsList().contains(Shards.NONE)) {
+                noteLeavers(pool);
+            }
             saved.getRecordedLogsList().forEach(log -> LogMarks.mark(draft, name(pool), log));
             if (saved.getRecordedLogsList().contains(Shards.NONE) || filled.contains(pool)) {
                 endPrequalification(name(pool), pool.getOrigin().getSavedUs() / 1_000_000);
@@ -130,6 +134,20 @@ final class FleetRestorer {
                 row.getUnitBuilder().setStated(unit.getStated());
                 draft.rewrite(name(saved), row.build());
             }
+        });
+    }
+
+    /** The record goes back to the backup's, whose figures would pass for those of today's fleet. */
+    private void noteLeavers(SavedPool saved) {
+        rows(saved).map(UnitRow::getUnit).forEach(then -> {
+            AddedRatings since = AddedRatings.by(
+                            draft.unit(name(saved), then.getSlot()).getUnit())
+                    .plus(AddedRatings.by(then).negated());
+            tally.recorded()
+                    .added(
+                            name(saved),
+                            AddedRatings.Kind.CHANGED,
+                            new AddedRatings(Math.min(0, since.dischargeWatts()), Math.min(0, since.chargeWatts())));
         });
     }
 
@@ -220,7 +238,8 @@ final class FleetRestorer {
                         .formatted(name(pool), pool.getCommonAddress()));
             }
         }
-        new PoolEditor(draft, tally, defaultReplicas, census).restore(edits.build());
+        new PoolEditor(draft, tally, defaultReplicas, census)
+                .apply(edits.setOverBackup(true).build());
     }
 
     private void define(SavedPool saved) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidewell.catalog.change.CatalogDraft;
@@ -43,7 +42,6 @@ final class PoolEditor {
     private final Directory directory;
     private final Set<Integer> homes;
     private final NodeCensus census;
-    private final NodeLoads loads;
 
     /** A pool's name is also its folder's, and some file systems ignore letter case. */
     private final Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -54,7 +52,6 @@ final class PoolEditor {
         this.defaultReplicas = defaultReplicas;
         this.census = census;
         directory = draft.base().directory();
-        loads = new NodeLoads(directory);
         homes = directory.nodeRows().stream()
                 .filter(Directory::stays)
                 .map(NodeRow::getId)
@@ -63,15 +60,6 @@ final class PoolEditor {
     }
 
     void apply(PoolEdits request) {
-        place(edit(request), group -> FounderChooser.place(draft, group, directory, loads, census));
-    }
-
-    void restore(PoolEdits request) {
-        place(edit(request), group -> FounderChooser.placeRestored(draft, group, directory, loads, census));
-    }
-
-    /** Returns the new groups, which are still to be placed. */
-    private List<PoolRow.Builder> edit(PoolEdits request) {
         List<PoolEdit> edits = request.getEditsList();
         var lines = new HashMap<String, Integer>();
         var created = new ArrayList<PoolRow.Builder>();
@@ -107,7 +95,7 @@ final class PoolEditor {
                         .setLeap(request.getLeap()));
         address(edits, created);
         created.forEach(this::noteCreated);
-        return withShards(edits, created);
+        place(withShards(edits, created), request.getOverBackup());
     }
 
     private void refuseNumbers(List<PoolEdit> edits) {
@@ -196,10 +184,13 @@ final class PoolEditor {
         return groups;
     }
 
-    private void place(List<PoolRow.Builder> created, Function<PoolRow.Builder, List<Integer>> founders) {
+    private void place(List<PoolRow.Builder> created, boolean restored) {
+        var loads = new NodeLoads(directory);
         created.sort(Comparator.comparingLong(NodeLoads::weight).reversed());
         for (var pool : created) {
-            var nodes = founders.apply(pool);
+            var nodes = restored
+                    ? FounderChooser.placeRestored(draft, pool, directory, loads, census)
+                    : FounderChooser.place(draft, pool, directory, loads, census);
             if (nodes.stream().anyMatch(census::absent)) {
                 tally.warn("pool %s starts only once all of nodes %s run"
                         .formatted(pool.getSettings().getName(), nodes));

@@ -341,7 +341,7 @@ final class UnitEditor {
                         () -> differences(UnitRow.getDefaultInstance(), row)
                                 .note("pool", "", edit.getPool())
                                 .fromNothing());
-        tally.recorded().added(edit.getPool(), AddedRatings.by(unit));
+        tally.recorded().added(edit.getPool(), AddedRatings.Kind.JOINED, AddedRatings.by(unit));
         tally.changed("enrolled", () -> "enrol " + edit.getName() + " in " + edit.getPool());
     }
 
@@ -451,9 +451,8 @@ final class UnitEditor {
                     refusal(edit, "has a former_owner, which was passed over. Give owner and owner_from too.")
                             .getMessage()));
         }
-        boolean passed = edit.hasOwnerFromUs() && edit.getOwnerFromUs() < nowMicros - JUST_PAST_MICROS;
         // A row that states what is true now changes no plan. Only one with a time of its own does.
-        boolean mayReplan = planned || (pending && edit.hasOwnerFromUs() && !passed);
+        boolean mayReplan = planned || (pending && edit.hasOwnerFromUs());
         if (!mayReplan && (!edit.hasOwner() || edit.getOwner().equals(ownerNow(unit)))) {
             return unit;
         }
@@ -469,6 +468,7 @@ final class UnitEditor {
                                 + ". Give that time as owner_from to change the owner then, or the present minute to change it now.");
             }
         }
+        boolean passed = edit.hasOwnerFromUs() && edit.getOwnerFromUs() < nowMicros - JUST_PAST_MICROS;
         if (passed && request.getOverBackup()) {
             tally.warn(String.valueOf(refusal(edit, "was sold since the backup. In the record that counts from now.")
                     .getMessage()));
@@ -510,8 +510,17 @@ final class UnitEditor {
         Supplier<RowDifferences> all =
                 () -> differences(before, after).note("pool", poolOf(home, before), poolOf(home, after));
         tally.recorded().changed(home, unit.getName(), all);
-        tally.recorded().added(poolOf(home, before), AddedRatings.by(old).negated());
-        tally.recorded().added(poolOf(home, after), AddedRatings.by(unit));
+        tally.recorded()
+                .added(
+                        poolOf(home, before),
+                        AddedRatings.Kind.CHANGED,
+                        AddedRatings.by(old).negated());
+        boolean stays = poolOf(home, after).equals(poolOf(home, before));
+        tally.recorded()
+                .added(
+                        poolOf(home, after),
+                        stays ? AddedRatings.Kind.CHANGED : AddedRatings.Kind.JOINED,
+                        AddedRatings.by(unit));
         if (!poolOf(home, after).equals(home)) {
             tally.recorded().changed(destination, unit.getName(), all);
         }

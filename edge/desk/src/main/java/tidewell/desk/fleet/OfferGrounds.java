@@ -112,8 +112,8 @@ final class OfferGrounds {
                 pool,
                 now,
                 2 * (LikeDays.RECALLED_DAYS + 1),
-                conditions ->
-                        new CoverHistory(new PastConditions(0, 0, List.of(), List.of(), conditions.tests()), Map.of()));
+                conditions -> new CoverHistory(
+                        new PastConditions(0, 0, List.of(), List.of(), List.of(), conditions.tests()), Map.of()));
     }
 
     private CoverHistory history(String pool, Instant now, int days, Function<PastConditions, CoverHistory> empty) {

@@ -1,10 +1,12 @@
 package tidewell.desk.offer;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tidewell.protocol.Award;
 
 /** Sets the fleet and the limits of each past moment against today's, for one direction. */
@@ -18,11 +20,14 @@ final class PastFleet {
     private final PastConditions conditions;
     private final double todayKw;
 
-    /** The figures themselves show what was lost before that. */
-    private final double mostLatelyKw;
-
     /** From each of these seconds on. */
-    private final NavigableMap<Long, Double> ratedKw = new TreeMap<>();
+    private final NavigableMap<Long, Double> ratedKw;
+
+    /** What has left since each of these seconds, and is not back. New units make up for none of it. */
+    private final NavigableMap<Long, Double> leftKw;
+
+    /** The figures themselves show what had left before that. */
+    private final double mostLeftLatelyKw;
 
     private final NavigableMap<Long, Double> mostRatedKwSoFar = new TreeMap<>();
     private final Map<Long, Double> withheldKwByQuarter = new HashMap<>();
@@ -30,19 +35,15 @@ final class PastFleet {
     PastFleet(PastConditions conditions, Way way, double todayKw) {
         this.conditions = conditions;
         this.todayKw = todayKw;
-        double kw = todayKw
-                - conditions.added().stream().mapToDouble(step -> step.kw(way)).sum();
-        double mostKw = kw;
-        ratedKw.put(Long.MIN_VALUE, kw);
-        mostRatedKwSoFar.put(Long.MIN_VALUE, kw);
-        for (PastConditions.Step step : conditions.added()) {
-            kw += step.kw(way);
-            mostKw = Math.max(mostKw, kw);
-            ratedKw.put(step.second(), kw);
-            mostRatedKwSoFar.put(step.second(), mostKw);
+        ratedKw = before(Stream.concat(conditions.changed().stream(), conditions.joined().stream()), way, todayKw);
+        leftKw = before(conditions.changed().stream(), way, 0);
+        mostLeftLatelyKw = leftKw.tailMap(conditions.latelySecond()).values().stream()
+                .reduce(at(leftKw, conditions.latelySecond()), Math::max);
+        double mostKw = 0;
+        for (var step : ratedKw.entrySet()) {
+            mostKw = Math.max(mostKw, step.getValue());
+            mostRatedKwSoFar.put(step.getKey(), mostKw);
         }
-        mostLatelyKw = ratedKw.tailMap(conditions.latelySecond()).values().stream()
-                .reduce(at(ratedKw, conditions.latelySecond()), Math::max);
         conditions.withheld().forEach(step -> withheldKwByQuarter.put(step.second(), step.kw(way)));
     }
 
@@ -57,8 +58,8 @@ final class PastFleet {
 
     /** The units that have left since may have been the best, so all their ratings go. */
     Power withoutThoseThatLeft(Power had, long second) {
-        double leftKw = Math.min(at(ratedKw, second), mostLatelyKw) - todayKw;
-        return leftKw < 0.001 ? had : new Power(had.kw() - leftKw, Power.Cause.RATINGS);
+        double kw = Math.min(at(leftKw, second), mostLeftLatelyKw);
+        return kw < 0.001 ? had : new Power(had.kw() - kw, Power.Cause.RATINGS);
     }
 
     /** Of the ratings, by the grid's limits of that time. */
@@ -66,6 +67,20 @@ final class PastFleet {
         double withheldKw =
                 withheldKwByQuarter.getOrDefault(second - Math.floorMod(second, Award.QUARTER_SECONDS), 0.0);
         return withheldKw == 0 ? 1 : Math.clamp(1 - withheldKw / Math.max(withheldKw, at(ratedKw, second)), 0, 1);
+    }
+
+    /** The values that these steps took to today's. */
+    private static NavigableMap<Long, Double> before(Stream<PastConditions.Step> steps, Way way, double todayKw) {
+        var values = new TreeMap<Long, Double>();
+        double kw = todayKw;
+        for (PastConditions.Step step : steps.sorted(Comparator.comparingLong(PastConditions.Step::second))
+                .toList()
+                .reversed()) {
+            values.putIfAbsent(step.second(), kw);
+            kw -= step.kw(way);
+        }
+        values.put(Long.MIN_VALUE, kw);
+        return values;
     }
 
     private static double at(NavigableMap<Long, Double> steps, long second) {

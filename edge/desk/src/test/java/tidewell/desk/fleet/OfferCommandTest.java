@@ -152,11 +152,20 @@ class OfferCommandTest extends DeskFixture {
     }
 
     @Test
-    void theWholeRatingsOfUnitsThatHaveJustLeftAreTakenOff() {
+    void theWholeRatingsOfUnitsThatHaveJustLeftAreTakenOffWhateverHasJoined() throws IOException {
         record(10);
         run("units", "change", "u2", "standing=suspended");
+        run(
+                "units",
+                "apply",
+                file("unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh\nu3,north,acme,cloud,500,500,1000\n"));
         conditions = new PastConditions(
-                0, 0, List.of(new PastConditions.Step(now.getEpochSecond(), -500, -500)), List.of(), List.of());
+                0,
+                0,
+                List.of(new PastConditions.Step(now.getEpochSecond(), -500, -500)),
+                List.of(new PastConditions.Step(now.getEpochSecond(), 500, 500)),
+                List.of(),
+                List.of());
 
         assertThat(powers(offer()))
                 .filteredOn("300.0,100.0,ratings,ratings"::equals)

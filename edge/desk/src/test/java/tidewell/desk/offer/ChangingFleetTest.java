@@ -97,7 +97,8 @@ class ChangingFleetTest {
     /** By a confidence, and by a share. */
     private List<Double> offersKw() {
         Map<Way, Double> rated = Map.of(Way.UP, ratedKw, Way.DOWN, ratedKw);
-        var history = new CoverHistory(new PastConditions(START, NOW - 2 * 86_400, added, withheld, tests), rated);
+        var history =
+                new CoverHistory(new PastConditions(START, NOW - 2 * 86_400, added, List.of(), withheld, tests), rated);
         history.read("series", new StringReader(series.toString()));
         var area = new PoolPlans.Area(rated, List.of(new Span(START, Long.MAX_VALUE, Way.UP, limitKw)));
         var plans = new PoolPlans(1e6, rated, List.of(), List.of(), List.of(area), List.of());

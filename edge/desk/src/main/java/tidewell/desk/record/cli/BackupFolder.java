@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import tidewell.common.Durable;
+import tidewell.common.InputException;
 import tidewell.protocol.BackupMarks;
 import tidewell.protocol.LogIds;
 import tidewell.protocol.Shards;
@@ -169,13 +170,21 @@ final class BackupFolder {
         }
         Path aside = Files.createTempDirectory(folder.path(), "strays-");
         Path checkpoint = folder.path().resolve(Checkpoint.FILE);
-        if (Files.exists(checkpoint) && Checkpoint.read(checkpoint).segments() > listed) {
+        if (Files.exists(checkpoint) && mayBeOfStrays(checkpoint, listed)) {
             Files.move(checkpoint, aside.resolve(Checkpoint.FILE));
         }
         for (long number = highest; number > listed; number--) {
             if (Files.exists(folder.file(number))) {
                 Files.move(folder.file(number), aside.resolve(SegmentFolder.fileName(number)));
             }
+        }
+    }
+
+    private static boolean mayBeOfStrays(Path checkpoint, long listed) throws IOException {
+        try {
+            return Checkpoint.read(checkpoint).segments() > listed;
+        } catch (InputException damaged) {
+            return true;
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import tidewell.desk.offer.PastConditions;
 import tidewell.desk.offer.PastConditions.Step;
@@ -17,6 +18,7 @@ import tidewell.protocol.AreaLimits;
 import tidewell.protocol.Award;
 import tidewell.protocol.Prequalifications;
 import tidewell.protocol.log.Allocation;
+import tidewell.protocol.log.Change;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Prequalification;
 import tidewell.settlement.query.PoolRecord;
@@ -27,7 +29,8 @@ import tidewell.settlement.query.Selection;
 final class ConditionsScan {
     private static final int LATELY_QUARTERS = 2 * 96;
 
-    private final List<Step> added = new ArrayList<>();
+    private final List<Step> changed = new ArrayList<>();
+    private final List<Step> joined = new ArrayList<>();
     private final List<Step> withheld = new ArrayList<>();
 
     /** By their start. One that is stopped is logged again, with an earlier end. */
@@ -44,20 +47,25 @@ final class ConditionsScan {
         var found = new ConditionsScan();
         scan.poolRevisionsAndSettings(found::note);
         scan.changes(change -> {
-            AddedRatings ratings = AddedRatings.in(change);
-            if (!ratings.equals(AddedRatings.NONE)) {
-                found.added.add(new Step(
-                        change.getTakenUs() / SECOND_MICROS,
-                        ratings.dischargeWatts() / 1e3,
-                        ratings.chargeWatts() / 1e3));
-            }
+            step(change, AddedRatings.Kind.CHANGED).ifPresent(found.changed::add);
+            step(change, AddedRatings.Kind.JOINED).ifPresent(found.joined::add);
         });
         return new PastConditions(
                 Math.ceilDiv(fromMicros, SECOND_MICROS),
                 found.quarters.isEmpty() ? 0 : found.quarters.getFirst(),
-                found.added,
+                found.changed,
+                found.joined,
                 found.withheld,
                 List.copyOf(found.tests.values()));
+    }
+
+    private static Optional<Step> step(Change change, AddedRatings.Kind kind) {
+        return Optional.of(AddedRatings.in(change, kind))
+                .filter(ratings -> !ratings.equals(AddedRatings.NONE))
+                .map(ratings -> new Step(
+                        change.getTakenUs() / SECOND_MICROS,
+                        ratings.dischargeWatts() / 1e3,
+                        ratings.chargeWatts() / 1e3));
     }
 
     /** A quarter-hour covered no more than its first moment allowed, so the limits of that moment do for all of it. */
