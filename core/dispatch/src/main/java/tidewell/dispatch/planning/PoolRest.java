@@ -35,7 +35,7 @@ public final class PoolRest {
                 || epochAgeMillis > Pools.releasedAfterMillis(state.settings()) + RELEASING_MILLIS
                 || (revision.hasOrder() && epochAgeMillis > AFTER_AN_ORDER_MILLIS)
                 || !planner.isLoaded(nowMillis);
-        long judgedMillis = pool.getDeadlineMs() + RELEASING_MILLIS;
+        int judgedMillis = pool.getDeadlineMs() + RELEASING_MILLIS;
         return released
                 && epochAgeMillis
                         > (revision.hasOrder() ? Math.min(judgedMillis, AFTER_AN_ORDER_MILLIS) : judgedMillis);
