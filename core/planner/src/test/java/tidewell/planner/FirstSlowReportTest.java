@@ -4,13 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidewell.planner.model.Aggregate;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Stamp;
+import tidewell.protocol.log.KeptSetpoint;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
+import tidewell.protocol.log.UnreadUnit;
 import tidewell.protocol.unit.Report;
+import tidewell.testkit.ExpectedToFail;
 
 /** A planner with no lessons takes the first setpoint that it learns of a slow unit to have stood all along. */
 class FirstSlowReportTest {
@@ -79,6 +86,29 @@ class FirstSlowReportTest {
 
         assertThat(planner.aggregate(60_000).forecastWatts().getFirst()).isEqualTo(WATTS);
         assertThat(planner.aggregate(200_000).forecastWatts().getFirst()).isZero();
+    }
+
+    @ExpectedToFail("K318")
+    @ParameterizedTest
+    @ValueSource(ints = {0, WATTS})
+    void aLoadThatMayHaveEndedIsAsItsReadingShowsAndIsNeverCancelled(int readWatts) {
+        var row = KeptSetpoint.newBuilder().setCommandDelayMs(30_000).setMostW(5_000);
+        planner.loggedUnread(Map.of(0, UnreadUnit.newBuilder().setKept(row).build()));
+        planner.heard(
+                ReportRow.of(Report.newBuilder()
+                        .setBootId(1)
+                        .setClockMs(1_000)
+                        .setDeliveredW(readWatts)
+                        .setChargePct(50)
+                        .setDischargeLimitW(5_000)
+                        .setChargeLimitW(5_000)
+                        .build()),
+                1_000);
+
+        Aggregate sums = planner.aggregate(1_000);
+
+        assertThat(sums.forecastWatts().getFirst()).isEqualTo(readWatts);
+        assertThat(sums.heldWatts()).isEqualTo(readWatts);
     }
 
     /** A successor replays the last reports that it has, which may be older than its lessons. */

@@ -86,7 +86,7 @@ class EndOfARestoredChainTest {
     @Test
     void theBaselinesThatWereDeclaredAheadStand() throws IOException {
         long second = Books.micros(0) / 1_000_000;
-        for (int epoch = 1; epoch <= 3; epoch++) {
+        for (long epoch = 1; epoch <= 3; epoch++) {
             before.revise(Books.epoch(epoch, epoch * 40_000)
                     .setDeclared(Declarations.newBuilder()
                             .addAtS(second + epoch * 40 + 60)
