@@ -37,11 +37,12 @@ public final class Reverts {
 
     /** The desk has retired it, and not for a move. That is its word that an inverter with no timer has been released. */
     public static boolean isReleased(Unit unit) {
-        return unit.getStanding() == Unit.Standing.RETIRED
-                && !unit.getHandedOver()
-                && !unit.getUnderTest()
-                && !unit.getMoving()
-                && unit.getTransfer().isEmpty();
+        return hasLeft(unit) && !unit.getMoving() && unit.getTransfer().isEmpty();
+    }
+
+    /** Its slot is retired for good, and not just to one log or planner. */
+    public static boolean hasLeft(Unit unit) {
+        return unit.getStanding() == Unit.Standing.RETIRED && !unit.getHandedOver() && !unit.getUnderTest();
     }
 
     /** The unit with what the log has of its agent's word. */

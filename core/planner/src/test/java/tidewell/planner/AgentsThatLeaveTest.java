@@ -14,7 +14,6 @@ import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 /** A loaded unit with no timer is moved, and its agent goes to the new pool before any reading has shown it at rest. */
 class AgentsThatLeaveTest {
@@ -74,7 +73,6 @@ class AgentsThatLeaveTest {
         return inForce.watts(0, 1);
     }
 
-    @ExpectedToFail("K319")
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theLoadEndsOnceItHandsInItsRecordsAsWithdrawn(boolean slow) {
@@ -84,7 +82,6 @@ class AgentsThatLeaveTest {
         assertThat(wattsLater()).isZero();
     }
 
-    @ExpectedToFail("K319")
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void orIfItHadEndedTheSetpointBeforeItStopped(boolean slow) {

@@ -17,7 +17,6 @@ import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.log.UnreadUnit;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 /** A planner with no lessons takes the first setpoint that it learns of a slow unit to have stood all along. */
 class FirstSlowReportTest {
@@ -88,7 +87,6 @@ class FirstSlowReportTest {
         assertThat(planner.aggregate(200_000).forecastWatts().getFirst()).isZero();
     }
 
-    @ExpectedToFail("K318")
     @ParameterizedTest
     @ValueSource(ints = {0, WATTS})
     void aLoadThatMayHaveEndedIsAsItsReadingShowsAndIsNeverCancelled(int readWatts) {

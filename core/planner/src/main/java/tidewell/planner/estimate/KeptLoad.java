@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Reverts;
 import tidewell.protocol.Slowness;
 import tidewell.protocol.log.KeptSetpoint;
+import tidewell.protocol.log.Unit;
 
 /**
  * What a unit whose setpoint can outlive its agent may go on giving unseen: its last reading, and any load that it has been
@@ -27,6 +28,7 @@ public final class KeptLoad {
 
     private final KeptLoads all;
     private TrackedUnit unit;
+    final Release release = new Release();
 
     private int revertMillis;
     private int commandDelayMillis;
@@ -112,8 +114,9 @@ public final class KeptLoad {
         return !isUnfenced() && (revertMillis != 0 || endsHolds);
     }
 
-    void commanded(int setpointWatts, double holdSeconds, double atSeconds) {
+    void commanded(long stamp, int setpointWatts, double holdSeconds, double atSeconds) {
         if (setpointWatts != 0) {
+            release.loaded(stamp);
             upWatts = Math.max(upWatts, (float) setpointWatts);
             downWatts = Math.max(downWatts, (float) -setpointWatts);
             holdsEndSeconds = Math.max(holdsEndSeconds, atSeconds + unit.link.latencySeconds() + holdSeconds);
@@ -238,8 +241,13 @@ public final class KeptLoad {
                 && all.nowSeconds() < forgottenSeconds();
     }
 
+    /** By the desk's word or its agent's. */
     private boolean isReleased() {
-        return isUnfenced() && Reverts.isReleased(unit.enrolled()) && unit.unasked.custody() != SplitCustody.ARRIVING;
+        Unit enrolled = unit.enrolled();
+        return Reverts.hasLeft(enrolled)
+                && unit.unasked.custody() != SplitCustody.ARRIVING
+                && ((isUnfenced() && Reverts.isReleased(enrolled))
+                        || release.isOver(commandDelaySeconds(), all.nowSeconds()));
     }
 
     private boolean isLeaving() {

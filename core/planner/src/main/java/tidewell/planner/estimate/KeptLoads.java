@@ -95,6 +95,7 @@ public final class KeptLoads {
         if (kept == null) {
             return;
         }
+        kept.release.heard(report, unit.unasked.isShown(), unit.link.heardSeconds());
         kept.date(nowSeconds);
         if (rebooted) {
             kept.lostOrders();

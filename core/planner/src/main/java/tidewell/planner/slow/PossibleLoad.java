@@ -80,7 +80,7 @@ final class PossibleLoad {
         return endSeconds(outlastSeconds) + LINGERS_SECONDS;
     }
 
-    /** The desk has said that its inverter has no load, or any that it has is a test's. */
+    /** The desk or its agent has said that its inverter has no load, or any that it has is a test's. */
     void released() {
         narrowTo(0);
     }
@@ -101,9 +101,15 @@ final class PossibleLoad {
         logged = row;
     }
 
-    /** The furthest load that the log allows it, with its sign. */
+    /** The load that the log allows it, with its sign, or 0 if that may go either way. */
     int loggedWatts() {
-        return logged == null ? 0 : logged.getMostW() >= -logged.getLeastW() ? logged.getMostW() : logged.getLeastW();
+        return logged == null || (logged.getMostW() != 0 && logged.getLeastW() != 0)
+                ? 0
+                : logged.getMostW() + logged.getLeastW();
+    }
+
+    int withinLogged(int watts) {
+        return logged == null ? 0 : Math.clamp(watts, logged.getLeastW(), logged.getMostW());
     }
 
     boolean isLoggedAsSilent() {

@@ -105,7 +105,7 @@ public final class SlowSums {
             down.add(unit, answering, quiet, unitWatts);
             watts += unitWatts;
             laterWatts += unit.watts(nowSeconds + FORECAST_STEPS * Aggregate.FORECAST_STEP_MILLIS / 1e3);
-            heldWatts += answering ? 0 : unitWatts;
+            heldWatts += answering && !unit.isFading(nowSeconds) ? 0 : unitWatts;
             underWayWatts += unit.watts(Double.POSITIVE_INFINITY) - unitWatts;
             restWatts += unit.restWatts();
             restSquares += unit.restWatts() * unit.restWatts();

@@ -5,6 +5,7 @@ import static tidewell.protocol.Slowness.QUICK_MILLIS;
 
 import org.jspecify.annotations.Nullable;
 import tidewell.planner.estimate.Lesson;
+import tidewell.planner.estimate.Release;
 import tidewell.planner.estimate.SplitCustody;
 import tidewell.planner.model.Figures.Trouble;
 import tidewell.planner.model.InForce;
@@ -48,6 +49,7 @@ final class SlowUnit {
     final SlowPower power = new SlowPower();
     final PossibleLoad possible = new PossibleLoad();
     final SlowCharge charge = new SlowCharge();
+    private final Release release = new Release();
     final SlowQuota quota = new SlowQuota();
 
     private Unit enrolled;
@@ -96,6 +98,7 @@ final class SlowUnit {
     private boolean isOwn = true;
 
     private boolean silent;
+    private double fadesUntilSeconds = Double.NEGATIVE_INFINITY;
 
     /** The setpoint that it is to have, while that has not been sent. */
     private @Nullable Integer nextWatts;
@@ -208,7 +211,10 @@ final class SlowUnit {
         state(report.getRevertMs(), report.getCommandDelayMs());
         gapEndSeconds = report.getGapLeftMs() > 0 ? atSeconds + report.getGapLeftMs() / 1e3 : gapEndSeconds;
         if (isPresumed()) {
-            firstKnown(Math.clamp(report.getSetpointW(), -2 * nameplateWatts(), 2 * nameplateWatts()), madeSeconds);
+            firstKnown(
+                    Math.clamp(report.getSetpointW(), -2 * nameplateWatts(), 2 * nameplateWatts()),
+                    report.hasDeliveredW() ? possible.withinLogged(report.getDeliveredW()) : possible.loggedWatts(),
+                    madeSeconds);
         }
         power.watchedFrom(atSeconds);
         charge.heardBaseline(report, enrolled, readSinceSeconds(report, madeSeconds));
@@ -216,16 +222,27 @@ final class SlowUnit {
             charge.heard(report, enrolled);
             followAgent(report, rebooted, madeSeconds);
             read(report, madeSeconds);
+            release.heard(report, strayWatts != 0, madeSeconds);
         }
     }
 
-    /** The first setpoint that is known of it has stood all along. If that is none, the log's load may only just have ended. */
-    private void firstKnown(int watts, double atSeconds) {
-        power.presume(watts != 0 ? watts : possible.loggedWatts());
+    /**
+     * The first setpoint that is known of it has stood all along.
+     *
+     * @param formerWatts if that is none, this load may only just have ended
+     */
+    private void firstKnown(int watts, int formerWatts, double atSeconds) {
+        power.presume(watts != 0 ? watts : formerWatts);
         if (watts != power.setpointWatts()) {
-            change(watts, atSeconds);
+            power.change(0, atSeconds);
             possible.changed(atSeconds);
+            fadesUntilSeconds = atSeconds + landingSeconds();
         }
+    }
+
+    /** Its guess is of a load that may long have ended, so nothing is to cancel that. */
+    boolean isFading(double nowSeconds) {
+        return nowSeconds < fadesUntilSeconds && power.setpointWatts() == 0;
     }
 
     private void followAgent(ReportRow report, boolean rebooted, double atSeconds) {
@@ -326,8 +343,11 @@ final class SlowUnit {
 
     void commanded(long stamp, int watts, double holdSeconds, double atSeconds) {
         possible.told(watts, atSeconds + holdSeconds);
+        if (watts != 0) {
+            release.loaded(stamp);
+        }
         if (isPresumed()) {
-            firstKnown(watts, atSeconds);
+            firstKnown(watts, possible.loggedWatts(), atSeconds);
         }
         sentSeconds = atSeconds;
         disownedWatts = watts == disownedWatts ? 0 : disownedWatts;
@@ -367,7 +387,9 @@ final class SlowUnit {
                     nowSeconds);
             steeredElsewhere = false;
         }
-        boolean released = isUnfenced() && custody != SplitCustody.ARRIVING && Reverts.isReleased(enrolled);
+        boolean released = Reverts.hasLeft(enrolled)
+                && custody != SplitCustody.ARRIVING
+                && ((isUnfenced() && Reverts.isReleased(enrolled)) || release.isOver(landingSeconds(), nowSeconds));
         if (released || (isSteeredByATest() && isPresumed())) {
             possible.released();
         }
