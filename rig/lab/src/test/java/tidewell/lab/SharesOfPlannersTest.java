@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -37,19 +37,20 @@ class SharesOfPlannersTest {
         FIRST("m1", "m2"),
         SECOND("m3", "m4");
 
-        private final Set<String> makers;
+        private final String one;
+        private final String other;
 
-        Half(String... makers) {
-            this.makers = Set.of(makers);
+        Half(String one, String other) {
+            this.one = one;
+            this.other = other;
         }
 
         boolean has(Unit unit) {
-            return makers.contains(unit.getMaker());
+            return List.of(one, other).contains(unit.getMaker());
         }
 
         String dies() {
-            return makers.stream()
-                    .sorted()
+            return Stream.of(one, other)
                     .map(maker -> "{at_s: 95, do: agent_dies, units: {maker: " + maker + "}}")
                     .toList()
                     .toString();
