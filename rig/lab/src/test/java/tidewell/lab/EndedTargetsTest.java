@@ -7,11 +7,13 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import tidewell.planner.Planner;
 import tidewell.protocol.log.Order;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
+import tidewell.testkit.ExpectedToFail;
 
 /** The operator goes from 40 to 300 kW, and that target is ended before slow units have reached it. Then 40 kW are due. */
 @Tag("slow")
@@ -126,6 +128,23 @@ class EndedTargetsTest {
         run.at(53_000, () -> run.trial.cluster.schedule(award(50_000)));
 
         assertStaysEnded(run, 95_000);
+    }
+
+    /** Only a target is owed until its deadline. The schedule that was on top of it is not. */
+    @ParameterizedTest
+    @EnumSource(names = {"SLOW", "MIXED"})
+    @ExpectedToFail("S314")
+    void norDoesAScheduleThatWasWithdrawn(Speeds speeds) {
+        Hearing run = hearing(speeds.pool("duration_s: 240", _ -> 40));
+        run.at(40_000, () -> trade(run, 260_000));
+        run.at(ENDED_MILLIS, () -> trade(run, 0));
+
+        assertStaysEnded(run, 90_000);
+    }
+
+    private static void trade(Hearing run, long watts) {
+        var energy = Steps.newBuilder().addFromS(0).addWatts(watts);
+        run.trial.cluster.schedule(Schedule.newBuilder().setEnergy(energy).build());
     }
 
     private static Schedule award(long watts) {
