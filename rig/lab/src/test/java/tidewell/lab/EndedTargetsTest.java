@@ -7,13 +7,11 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import tidewell.planner.Planner;
 import tidewell.protocol.log.Order;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
-import tidewell.testkit.ExpectedToFail;
 
 /** The operator goes from 40 to 300 kW, and that target is ended before slow units have reached it. Then 40 kW are due. */
 @Tag("slow")
@@ -132,10 +130,11 @@ class EndedTargetsTest {
 
     /** Only a target is owed until its deadline. The schedule that was on top of it is not. */
     @ParameterizedTest
-    @EnumSource(names = {"SLOW", "MIXED"})
-    @ExpectedToFail("S314")
-    void norDoesAScheduleThatWasWithdrawn(Speeds speeds) {
-        Hearing run = hearing(speeds.pool("duration_s: 240", _ -> 40));
+    @MethodSource("pools")
+    void norDoesAScheduleThatWasWithdrawn(Speeds speeds, Logs logs) {
+        PoolCase pool = logs.of(speeds);
+        Hearing run = hearing(
+                Hearing.withTargets(pool, _ -> 40e3 / (double) pool.pool().soldWatts()));
         run.at(40_000, () -> trade(run, 260_000));
         run.at(ENDED_MILLIS, () -> trade(run, 0));
 

@@ -44,8 +44,11 @@ final class SlowCourse {
     /** A smaller load may be under an inverter's minimum, and shows little in a reading. */
     private static final double LEAST_LOAD_WATTS = 1_500;
 
-    /** @param way in which power has yet to go to reach it, or 0 */
-    private record Sought(RecentTargets.Target target, int way) {}
+    /**
+     * @param watts what is still owed of it
+     * @param way in which power has yet to go to reach that, or 0
+     */
+    private record Sought(RecentTargets.Target target, double watts, int way) {}
 
     private final RecentTargets targets = new RecentTargets();
 
@@ -141,8 +144,9 @@ final class SlowCourse {
             return 0;
         }
         boolean inTime = landingSeconds <= deadlineSeconds();
-        Sought sought = inTime ? sought(landingSeconds, nowSeconds) : new Sought(targets.newest(), 0);
-        detourWatts = sought.target.watts - newestWatts;
+        Sought sought =
+                inTime ? sought(landingSeconds, nowSeconds) : new Sought(targets.newest(), targets.newest().watts, 0);
+        detourWatts = sought.watts - newestWatts;
         limitedWay = sought.target.aim().limitedWay();
         double aimWatts = inTime || limitedWay != 0 ? steeredWatts(sought, award) : newestWatts;
         int sign = aimWatts < 0 ? -1 : 1;
@@ -180,22 +184,32 @@ final class SlowCourse {
      * reached, as far as any such lies. It leaves a target in time to be gone when that leaves the corridor.
      */
     private Sought sought(double landingSeconds, double nowSeconds) {
-        var sought = new Sought(targets.newest(), 0);
+        var sought = new Sought(targets.newest(), targets.newest().watts, 0);
         for (RecentTargets.Target target :
                 targets.open(nowSeconds + landingSeconds).reversed()) {
             double nearBands = REACHED_BANDS + (target.aim().atLimit() ? STILL_BANDS : 0);
-            int toGo = targets.isSought(target) ? target.stillToGo(nearBands * target.bandWatts) : 0;
+            double watts = owedWatts(target);
+            int toGo = targets.isSought(target) ? target.stillToGo(watts, nearBands * target.bandWatts) : 0;
             boolean isFirst = sought.way == 0 && toGo != 0 && target.dueSeconds < nowSeconds - QUICK_SECONDS;
-            if (isFirst || (toGo == sought.way && toGo * (target.watts - sought.target.watts) > 0)) {
-                sought = new Sought(target, toGo);
+            if (isFirst || (toGo == sought.way && toGo * (watts - sought.watts) > 0)) {
+                sought = new Sought(target, watts, toGo);
             }
         }
         return sought;
     }
 
+    /** An operator's target stays owed, but the schedule that was on top of it does not. */
+    private double owedWatts(RecentTargets.Target earlier) {
+        double newestWatts = targets.newest().watts;
+        double byTargetsWatts =
+                (double) (earlier.aim().targetWatts() - targets.newestAim().targetWatts());
+        return newestWatts
+                + Math.clamp(earlier.watts - newestWatts, Math.min(0, byTargetsWatts), Math.max(0, byTargetsWatts));
+    }
+
     /** A little beyond the target, but like the quick units inside one that was cut, and never past the award. */
     private double steeredWatts(Sought sought, Award award) {
-        double watts = sought.target.watts;
+        double watts = sought.watts;
         double bandWatts = sought.target.bandWatts;
         Aim aim = sought.target.aim();
         if (aim.atLimit()) {
@@ -203,8 +217,9 @@ final class SlowCourse {
         } else if (sought.way * watts < 0 || Math.abs(watts) < bandWatts) {
             return watts;
         }
-        long beyondWatts = aim.targetWatts() + Math.round(Math.copySign(BEYOND_BANDS * bandWatts, watts));
-        return (double) (award.limit(beyondWatts) + aim.scheduledWatts());
+        long scheduledWatts = targets.newestAim().scheduledWatts();
+        long beyondWatts = Math.round(watts) + Math.round(Math.copySign(BEYOND_BANDS * bandWatts, watts));
+        return (double) (award.limit(beyondWatts - scheduledWatts) + scheduledWatts);
     }
 
     private double paced(double watts, double leastWatts, double mostWatts, double landingSeconds, double nowSeconds) {

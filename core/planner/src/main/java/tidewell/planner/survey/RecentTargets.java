@@ -73,7 +73,12 @@ public final class RecentTargets {
 
         /** 1 if power must still rise to come this near, -1 if it must fall, and 0 if it has been there. */
         public int stillToGo(double nearWatts) {
-            return highWatts < watts - nearWatts ? 1 : lowWatts > watts + nearWatts ? -1 : 0;
+            return stillToGo(watts, nearWatts);
+        }
+
+        /** The same for another power, since this one was due. */
+        public int stillToGo(double toWatts, double nearWatts) {
+            return highWatts < toWatts - nearWatts ? 1 : lowWatts > toWatts + nearWatts ? -1 : 0;
         }
     }
 
