@@ -33,6 +33,20 @@ class BacklogTest {
         assertThat(replicas.ledger(0).hasRoomForRecords()).isTrue();
     }
 
+    /** Many small pools fill their share of the heap in plain use, and a record that waits takes more than a stored one. */
+    @Test
+    void recordsDoNotWaitForMemoryWhileSealingKeepsUp(@TempDir Path root) {
+        var replicas = new Replicas(root, CutRule.DEFAULT);
+        new FlakyPool(replicas, 20, 1).run(2);
+        replicas.memoryIsShort = true;
+        for (long bytes = 0; bytes < 2 << 20; bytes += lateRecords().getSerializedSize()) {
+            replicas.commit(lateRecords());
+        }
+        replicas.pass(5_000);
+
+        assertThat(replicas.ledger(0).hasRoomForRecords()).isTrue();
+    }
+
     private static Entry lateRecords() {
         var records = Deliveries.newBuilder();
         for (int i = 0; i < 1_000; i++) {

@@ -10,9 +10,6 @@ final class SealWatch {
     /** A snapshot carries all unsealed entries, and a new replica must still be able to take it. */
     private static final long MAX_UNSEALED_BYTES = 256 << 20;
 
-    /** A log that holds no more takes records whatever the node's other logs hold. */
-    private static final long SURE_BYTES = 1 << 20;
-
     private final BooleanSupplier memoryIsShort;
     private long cutNumber;
     private long cutMillis;
@@ -44,8 +41,7 @@ final class SealWatch {
 
     /** A backlog stops short of the bound, so that it costs no target. */
     boolean hasRoomForBacklog() {
-        return unsealedBytes <= SURE_BYTES
-                || (unsealedBytes <= MAX_UNSEALED_BYTES / 2 && !memoryIsShort.getAsBoolean());
+        return unsealedBytes <= MAX_UNSEALED_BYTES / 2 && !isFull();
     }
 
     Optional<Trouble> trouble() {
