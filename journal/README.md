@@ -26,6 +26,10 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [A unit may give more than it was told](decisions/unasked-power.md)
 - [The worst case of a move that no reading has shown](decisions/worst-case-of-a-move.md)
 - [A bound on overdrive, and errors toward zero](decisions/overdrive.md)
+- [Through when the reports are read](decisions/read-through.md)
+- [What silent units may give, and when small pools need the hard bound](decisions/power-if-heard.md)
+- [One division of limits, and one gate, for all of a log's planners](decisions/one-gate.md)
+- [A load stays with the log that sent it](decisions/load-in-force.md)
 
 ## Real batteries
 
@@ -50,6 +54,7 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [Testing the profiles against servers that were written without them](decisions/modbus-servers.md)
 - [One process for a maker's cloud](decisions/gateway.md)
 - [Slow units have a planner of their own](decisions/slow-units.md)
+- [The gateway believes readings, and lets each failure stay where it is](decisions/gateway-believes-readings.md)
 
 ## Verdicts and notices
 
@@ -63,6 +68,7 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [The mark means "on track by the estimate"](decisions/on-track.md)
 - [One judge, and one alarm](decisions/one-judge.md)
 - [One timeline for each target](decisions/one-timeline.md)
+- [A house's baseline has a time](decisions/baseline-has-a-time.md)
 
 ## Replication and failover
 
@@ -99,6 +105,8 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [A pool of 250,000 units](decisions/large-pools.md)
 - [Two million units](decisions/two-million.md)
 - [What limits the design at 1,000 machines](decisions/thousand-machines.md)
+- [How many units a node takes](decisions/room-in-the-heap.md)
+- [Unasked power at size](decisions/unasked-power-at-size.md)
 
 ## Cost
 
@@ -160,6 +168,7 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [Pay is divided by quarter-hour, and rounded by month](decisions/paying-owners.md)
 - [A baseline that is declared ahead](decisions/declared-baseline.md)
 - [What is safe to bid](decisions/offers.md)
+- [Offers of a fleet that changes](decisions/offers-of-a-changing-fleet.md)
 
 ## Operating
 

@@ -762,3 +762,100 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M232: Two false bounds where a meter that samples made a prompt counter seem late](M232-a-prompt-counter-taken-for-late.md)
 - [P240: A renewal that came just as a silence began was delivered twice](P240-a-renewal-as-the-silence-began.md)
 - [P241: Batteries kept their load until after they were empty](P241-late-charge-near-empty.md)
+
+## Bugs of 0.8.0
+
+- [I300: A restart of the gateway doubled the power](I300-a-restart-took-the-load-for-the-baseline.md)
+- [I301: A release that got a 2xx was never checked](I301-a-confirmed-release-was-never-checked.md)
+- [I302: A release with nothing to delete was repeated for ever](I302-a-release-of-nothing-was-repeated-for-ever.md)
+- [I303: A unit that had left its table kept its pool short](I303-a-former-unit-stated-never.md)
+- [I304: A few failing batteries stopped the whole gateway](I304-one-failure-stopped-all-batteries.md)
+- [I305: A setpoint that was given up arrived after its release](I305-a-given-up-write-arrived-late.md)
+- [I306: One lost HTTP/2 connection stopped the gateway](I306-one-lost-http2-connection-stopped-the-gateway.md)
+- [I307: A moving baseline, and a restart, passed `writes_per_day`](I307-writes-passed-their-budget.md)
+- [I308: A slow cloud's `command_delay_ms` was a whole write too short](I308-a-slow-release-took-longer-than-stated.md)
+- [I309: A `Retry-After` ended standing loads, and a restart forgot it](I309-a-wait-ended-loads-and-was-forgotten.md)
+- [I310: Readings were dropped with no word in the log](I310-readings-were-dropped-unseen.md)
+- [I311: A reading was dated by its answer](I311-a-reading-was-dated-by-its-answer.md)
+- [I312: A Victron with a late reading gave twice its target](I312-a-late-reading-doubled-a-victrons-load.md)
+- [I313: Profiles undid or passed their owners' settings](I313-profiles-undid-owners-settings.md)
+- [I314: Huawei's dongle was never reached](I314-huaweis-dongle-was-never-reached.md)
+- [I315: An authority that no table named could make any unit or maker](I315-an-unnamed-authority-made-any-unit.md)
+- [I316: An old reading became the baseline](I316-an-old-reading-became-the-baseline.md)
+- [I317: A restart of the gateway in an outage hid energy from the bounds](I317-a-restart-in-an-outage-hid-energy.md)
+- [I318: Energy after a gateway unit's last record is outside the bounds](I318-energy-after-a-units-last-record.md)
+- [I319: A slow cloud's failed reading waited for a whole round](I319-a-slow-clouds-failed-reading-waited-a-round.md)
+- [I320: A lost Modbus link put half of the energy outside the bounds](I320-a-lost-modbus-link-hid-energy.md)
+- [I390: Behind the example bridge, an outage of the API put true energy outside the bounds of pay](I390-bridge-repeated-its-counter.md)
+- [K300: A move or a retirement dropped a load that still flowed](K300-a-retired-slot-dropped-its-load.md)
+- [K301: A prequalification test dropped its group's kept setpoints](K301-a-test-dropped-its-groups-load.md)
+- [K302: After a restart of all nodes, slow units' load was given twice](K302-a-restart-doubled-slow-load.md)
+- [K303: A restore doubled the load that slow units kept](K303-a-restore-doubled-slow-load.md)
+- [K304: A restarted coordinator cancelled load that was not there](K304-presumed-load-was-cancelled.md)
+- [K305: A pool's share of a grid limit grew over another's lasting load](K305-a-share-grew-over-a-lasting-load.md)
+- [K306: A split handed out a limit that dead agents' units had used up](K306-a-split-doubled-a-bound.md)
+- [K307: A new shard's kept load was left out until its first epoch](K307-a-new-shards-load-was-left-out.md)
+- [K308: Restoring a lost pool forgot its units' timers](K308-a-restored-pool-forgot-its-timers.md)
+- [K309: A corrected `revert_ms` came back with a restore](K309-a-corrected-time-came-back.md)
+- [K310: A split or a restore dropped open loads from the bounds of pay](K310-open-loads-were-dropped.md)
+- [K311: A restore forgot the declared baselines that its backup had](K311-a-restore-forgot-declared-baselines.md)
+- [K312: An alarm that stood in a backup never ended in the history](K312-a-backups-alarm-never-ended.md)
+- [K313: A successor dropped the load of a slow unit whose agent had just died](K313-a-successor-dropped-a-dead-slow-load.md)
+- [K314: A split under slow units' load strays by 41%](K314-a-split-under-slow-load-strays.md)
+- [K315: Agents that died as a handover began left an heir over its share](K315-agents-died-as-a-handover-began.md)
+- [K316: A slow unit's release counted, though its agent had died](K316-an-unanswered-release-counted.md)
+- [K317: A planner that began during a test dropped its dead slow units' load](K317-a-new-planner-dropped-a-tested-slow-load.md)
+- [K318: Quick units cancelled a slow load that had ended, or never was](K318-an-ended-slow-load-was-cancelled.md)
+- [K319: A move stranded units whose agents had gone to the new pool](K319-a-move-stranded-its-units.md)
+- [L300: A restore beside one dead node cut every pool to two replicas](L300-restore-cut-the-replicas.md)
+- [L301: One confirmed table of units ended every node](L301-a-table-ended-every-node.md)
+- [L302: A node whose disk hung left listings and changes unanswered for 110 s](L302-hung-disk-kept-clients-waiting.md)
+- [L303: After a true `vouch --all`, the status asked for it again and hid the way out](L303-vouch-asked-for-again.md)
+- [M300: An old spreadsheet cancelled a planned sale](M300-old-sheet-cancelled-a-sale.md)
+- [M301: Offers sold power that was not there, or none at all](M301-offers-of-power-that-is-not-there.md)
+- [M302: With a superseded statement moved away, `pay` went by an old one](M302-gap-in-the-issues.md)
+- [M303: A month was issued as final though one of its days was unfinished](M303-final-month-with-an-unfinished-day.md)
+- [M304: A statement from a backup cannot finish a day after which the pool rested (open)](M304-backup-cannot-finish-a-day.md)
+- [M320: A working unit that stated no limits earned no capacity pay](M320-no-limits-no-capacity-pay.md)
+- [M321: A file with only the corrected row took the month back](M321-short-file-takes-the-month-back.md)
+- [M322: Payments in two currencies had one id](M322-one-id-for-two-payments.md)
+- [M323: Odd cents all went to a row's first quarter-hours](M323-odd-cents-to-first-quarters.md)
+- [M324: An ignored column let a row of revenue count twice](M324-ignored-column-counts-a-row-twice.md)
+- [M325: A stall of seconds lost a minute of availability](M325-stall-loses-a-minute.md)
+- [N300: A split was blind to the houses, and then halved the declared baseline](N300-split-blind-to-houses.md)
+- [N301: Restarts forgot the houses of silent units](N301-restarts-forget-silent-houses.md)
+- [N302: Late readings of the houses counted as current](N302-late-houses-counted-as-current.md)
+- [N303: A baseline that a report left out counted as zero, or as unchanged](N303-left-out-baseline.md)
+- [N304: With the lead turned off, silent houses vanished](N304-lead-off-forgets-silent-houses.md)
+- [N305: The rest of a pool made up the houses of units that left](N305-rest-made-up-houses-that-left.md)
+- [N306: Houses that moved during a failover were taken for those of silent units](N306-houses-move-in-a-failover.md)
+- [N307: An outage left the houses out of a statement's bounds](N307-outage-hides-houses-from-bounds.md)
+- [N308: A restart within the lead forgets that units have left or joined](N308-restart-forgets-houses-that-left.md)
+- [P300: Busy nodes gave up to 17% of the sold power unasked](P300-queued-reports-and-no-hard-bound.md)
+- [P301: A successor took a third of its pool's load for lost, and gave it again](P301-a-successor-took-unrelayed-load-for-lost.md)
+- [P302: Substitutes came on top of units that only seemed silent](P302-silent-units-that-hear.md)
+- [P303: Small pools passed the bound when many of their units came and went](P303-small-pools-with-many-units-in-doubt.md)
+- [P304: Power that outlasted the ramp to zero got no notice](P304-an-untold-tail.md)
+- [P305: Load whose holds had run out went to quick units, while slow ones still gave it](P305-lapsed-load-was-given-again.md)
+- [P306: The gate passed any unasked power that its baseline had](P306-the-gate-excused-unasked-power.md)
+- [P390: A stopped pool with a long deadline went on sending zeros](P390-stop-under-a-long-deadline.md)
+- [R300: A lost shard gave receipts for records that were never paid](R300-lost-shard-gave-receipts.md)
+- [R301: The hourly backup shipped a damaged copy, and a killed run stopped the later ones](R301-damaged-backup-shipped.md)
+- [R302: A backlog of late records had no budget](R302-backlog-in-one-segment.md)
+- [R303: A backup without the catalog forgot former slots, and held records were never paid](R303-former-slots-lost-without-the-catalog.md)
+- [R304: A backup without the catalog left out a new pool's limits and awards](R304-new-pools-limits-not-saved.md)
+- [S300: An ended target came back in full, even against a manual order](S300-an-ended-target-came-back.md)
+- [S301: Any stated doubt hid failed slow units](S301-doubt-hid-failed-slow-units.md)
+- [S302: `alarms list` said that no pool had had an alarm, while one was dead](S302-no-alarm-listed-for-a-dead-pool.md)
+- [S303: The history lacked outages, or had them last until the next target](S303-outages-missing-or-prolonged.md)
+- [S304: The history and the status blamed makers that never failed](S304-sound-makers-were-blamed.md)
+- [S305: A grid limit and the unfenced power were passed after units came or went](S305-a-share-grew-over-lasting-load.md)
+- [S306: Slow units were sent more than their rating](S306-slow-units-passed-their-rating.md)
+- [S307: Slow units passed the award](S307-slow-units-passed-the-award.md)
+- [S308: Slow units' figures ignored a coming limit, and strong inverters stayed over one](S308-slow-figures-ignored-limits.md)
+- [S309: Under a stop, the record stated setpoints that were never sent](S309-a-stop-stated-setpoints-never-sent.md)
+- [S310: Slow units that had spent their writes counted as firm power](S310-spent-writes-counted-as-reserve.md)
+- [S311: In shards, slow units took none of a schedule that stood alone](S311-shards-left-slow-units-idle.md)
+- [S312: Each takeover made slow units wait their two minutes again](S312-a-takeover-restarted-the-two-minutes.md)
+- [S313: Slow load stayed on beside silent units that already filled the target](S313-load-stayed-on-beside-silent-units.md)
+- [S314: A withdrawn schedule came back in full](S314-a-withdrawn-schedule-came-back.md)
