@@ -117,6 +117,23 @@ class GatewayTest {
         assertThat(first.orders()).hasSize(3).allMatch(Order::isRelease);
     }
 
+    @Test
+    @tidewell.testkit.ExpectedToFail("I323")
+    void aKeepAliveDoesNotBringBackALoadThatWasDropped() throws IOException {
+        start();
+        world.fault = _ -> Optional.of(new Answer.Wait(1_500, "status 429"));
+        world.command(0, 3, 2_000, 10_000);
+        world.pass(200);
+        world.fault = _ -> Optional.empty();
+        for (int second = 0; second < 6; second++) {
+            world.pass(1_000);
+            world.keepAlive(0, 1);
+        }
+
+        assertThat(world.report(0).getEpoch()).as("its keep-alives are taken").isGreaterThan(1);
+        assertThat(world.batteries.getFirst().writes).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5})
     void whateverTheApiReordersOrLosesEachBatteryEndsWithItsLastSetpoint(int seed) throws IOException {

@@ -16,6 +16,7 @@ import com.github.tomakehurst.wiremock.http.Fault;
 import com.github.tomakehurst.wiremock.verification.LoggedRequest;
 import java.io.IOException;
 import java.net.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -265,6 +266,17 @@ class HttpApiTest {
                 .readings().stream()
                         .map(each -> each.powerWatts() + " " + each.withdrawn())
                         .toList();
+    }
+
+    @Test
+    @tidewell.testkit.ExpectedToFail("I322")
+    void anAnswerIsReadWhateverCharsetItNames() throws Exception {
+        Api api = api();
+        answer(aResponse()
+                .withHeader("Content-Type", "application/json; charset=utf8mb4")
+                .withBody("{}".getBytes(StandardCharsets.UTF_8)));
+
+        assertThat(write(api, new Order("a", 1, 1))).isInstanceOf(Answer.Done.class);
     }
 
     @Test

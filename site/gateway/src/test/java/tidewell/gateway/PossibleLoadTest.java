@@ -150,6 +150,40 @@ class PossibleLoadTest {
         assertThat(world.orders()).hasSize(2 * 3);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @ExpectedToFail("I321")
+    void soDoesOneWhoseHouseLiesAmongItsEarlierSetpoints(boolean crashes) throws IOException {
+        String[] file = World.with(LONG_TIMER, "own_control: none", "own_control: unknown");
+        world.ownWatts = 300;
+        start(3, file);
+        for (int watts : new int[] {500, 1_000, 3_000, 4_000, 2_500}) {
+            world.keep(watts, 2_000);
+        }
+        world.ownWatts = 1_300;
+        if (crashes) {
+            start(3, file);
+        }
+        world.pass(40_000);
+
+        assertThat(world.report(0).getBaselineW()).isEqualTo(1_300);
+        assertThat(world.complaints).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("I321")
+    void andOneThatAJournalOfTheFirstVersionHasAsLoaded() throws IOException {
+        for (byte[] batch : new FileStore(Path.of("src/test/resources/0.8.0.journal")).read()) {
+            world.append(batch);
+        }
+        world.ownWatts = 600;
+        start(3, World.with(LONG_TIMER, "own_control: none", "own_control: unknown"));
+        world.pass(40_000);
+
+        assertThat(world.reports).hasSize(3);
+        assertThat(world.report(0).getBaselineW()).isEqualTo(600);
+    }
+
     @Test
     void onceItsTimerHasPassedNoReleaseIsOwed() throws IOException {
         start(3);

@@ -225,6 +225,20 @@ final class World implements Api, Links, Store {
                 .received("north", Downlink.newBuilder().setCommands(commands).build());
     }
 
+    void keepAlive(int slot, long keptEpoch) {
+        var commands = Commands.newBuilder()
+                .setToken(token)
+                .setEpoch(++epoch)
+                .addCommands(Command.newBuilder()
+                        .setSlot(slot)
+                        .setBootId(report(slot).getBootId())
+                        .setApplyByMs(nowMillis + 500)
+                        .setKeepsEpoch(keptEpoch)
+                        .setLeaseMs(3_000));
+        gateway.orElseThrow()
+                .received("north", Downlink.newBuilder().setCommands(commands).build());
+    }
+
     /** A command to all every 2 s. */
     void keep(int watts, long millis) {
         for (long passed = 0; passed < millis; passed += 2_000) {
