@@ -15,6 +15,7 @@ Found by: the sweep of 0.8.0. Victron's was found by going through the other fiv
 | Huawei | It writes only the parts of a forcible command. One of the owner's uses the same registers, and is not told apart. |
 
 **Not mended.** A SolarEdge whose agent is dead keeps its last setpoint as a limit until an agent runs again (Q52). Nothing else can write to it. It states `never` for that reason.
+An agent of 0.8.0 saved nothing, so a limit that it left when it was killed is taken for the owner's. It must be stopped in order before the upgrade, or the limits set by hand.
 
 **Test.** `OwnersSettingsTest`.
 

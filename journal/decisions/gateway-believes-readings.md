@@ -12,7 +12,7 @@
 
 | Question | Chosen | Not chosen, and why |
 | --- | --- | --- |
-| What shows a release, if the baseline is a guess | The old baseline, or a power that no written setpoint explains. | The old baseline alone: a house that has moved would keep it stale for the whole timer, or for good. Any power off the last setpoint: a battery at a limit, or on an earlier setpoint, would pass. |
+| What shows a release, if the baseline is a guess | The old baseline, or a power that has left the last setpoint and the last reading under load. | The old baseline alone: a house that has moved would keep it stale for the whole timer, or for good. A power outside all setpoints since the last rest: built first, and most houses lie among those of a moving target. Any power off the last setpoint: a battery at a limit, or on an earlier setpoint, would pass. |
 | A restart | The journal's entry, with its times counted from the start. | No baseline for 10 s after each start: it does not cover a lost release, and costs a slow cloud six minutes. The wall clock for timers: a wrong one would end a load in the books. It is used only for budgets and waits. |
 | What is an outage | Three first failures with no later request answered, one of them a reading's. | Three different requests: three offline batteries are that. Their trials of 4 s would take ten minutes to get past 150. |
 | A batch that fails | Halve it. Batteries that have failed alone go in batches that double while they succeed. | One by one: one bad id in 1,000 costs 1,000 requests, or 20 s of the example's rate, where halving takes about 20. |

@@ -160,6 +160,10 @@ final class CloudBattery implements Inverter {
                 && (watts == 0 || orders.takes(watts, apiTakesLoads, clockMillis.getAsLong()));
     }
 
+    void commanded() {
+        orders.commanded();
+    }
+
     @Override
     public void steer(int setpointWatts) {
         steer(setpointWatts, Agent.MAX_HOLD_MILLIS);

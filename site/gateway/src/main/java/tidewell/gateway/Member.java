@@ -2,6 +2,7 @@ package tidewell.gateway;
 
 import org.jspecify.annotations.Nullable;
 import tidewell.agent.Agent;
+import tidewell.agent.Outcome;
 import tidewell.gateway.api.Api;
 import tidewell.protocol.Commanding;
 import tidewell.protocol.unit.Command;
@@ -55,11 +56,14 @@ final class Member {
     void obey(long token, long stamp, Command command, boolean apiTakesLoads, long nowMillis) {
         boolean loads = command.getSetpointW() != 0 || Commanding.isKeepAlive(command);
         boolean able = !loads || (battery != null && battery.takes(command, apiTakesLoads));
-        agent.handle(
+        Outcome outcome = agent.handle(
                 token,
                 stamp,
                 able ? command : command.toBuilder().setApplyByMs(0).build(),
                 nowMillis);
+        if (outcome == Outcome.APPLIED && battery != null && !Commanding.isKeepAlive(command)) {
+            battery.commanded();
+        }
     }
 
     void take(Api.Reading reading, long requestMillis, long nowMillis) {

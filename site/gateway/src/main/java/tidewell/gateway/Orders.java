@@ -57,6 +57,10 @@ final class Orders {
     private boolean guessed;
     private long holdEndsMillis;
     private long sendByMillis;
+
+    /** A keep-alive renews a load, but gives one that is not yet in place no more time to leave. */
+    private long beginByMillis;
+
     private long token;
 
     private Order last;
@@ -106,6 +110,11 @@ final class Orders {
         token = account == null ? 0 : account.token();
     }
 
+    /** What is wanted came with a command, and not with a keep-alive. */
+    void commanded() {
+        beginByMillis = sendByMillis;
+    }
+
     /** What the next load is added to. */
     void standsAt(double watts, boolean isGuess) {
         baselineWatts = watts;
@@ -139,7 +148,7 @@ final class Orders {
             return null;
         }
         if (!wanted.isRelease() && nowMillis < holdEndsMillis && account != null) {
-            boolean fenced = nowMillis >= sendByMillis || token != account.token();
+            boolean fenced = nowMillis >= sendByMillis() || token != account.token();
             boolean inPlace = possible.hasTaken(wanted.offsetWatts());
             if (!fenced && (inPlace ? isRewritten(nowMillis) : writes.waitMillis(nowMillis) == 0)) {
                 boolean admitted = possible.admit(wanted, baselineWatts, guessed) && account.isTokenDurable();
@@ -198,7 +207,7 @@ final class Orders {
     }
 
     long sendByMillis() {
-        return sendByMillis;
+        return possible.hasTaken(wanted.offsetWatts()) ? sendByMillis : beginByMillis;
     }
 
     long triedMillis() {
@@ -229,7 +238,7 @@ final class Orders {
         if (spends) {
             writes.spend(nowMillis);
         }
-        if (order.isRelease() && possible.beliesRelease() && possible.releases() > 1) {
+        if (order.isRelease() && possible.beliesRelease() && possible.isReleasedAgain()) {
             complaints.accept("a battery shows its load after two releases that the API took. It is released again");
         }
         if (!order.equals(last)) {

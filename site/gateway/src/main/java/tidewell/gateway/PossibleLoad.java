@@ -5,6 +5,7 @@ import tidewell.gateway.api.Api.Order;
 import tidewell.gateway.api.Api.Reading;
 import tidewell.gateway.api.MakerFile;
 import tidewell.gateway.journal.LoadEntry;
+import tidewell.gateway.journal.LoadEntry.Last;
 import tidewell.gateway.journal.LoadEntry.Span;
 import tidewell.gateway.journal.LoadEntry.Stage;
 import tidewell.gateway.journal.SharedJournal;
@@ -50,10 +51,13 @@ final class PossibleLoad {
     /** The releases that the API has taken since the last load, and when the last of them left. */
     private int releases;
 
+    /** The last write to leave was a load. */
+    private boolean loadsNow;
+
     private long releaseMillis = NEVER;
 
-    /** Its power in the last reading before its release, and in the first that had settled after that. */
-    private double loadedWatts = Double.NaN;
+    /** The first reading that had had time to show its release: when it was asked for, and its power. */
+    private long releasedReadMillis = NEVER;
 
     private double releasedWatts = Double.NaN;
 
@@ -113,7 +117,8 @@ final class PossibleLoad {
                 guessed,
                 entry == null ? Span.of(load.offsetWatts()) : entry.offsets().with(load.offsetWatts()),
                 entry == null ? Span.of(load.powerWatts()) : entry.powers().with(load.powerWatts()),
-                Stage.LOADED));
+                Stage.LOADED,
+                entry == null ? Last.UNKNOWN : entry.last()));
         return journal.isDurable(entryMark);
     }
 
@@ -132,6 +137,7 @@ final class PossibleLoad {
 
     void loadLeft(long nowMillis) {
         loadMillis = Math.max(loadMillis, nowMillis);
+        loadsNow = true;
     }
 
     void loadRefused() {
@@ -148,11 +154,22 @@ final class PossibleLoad {
             taken = load;
         }
         releases = 0;
-        releaseMillis = NEVER;
+        releaseMillis = releasedReadMillis = NEVER;
         releasedWatts = Double.NaN;
+        if (entry != null) {
+            note(new Last(load.powerWatts(), entry.last().readWatts()));
+        }
+    }
+
+    private void note(Last last) {
+        if (entry != null && entry.guessed() && !last.equals(entry.last())) {
+            entry = entry.with(last);
+            journal.keepLoad(id, entry);
+        }
     }
 
     void releaseLeft() {
+        loadsNow = false;
         taken = null;
     }
 
@@ -173,6 +190,11 @@ final class PossibleLoad {
         return releases;
     }
 
+    /** The API has taken a release once more, after a reading that should have shown the first. */
+    boolean isReleasedAgain() {
+        return releaseMillis > releasedReadMillis;
+    }
+
     void read(Reading reading, long requestMillis) {
         LoadEntry load = entry;
         boolean stated = maker.read().has("baseline_w");
@@ -190,7 +212,6 @@ final class PossibleLoad {
         readMillis = requestMillis;
         shown = !reading.withdrawn() && looksLoaded(offsetWatts, load.offsets(), marginWatts);
         if (releases == 0) {
-            loadedWatts = powerWatts;
             if (taken != null
                     && hasSettled(changedMillis)
                     && loadMillis == answeredLoadMillis
@@ -198,8 +219,13 @@ final class PossibleLoad {
                 // It shows the last load, so it follows no earlier one.
                 keep(load.with(Span.of(taken.offsetWatts()), Span.of(taken.powerWatts()), Stage.LOADED));
             }
+            // Once a release has left, or this process has begun, a reading may show the house.
+            if (loadsNow && !isNear(powerWatts, load.last().readWatts(), marginWatts / 2)) {
+                note(new Last(load.last().writtenWatts(), powerWatts));
+            }
             return;
         } else if (usuallyShows(releaseMillis)) {
+            releasedReadMillis = Math.min(releasedReadMillis, requestMillis);
             releasedWatts = Double.isNaN(releasedWatts) ? powerWatts : releasedWatts;
             shown &= stated || !isOwnControl(load, powerWatts, baselineWatts, marginWatts);
         }
@@ -225,10 +251,16 @@ final class PossibleLoad {
             return false;
         }
         boolean beyond = !load.powers().with((int) baselineWatts).has(powerWatts, marginWatts);
-        boolean left =
-                !load.powers().has(powerWatts, marginWatts) && !(Math.abs(powerWatts - loadedWatts) <= marginWatts);
+        // An earlier load could be there only if the last ones were lost too, and the readings had yet to show that.
+        boolean left = !isNear(powerWatts, load.last().writtenWatts(), marginWatts)
+                && !isNear(powerWatts, load.last().readWatts(), marginWatts)
+                && (!load.powers().has(powerWatts, marginWatts) || isReleasedAgain());
         boolean grew = Math.abs(powerWatts - baselineWatts) > Math.abs(releasedWatts - baselineWatts) + marginWatts;
         return beyond || (load.guessed() && (left || grew));
+    }
+
+    private static boolean isNear(double watts, double otherWatts, double marginWatts) {
+        return Math.abs(watts - otherWatts) <= marginWatts;
     }
 
     /** The last reading is sure to show what was written then. */
@@ -254,7 +286,8 @@ final class PossibleLoad {
         taken = null;
         journal.forgetLoad(id);
         loadMillis = answeredLoadMillis = LONG_AGO;
-        loadedWatts = releasedWatts = Double.NaN;
+        releasedReadMillis = NEVER;
+        releasedWatts = Double.NaN;
         shown = false;
     }
 

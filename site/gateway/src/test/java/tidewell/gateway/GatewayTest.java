@@ -118,7 +118,6 @@ class GatewayTest {
     }
 
     @Test
-    @tidewell.testkit.ExpectedToFail("I323")
     void aKeepAliveDoesNotBringBackALoadThatWasDropped() throws IOException {
         start();
         world.fault = _ -> Optional.of(new Answer.Wait(1_500, "status 429"));

@@ -269,7 +269,6 @@ class HttpApiTest {
     }
 
     @Test
-    @tidewell.testkit.ExpectedToFail("I322")
     void anAnswerIsReadWhateverCharsetItNames() throws Exception {
         Api api = api();
         answer(aResponse()

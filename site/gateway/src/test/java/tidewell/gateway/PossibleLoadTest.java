@@ -152,7 +152,6 @@ class PossibleLoadTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @ExpectedToFail("I321")
     void soDoesOneWhoseHouseLiesAmongItsEarlierSetpoints(boolean crashes) throws IOException {
         String[] file = World.with(LONG_TIMER, "own_control: none", "own_control: unknown");
         world.ownWatts = 300;
@@ -171,7 +170,6 @@ class PossibleLoadTest {
     }
 
     @Test
-    @ExpectedToFail("I321")
     void andOneThatAJournalOfTheFirstVersionHasAsLoaded() throws IOException {
         for (byte[] batch : new FileStore(Path.of("src/test/resources/0.8.0.journal")).read()) {
             world.append(batch);

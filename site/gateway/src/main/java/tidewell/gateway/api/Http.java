@@ -21,7 +21,6 @@ import java.util.concurrent.Flow;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.apache.hc.client5.http.async.methods.AbstractBinResponseConsumer;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
 import org.apache.hc.client5.http.impl.async.CloseableHttpAsyncClient;
@@ -29,12 +28,14 @@ import org.apache.hc.client5.http.impl.async.HttpAsyncClients;
 import org.apache.hc.client5.http.impl.nio.PoolingAsyncClientConnectionManager;
 import org.apache.hc.client5.http.impl.nio.PoolingAsyncClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.impl.routing.SystemDefaultRoutePlanner;
-import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.concurrent.FutureCallback;
 import org.apache.hc.core5.http.EntityDetails;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpHeaders;
 import org.apache.hc.core5.http.HttpMessage;
 import org.apache.hc.core5.http.HttpResponse;
+import org.apache.hc.core5.http.nio.AsyncResponseConsumer;
+import org.apache.hc.core5.http.nio.CapacityChannel;
 import org.apache.hc.core5.http.nio.support.AsyncRequestBuilder;
 import org.apache.hc.core5.http.protocol.HttpContext;
 import org.apache.hc.core5.reactor.IOReactorConfig;
@@ -152,24 +153,31 @@ final class Http {
         return whole.getBody().toCompletableFuture().join();
     }
 
-    private static final class Reader extends AbstractBinResponseConsumer<Response> {
+    /** The library's own readers refuse a charset that Java lacks, though only the bytes matter. */
+    private static final class Reader implements AsyncResponseConsumer<Response> {
         private final ByteArrayOutputStream body = new ByteArrayOutputStream();
-        private int status;
-        private OptionalLong retryAfterMillis = OptionalLong.empty();
+        private Runnable finish = () -> {};
 
         @Override
-        protected void start(HttpResponse response, @Nullable ContentType type) {
-            status = response.getCode();
-            retryAfterMillis = retryAfterMillis(response);
+        public void consumeResponse(
+                HttpResponse response,
+                @Nullable EntityDetails entity,
+                HttpContext context,
+                FutureCallback<Response> result) {
+            finish = () ->
+                    result.completed(new Response(response.getCode(), retryAfterMillis(response), body.toByteArray()));
+            if (entity == null) {
+                finish.run();
+            }
         }
 
         @Override
-        protected int capacityIncrement() {
-            return MAX_ANSWER_BYTES;
+        public void updateCapacity(CapacityChannel channel) throws IOException {
+            channel.update(MAX_ANSWER_BYTES);
         }
 
         @Override
-        protected void data(ByteBuffer part, boolean last) throws IOException {
+        public void consume(ByteBuffer part) throws IOException {
             if (body.size() + part.remaining() > MAX_ANSWER_BYTES) {
                 throw new IOException("the answer is too long");
             }
@@ -179,9 +187,15 @@ final class Http {
         }
 
         @Override
-        protected Response buildResult() {
-            return new Response(status, retryAfterMillis, body.toByteArray());
+        public void streamEnd(@Nullable List<? extends Header> trailers) {
+            finish.run();
         }
+
+        @Override
+        public void informationResponse(HttpResponse response, HttpContext context) {}
+
+        @Override
+        public void failed(Exception cause) {}
 
         @Override
         public void releaseResources() {}

@@ -13,6 +13,7 @@ import tidewell.gateway.journal.SharedJournal.Name;
  * @param baselineWatts from before the first load, or NaN
  * @param offsets of the loads that it may follow
  * @param powers the same with the baseline
+ * @param last may be a moment behind after a crash, since no load waits for it
  */
 public record LoadEntry(
         Name unit,
@@ -22,7 +23,13 @@ public record LoadEntry(
         boolean guessed,
         Span offsets,
         Span powers,
-        Stage stage) {
+        Stage stage,
+        Last last) {
+    /** The power of the last load that was written, and the last that was read before its release. Either may be NaN. */
+    public record Last(double writtenWatts, double readWatts) {
+        public static final Last UNKNOWN = new Last(Double.NaN, Double.NaN);
+    }
+
     /** The names are stored. */
     public enum Stage {
         LOADED,
@@ -49,11 +56,16 @@ public record LoadEntry(
     /** A journal of version 1 says no more than that a battery had a load. */
     static LoadEntry unknown(int revertMillis) {
         var any = new Span(Integer.MIN_VALUE, Integer.MAX_VALUE);
-        return new LoadEntry(new Name("", ""), 0, revertMillis, Double.NaN, true, any, any, Stage.LOADED);
+        return new LoadEntry(new Name("", ""), 0, revertMillis, Double.NaN, true, any, any, Stage.LOADED, Last.UNKNOWN);
     }
 
     public LoadEntry with(Span newOffsets, Span newPowers, Stage newStage) {
-        return new LoadEntry(unit, ratedWatts, revertMillis, baselineWatts, guessed, newOffsets, newPowers, newStage);
+        return new LoadEntry(
+                unit, ratedWatts, revertMillis, baselineWatts, guessed, newOffsets, newPowers, newStage, last);
+    }
+
+    public LoadEntry with(Last newLast) {
+        return new LoadEntry(unit, ratedWatts, revertMillis, baselineWatts, guessed, offsets, powers, stage, newLast);
     }
 
     static LoadEntry read(DataInputStream in) throws IOException {
@@ -65,7 +77,8 @@ public record LoadEntry(
                 in.readBoolean(),
                 new Span(in.readInt(), in.readInt()),
                 new Span(in.readInt(), in.readInt()),
-                Stage.valueOf(in.readUTF()));
+                Stage.valueOf(in.readUTF()),
+                new Last(in.readDouble(), in.readDouble()));
     }
 
     void write(DataOutputStream out) throws IOException {
@@ -80,5 +93,7 @@ public record LoadEntry(
             out.writeInt(span.highWatts());
         }
         out.writeUTF(stage.name());
+        out.writeDouble(last.writtenWatts());
+        out.writeDouble(last.readWatts());
     }
 }
