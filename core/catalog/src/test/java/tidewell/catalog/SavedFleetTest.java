@@ -2,6 +2,7 @@ package tidewell.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tidewell.catalog.directory.CatalogCodec;
 import tidewell.catalog.directory.Directory;
 import tidewell.catalog.directory.FleetCopy;
+import tidewell.catalog.directory.UnitRows;
 import tidewell.catalog.placement.UnitTransfers;
 import tidewell.catalog.wire.CatalogRequest;
 import tidewell.catalog.wire.DatedChange;
@@ -31,6 +33,7 @@ import tidewell.catalog.wire.UnitQuery;
 import tidewell.catalog.wire.UnitRow;
 import tidewell.protocol.AddedRatings;
 import tidewell.protocol.Shards;
+import tidewell.protocol.log.LastingLoads;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Prequalification;
 import tidewell.protocol.log.Taking;
@@ -38,6 +41,7 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.protocol.saved.SavedSlot;
+import tidewell.testkit.ExpectedToFail;
 
 /** The whole fleet out of one catalog and into another. */
 @Tag("slow")
@@ -206,6 +210,28 @@ class SavedFleetTest {
 
         assertThat(slots(save(() -> {})).getFirst().getUnit().getStated().getRevertMs())
                 .isEqualTo(300_000);
+    }
+
+    @ExpectedToFail("K321")
+    @Test
+    void onlyAMoveThatARestoreFindsUnderWayMayHaveLeftALoad() throws InterruptedException {
+        cluster.loads.put(
+                "p0",
+                LastingLoads.newBuilder()
+                        .setRetiredSlots(ByteString.copyFrom(new byte[] {1}))
+                        .build());
+        cluster.insist(0, Edits.move("u0", "p1"));
+        SavedFleet fleet = save(() -> {});
+        assertThat(firstAsLogged(fleet).getMoving()).isFalse();
+
+        restore(fleet);
+
+        assertThat(firstAsLogged(save(() -> {})).getMoving()).isTrue();
+    }
+
+    private static Unit firstAsLogged(SavedFleet fleet) {
+        return UnitRows.logged(
+                CatalogCodec.decode(UnitRow.parser(), fleet.getPools(0).getSlots(0)));
     }
 
     @Test

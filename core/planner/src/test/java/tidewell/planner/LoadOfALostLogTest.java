@@ -14,9 +14,11 @@ import tidewell.protocol.ReportRow;
 import tidewell.protocol.Reverts;
 import tidewell.protocol.log.KeptSetpoint;
 import tidewell.protocol.log.PoolSettings;
+import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.log.UnreadUnit;
 import tidewell.protocol.unit.Report;
+import tidewell.testkit.ExpectedToFail;
 
 /** What a planner presumes of a unit's load after a restore, and what its log keeps of the unit's times. */
 class LoadOfALostLogTest {
@@ -87,6 +89,31 @@ class LoadOfALostLogTest {
         planner.enrol(RESTORED, List.of(left(slow).build()));
 
         assertThat(wattsAt(0)).isZero();
+    }
+
+    @ExpectedToFail("K320")
+    @Test
+    void anHeirPresumesNothingOfASlowUnitThatItsParentNeverLoaded() {
+        Unit.Builder unit = unit(true).setRevertMs(TIMER_MILLIS);
+        Planner parent = Planner.create();
+        parent.enrol(LOST, List.of(unit.build()));
+        parent.proof(0);
+        PoolSettings.Builder heir = LOST.toBuilder();
+        heir.getShardBuilder().setModulus(2).setInheritedSlots(1).setStage(Shard.Stage.RELEASED);
+        planner.enrol(
+                heir.build(), List.of(unit.setStanding(Unit.Standing.RETIRED).build()));
+        planner.learn(0, 1, parent.lessons(0, 1, 1, 0), 0);
+        planner.proof(0);
+
+        heir.getShardBuilder().setStage(Shard.Stage.OWNING);
+        planner.enrol(
+                heir.build(), List.of(unit.setStanding(Unit.Standing.ACTIVE).build()));
+
+        assertThat(wattsAt(15_000)).isZero();
+        assertThat(planner.unreadChanges(15_000).orElseThrow().getUnitsList())
+                .as("the row by which a successor knows that")
+                .singleElement()
+                .matches(row -> row.hasKept() && row.getKept().getMostW() == 0);
     }
 
     private static Unit.Builder left(boolean slow) {
