@@ -6,7 +6,7 @@
 
 **Cause.** `FleetRestorer` took the backup's stated times only for a pool with no units. And a lost log is founded anew before the restore comes, so its planner had long decided that no other log had loaded its units.
 
-**Fix.** The catalog takes those times for every pool that waits for its record. A planner presumes its unheard units' ratings whenever the pool's leap rises. That includes a retired slot whose unit has no next slot yet, which the catalog now marks as `moving`.
+**Fix.** The catalog takes those times for every pool that waits for its record. A planner presumes its unheard units' ratings whenever the pool's leap rises. That includes a retired slot whose unit has no next slot yet, which the restore marks as `moving`.
 
 **Test.** `LoadOfALostLogTest` and `SavedFleetTest.suchAPoolGetsTheTimesThatItsAgentsHadStated`.
 

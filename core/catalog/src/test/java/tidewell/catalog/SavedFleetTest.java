@@ -41,7 +41,6 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.protocol.saved.SavedSlot;
-import tidewell.testkit.ExpectedToFail;
 
 /** The whole fleet out of one catalog and into another. */
 @Tag("slow")
@@ -212,7 +211,6 @@ class SavedFleetTest {
                 .isEqualTo(300_000);
     }
 
-    @ExpectedToFail("K321")
     @Test
     void onlyAMoveThatARestoreFindsUnderWayMayHaveLeftALoad() throws InterruptedException {
         cluster.loads.put(

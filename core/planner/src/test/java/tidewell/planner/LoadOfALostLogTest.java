@@ -18,7 +18,6 @@ import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.log.UnreadUnit;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 /** What a planner presumes of a unit's load after a restore, and what its log keeps of the unit's times. */
 class LoadOfALostLogTest {
@@ -91,7 +90,6 @@ class LoadOfALostLogTest {
         assertThat(wattsAt(0)).isZero();
     }
 
-    @ExpectedToFail("K320")
     @Test
     void anHeirPresumesNothingOfASlowUnitThatItsParentNeverLoaded() {
         Unit.Builder unit = unit(true).setRevertMs(TIMER_MILLIS);

@@ -27,7 +27,6 @@ public final class UnitRows {
         return row.hasTransfer() || row.hasLatest()
                 ? row.getUnit().toBuilder()
                         .setTransfer(row.getTransfer().toByteString())
-                        .setMoving(row.hasTransfer())
                         .build()
                 : row.getUnit();
     }

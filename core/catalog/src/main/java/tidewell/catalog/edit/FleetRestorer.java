@@ -112,6 +112,7 @@ final class FleetRestorer {
                             draft.markFormerSlot(name(pool), found.getRow().getUnit()));
             if (!filled.contains(pool) && saved.getRecordedLogsCount() > 0) {
                 takeStatedTimes(pool);
+                markMoves(name(pool));
             }
             if (!filled.contains(pool) && saved.getRecordedLogsList().contains(Shards.NONE)) {
                 noteLeavers(pool);
@@ -124,6 +125,18 @@ final class FleetRestorer {
                 leapTo(name(pool), saved.getLeap());
             }
         }
+    }
+
+    /** The lost logs may have been waiting for the loads of these slots to end. */
+    private void markMoves(String pool) {
+        draft.units(before.poolRow(pool).orElseThrow())
+                .filter(UnitRow::hasTransfer)
+                .toList()
+                .forEach(row -> {
+                    UnitRow.Builder marked = row.toBuilder();
+                    marked.getUnitBuilder().setMoving(true);
+                    draft.rewrite(pool, marked.build());
+                });
     }
 
     /** The lost logs had these from the agents, which may have died since. */
@@ -333,9 +346,10 @@ final class FleetRestorer {
                         && defined.poolRow(row.getTransfer().getPool()).isEmpty()) {
                     tally.warn("unit %s stays retired: it was moving to pool %s, which is not restored"
                             .formatted(unit.getName(), row.getTransfer().getPool()));
-                    row.clearTransfer();
+                    row.clearTransfer().getUnitBuilder().clearMoving();
                 } else if (row.hasTransfer()) {
                     row.getTransferBuilder().setVersion(draft.version());
+                    row.getUnitBuilder().setMoving(true);
                 }
                 if (holder != null && !row.getSuperseded() && !LabelHistory.hasAny(row)) {
                     UnitRow former = CatalogCodec.decode(

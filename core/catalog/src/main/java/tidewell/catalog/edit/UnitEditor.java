@@ -390,6 +390,7 @@ final class UnitEditor {
                 throw refusal(edit, "is retired. Leave it out, or give it the standing active to enrol it again.");
             }
             var left = retired(row).clearTransfer().clearLatest();
+            left.getUnitBuilder().clearMoving();
             return (unit.equals(left.getUnit()) ? left : left.setLatest(unit)).build();
         }
         if (!CatalogDraft.retired(row) && wanted.equals(home)) {

@@ -39,6 +39,11 @@ final class PossibleLoad {
         return sign > 0 ? upWatts : downWatts;
     }
 
+    /** The log is known to allow it no load either. */
+    boolean isNone() {
+        return caughtUp && upWatts + downWatts == 0;
+    }
+
     boolean isForeign() {
         return foreign;
     }

@@ -98,6 +98,11 @@ final class SlowUnit {
     private boolean isOwn = true;
 
     private boolean silent;
+
+    /** A lesson has just said that it has no load. An heir goes by that, and logs it. */
+    private boolean taughtUnloaded;
+
+    private boolean inheritedUnloaded;
     private double fadesUntilSeconds = Double.NEGATIVE_INFINITY;
 
     /** The setpoint that it is to have, while that has not been sent. */
@@ -377,13 +382,15 @@ final class SlowUnit {
      * @param inherited a log that is not this one may have loaded it
      */
     void advance(boolean inherited, SplitCustody custody, double nowSeconds, double listenedSeconds) {
+        inheritedUnloaded |= taughtUnloaded && custody == SplitCustody.ARRIVING;
+        taughtUnloaded = false;
         // Nothing is presumed of a slot that its unit has left.
         boolean mayHaveALoad = possible.isLogged() || enrolled.getMoving();
         if (!isRetired() || (mayHaveALoad && !isSteeredByATest() && custody != SplitCustody.LEFT)) {
             possible.catchUp(
                     ratingWatts(1),
                     ratingWatts(-1),
-                    steeredElsewhere || (inherited && !possible.isLogged()),
+                    steeredElsewhere || (inherited && !inheritedUnloaded && !possible.isLogged()),
                     nowSeconds);
             steeredElsewhere = false;
         }
@@ -601,7 +608,7 @@ final class SlowUnit {
     @Nullable
     KeptSetpoint toLog() {
         boolean loaded = possible.watts(1) + possible.watts(-1) > 0;
-        return loaded || (!isRetired() && wasEverHeard())
+        return loaded || (!isRetired() && (wasEverHeard() || inheritedUnloaded))
                 ? possible.propose(wantedWatts(), revertMillis, commandDelayMillis, loaded && silent)
                 : null;
     }
@@ -627,6 +634,7 @@ final class SlowUnit {
     /** An heir's log begins empty, so it has only this for the times that a dead agent had stated. The rest only steers. */
     void recall(Lesson lesson, double takenSeconds) {
         state(lesson.whole(revertMillis), lesson.whole(commandDelayMillis));
+        taughtUnloaded |= lesson.flag(possible.isNone()) && lesson.isRead();
         if (lesson.isRead() && takenSeconds < Math.max(taughtSeconds, Math.max(heardSeconds, sentSeconds))) {
             return;
         }
