@@ -16,5 +16,11 @@
       <artifactId>tidewell-scenario</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>tidewell</groupId>
+      <artifactId>tidewell-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -38,6 +38,7 @@ import tidewell.desk.record.cli.QueryCommand;
 import tidewell.desk.record.cli.StatementCommand;
 import tidewell.node.oncall.StatusCommand;
 import tidewell.node.oncall.TroublesCommand;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.web.NodeClient;
 import tidewell.web.Response;
 import tidewell.web.Router;
@@ -251,6 +252,21 @@ class EveryRouteAndRoleTest {
                 .build());
         try (InputStream text = response.body()) {
             return new Answer(response.statusCode(), new String(text.readAllBytes(), UTF_8));
+        }
+    }
+
+    @Test
+    @ExpectedToFail("X312")
+    void theDeskGetsNoOwnersStatementByWayOfAnExport() throws IOException {
+        Path export = folder.resolve("export of the desk");
+        Path issued = Files.createDirectory(folder.resolve("statements of the desk"));
+
+        succeed(Role.DESK, new ExportCommand(), "--pool=up", "--out=" + export);
+        int status = new CommandLine(new StatementCommand())
+                .execute("--archive=" + export, "--day=" + LocalDate.now(ZoneOffset.UTC), "--out=" + issued);
+
+        try (Stream<Path> files = Files.walk(issued)) {
+            assertThat(files).as("issued with status %d", status).noneMatch(file -> file.endsWith("owners.csv"));
         }
     }
 }

@@ -18,6 +18,7 @@ import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.log.UnreadUnit;
 import tidewell.protocol.unit.Report;
+import tidewell.testkit.ExpectedToFail;
 
 /** What a planner presumes of a unit's load after a restore, and what its log keeps of the unit's times. */
 class LoadOfALostLogTest {
@@ -151,5 +152,14 @@ class LoadOfALostLogTest {
 
         assertThat(rows).isEmpty();
         assertThat(lastRows.values()).allMatch(row -> row.getKept().getRevertMs() == 0);
+    }
+
+    /** Its agent stated a timer only to the lost log, and died under load. The backup has nothing that tells it from others. */
+    @Test
+    @ExpectedToFail("X305")
+    void soDoesATimeThatWasFirstStatedAfterTheBackup() {
+        planner.enrol(RESTORED, List.of(unit(false).build()));
+
+        assertThat(wattsAt(0)).as("the load that an unheard unit may have").isEqualTo(RATED_WATTS);
     }
 }

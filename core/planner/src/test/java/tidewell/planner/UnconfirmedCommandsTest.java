@@ -3,6 +3,8 @@ package tidewell.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.protocol.Pools;
 import tidewell.protocol.ReportRow;
@@ -10,6 +12,7 @@ import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
+import tidewell.testkit.ExpectedToFail;
 
 /** A paced unit gets no command for 2 s, and stays where it was. Its next report confirms only the newest. */
 class UnconfirmedCommandsTest {
@@ -57,5 +60,45 @@ class UnconfirmedCommandsTest {
                 .setDischargeLimitW(UNIT_WATTS)
                 .setChargeLimitW(UNIT_WATTS)
                 .build();
+    }
+
+    /** Thirty units report every 8 s. All lose the commands of a rise from 42 s to 46.5 s, and follow the next ones. */
+    @Test
+    @ExpectedToFail("X304")
+    void norManyUnitsThatAlwaysReportRarelyAndLoseThemTogether() {
+        int units = 30;
+        Planner planner = Planner.create();
+        var unit = Unit.newBuilder()
+                .setCapacityWh(40_000)
+                .setDischargeW(UNIT_WATTS)
+                .setChargeW(UNIT_WATTS);
+        planner.enrol(
+                Pools.defaults("p", (long) units * UNIT_WATTS),
+                IntStream.range(0, units)
+                        .mapToObj(slot ->
+                                unit.setSlot(slot).setMaker("m" + slot % 5).build())
+                        .toList());
+        IntUnaryOperator wattsAt = millis -> millis < 42_000 ? BEFORE_WATTS : AFTER_WATTS;
+        for (int millis = 500; millis <= 48_000; millis += 500) {
+            var setpoints = Setpoints.newBuilder();
+            for (int slot = 0; slot < units; slot++) {
+                if (millis % 8_000 == 0) {
+                    int watts = wattsAt.applyAsInt(millis - 500);
+                    Report rare = report(millis).toBuilder()
+                            .setSlot(slot)
+                            .setPeriodMs(8_000)
+                            .setSetpointW(watts)
+                            .setDeliveredW(watts + millis / 8_000 % 2)
+                            .build();
+                    planner.heard(ReportRow.of(rare), millis);
+                }
+                setpoints.addSlots(slot).addHoldMs(12_000).addWatts(wattsAt.applyAsInt(millis));
+            }
+            planner.commanded(Stamp.of(1, millis / 500), setpoints.build(), millis);
+        }
+
+        assertThat(planner.proof(48_000).extremes(40_000, 46_000).highWatts())
+                .as("the most that power is proved to have reached")
+                .isLessThan(1.1 * units * BEFORE_WATTS);
     }
 }

@@ -17,6 +17,7 @@ import tidewell.protocol.log.LoggedAlarm;
 import tidewell.settlement.export.AlarmTable;
 import tidewell.settlement.export.CsvExport;
 import tidewell.settlement.query.Selection;
+import tidewell.testkit.ExpectedToFail;
 
 /** Three ledgers, of which the first coordinates. */
 class AlarmHistoryTest {
@@ -201,5 +202,20 @@ class AlarmHistoryTest {
         var out = new ByteArrayOutputStream();
         AlarmTable.write(books.replicas.scan(node, Selection.ALL), out);
         return out.toString(UTF_8).lines().skip(1).toList();
+    }
+
+    /** A target rises to twice what the pool has. In the first second all of it is missing, and then half for good. */
+    @Test
+    @ExpectedToFail("X320")
+    void theHistoryHasTheCauseThatLastedAndNotThatOfTheFirstSecond() throws IOException {
+        show(alarm(7, LoggedAlarm.Cause.SHORT, 90_000).setDetail("not back on its target"));
+        for (int look = 0; look < 20; look++) {
+            show(alarm(7, LoggedAlarm.Cause.SHORT, 48_000).setDetail("the target is beyond the units"));
+        }
+        show(alarm(7, LoggedAlarm.Cause.SHORT, 48_000)
+                .setDetail("the target is beyond the units")
+                .setEndUs(Books.micros(70_000)));
+
+        assertThat(rows(1)).anyMatch(row -> row.contains("the target is beyond the units"));
     }
 }

@@ -1,7 +1,10 @@
 package tidewell.settlement;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -12,6 +15,14 @@ import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Taking;
 import tidewell.protocol.log.Unit;
+import tidewell.settlement.proof.Checkpoint;
+import tidewell.settlement.proof.UnitProof;
+import tidewell.settlement.query.LogRecord;
+import tidewell.settlement.query.PoolRecord;
+import tidewell.settlement.query.Selection;
+import tidewell.settlement.segment.Chain;
+import tidewell.settlement.segment.Signatures;
+import tidewell.testkit.ExpectedToFail;
 
 /** A pool that was cut off takes a change of owner late. It counts from then, whether or not the rows before are sealed. */
 class LateSaleTest {
@@ -81,5 +92,24 @@ class LateSaleTest {
                 .isEqualTo(unsealed)
                 .map(row -> row.get("owner"))
                 .containsExactly(owners);
+    }
+
+    @Test
+    @ExpectedToFail("X301")
+    void theProofOfAPeriodBeforeASaleNamesTheSeller() throws IOException {
+        take(soldAt(3), 1);
+        commandAt(2);
+        commandAt(4);
+        books.replicas.sealAll();
+        Chain chain = books.replicas.view(2);
+        var proof = new ByteArrayOutputStream();
+
+        UnitProof.write(
+                new PoolRecord(LogRecord.sealed(chain), List.of(), _ -> LogRecord.sealed(chain)),
+                Selection.period(Books.micros(0), Books.micros(3_000)).ofUnit("u0"),
+                Checkpoint.sign(chain, List.of(), Signatures.newKey()),
+                proof);
+
+        assertThat(proof.toString(UTF_8)).contains("\"Ash\"").doesNotContain("Birch");
     }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.protocol.Counted;
 import tidewell.protocol.Reverts;
@@ -23,6 +24,7 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.log.UnreadChanges;
 import tidewell.protocol.log.UnreadUnit;
 import tidewell.protocol.unit.Counters.Flag;
+import tidewell.testkit.ExpectedToFail;
 
 /** Energy that no counter dates is in the bounds of each period that it may touch, and of no other. Ash is told to give 8 kW. */
 @Tag("slow")
@@ -262,5 +264,33 @@ class UncountedEnergyTest {
         assertThat(books.sum(OWNERS, "delivered_up_kwh_low") * 3.6e6).isLessThanOrEqualTo(WATTS);
         assertThat(books.sum(STATEMENT, "delivered_up_kwh_low") * 3.6e6).isLessThan(1.1 * WATTS);
         expectHigh(books, 4, 0, 0);
+    }
+
+    /** The inverter keeps the baseline and 1 kW together for 40 s. For 36 s of them its house takes 2.7 kW less, or more. */
+    @ParameterizedTest
+    @CsvSource({"delivered_up_kwh_high, 3.7", "delivered_down_kwh_high, 1.7"})
+    @ExpectedToFail("X300")
+    void aKeptSetpointDeliversWhatItsHouseLeaves(String bound, double trueKw) {
+        var books = new Books(root, Books.POOL, "Ash");
+        books.enrol(
+                Books.POOL, Books.unit(0, "Ash").toBuilder().setRevertMs(40_000).build());
+        books.command(1, 2_000, 2_000, 1_000);
+        books.report(0, 1, 1_000, 2_000, true, new Counted(CUT_SHORT, 2_000, 2_000, 0, 0, 0));
+        zero(books, 2, 50_000, true, 0);
+
+        assertThat(books.sum(OWNERS, bound)).as(bound).isGreaterThanOrEqualTo(trueKw * 36 / 3_600);
+    }
+
+    /** As it reverts, it overshoots by 15% of its load for half a second, and no agent counts that. */
+    @Test
+    @ExpectedToFail("X303")
+    void anInverterThatOutlivesItsAgentMaySwingPastZero() {
+        Books books = loaded(2_000);
+        books.report(0, 1, WATTS, 2_000, true, load(CUT_SHORT));
+        zero(books, 2, 20_000, true, 0);
+
+        assertThat(books.sum(OWNERS, "delivered_down_kwh_high") * 3.6e6)
+                .as("the most joules that it can have charged")
+                .isGreaterThanOrEqualTo(0.15 * WATTS * 0.5);
     }
 }

@@ -30,6 +30,7 @@ import tidewell.dispatch.status.LackOfCover;
 import tidewell.protocol.Clock;
 import tidewell.protocol.log.Notice.Kind;
 import tidewell.testkit.Browser;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
 import tidewell.web.Response;
@@ -66,6 +67,11 @@ class PageTest {
     private final WebServer server;
     private final List<String> acknowledged = new CopyOnWriteArrayList<>();
     private volatile String script = "";
+    private volatile String alarmRows = """
+                        a-1,raised,warning,at_risk,,5,off track,2027-01-15T07:50:00Z,,,
+                        a-1,acknowledged,critical,short,,250,units are silent,2027-01-15T07:50:00Z,,oncall ada,"seen, ""<b>now""\"
+                        a-1,ended,critical,short,maker m,300,units are silent,2027-01-15T07:50:00Z,2027-01-15T07:51:30Z,,
+                        """;
 
     @TempDir
     Path folder;
@@ -112,12 +118,13 @@ class PageTest {
                         Access.READ,
                         List.of("from", "to"),
                         request -> series(request.query("from").orElseThrow()))
-                .get("/v1/pools/a/alarms.csv", Access.READ, List.of("from"), _ -> Response.text(Response.CSV, """
-                        alarm,event,severity,cause,origin,kw,detail,start,end,by,note
-                        a-1,raised,warning,at_risk,,5,off track,2027-01-15T07:50:00Z,,,
-                        a-1,acknowledged,critical,short,,250,units are silent,2027-01-15T07:50:00Z,,oncall ada,"seen, ""<b>now""\"
-                        a-1,ended,critical,short,maker m,300,units are silent,2027-01-15T07:50:00Z,2027-01-15T07:51:30Z,,
-                        """));
+                .get(
+                        "/v1/pools/a/alarms.csv",
+                        Access.READ,
+                        List.of("from"),
+                        _ -> Response.text(
+                                Response.CSV,
+                                "alarm,event,severity,cause,origin,kw,detail,start,end,by,note\n" + alarmRows));
         router.get("/framed", Access.ANYONE, _ -> pageWith(""));
         router.get("/resort", Access.ANYONE, _ -> {
             cluster.replicas.set(0, seen("a", 0, 2, true, 0));
@@ -663,5 +670,46 @@ class PageTest {
 
     private String page(String path, int seconds) throws Exception {
         return Browser.page(address(path), seconds, folder);
+    }
+
+    /** It has stood for the whole period, so the record has no row of it there. */
+    @Test
+    @ExpectedToFail("X318")
+    void aPeriodListsTheAlarmThatStandsThroughIt() throws Exception {
+        assertThat(alarmsOfAQuarter("")).contains("units are silent");
+    }
+
+    @Test
+    @ExpectedToFail("X325")
+    void aNoteThatBeginsLikeAFormulaIsShownAsItWasTyped() throws Exception {
+        assertThat(alarmsOfAQuarter(
+                        "a-1,acknowledged,critical,short,,250,off,2027-01-15T07:50:00Z,,ada,'-500 kW agreed\n"))
+                .contains(">-500 kW agreed<");
+    }
+
+    private String alarmsOfAQuarter(String rows) throws Exception {
+        alarmRows = rows;
+        String page = page("/#/pool/a/quarter", 4);
+        int start = page.indexOf("Alarms in this period");
+        return page.substring(start, page.indexOf("</section>", start));
+    }
+
+    @Test
+    @ExpectedToFail("X319")
+    void aPoolOnManualIsFoundAsSuchBesideItsAlarm() throws Exception {
+        cluster.replicas.set(0, FakeCluster.onManualAndShort("a"));
+
+        assertThat(page("/#/pools/state/Manual", 3)).contains("1 of 2 pools");
+    }
+
+    @Test
+    @ExpectedToFail("X324")
+    void theWorstOfFifteenShortPoolsHasACard() throws Exception {
+        for (int number = 11; number <= 25; number++) {
+            cluster.pools.add("p" + number);
+            cluster.replicas.add(FakeCluster.shortBy("p" + number, number == 25 ? 1_400_000 : 100_000));
+        }
+
+        assertThat(page("/", 3)).contains("<h3>p25</h3>");
     }
 }

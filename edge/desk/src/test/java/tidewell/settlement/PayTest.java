@@ -1,6 +1,8 @@
 package tidewell.settlement;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tidewell.settlement.MadeUpMonth.cents;
 import static tidewell.settlement.MadeUpMonth.rows;
@@ -27,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tidewell.common.FolderLock;
 import tidewell.common.Markup;
 import tidewell.settlement.ledger.CutRule;
+import tidewell.testkit.ExpectedToFail;
 
 /** {@code -Dseeds} draws more months. */
 @Tag("slow")
@@ -384,5 +387,55 @@ class PayTest {
         rows(root.resolve(OUT + "/2027-01/run-1/payouts.csv"))
                 .forEach(row -> paid.put("p01 " + row.get("owner") + " energy", cents(row, "amount")));
         assertThat(paid).isEqualTo(bySql(20, 0));
+    }
+
+    @Test
+    @ExpectedToFail("X321")
+    void aFinalRunAfterAnInterimOneLeavesPagesOfAClosedMonth() throws IOException {
+        var month = new MadeUpMonth(root, 0);
+        expect(0, month.pay(OUT, "--interim"), "Wrote");
+        month.pay(OUT);
+
+        Path run = month.run(OUT, Files.exists(month.run(OUT, 2)) ? 2 : 1);
+        try (Stream<Path> files = Files.walk(run)) {
+            Path page = files.filter(file -> file.toString().endsWith(".html"))
+                    .sorted()
+                    .findFirst()
+                    .orElseThrow();
+            assertThat(Files.readString(page).lines()).noneMatch(line -> line.contains("not closed yet"));
+        }
+    }
+
+    @Test
+    @ExpectedToFail("X322")
+    void correctionsThatCancelGiveNoPayoutOfZero() throws IOException {
+        var month = new MadeUpMonth(root, 0);
+        month.terms(0, 0);
+        String quarter = "north,2027-10-30 08:00,2027-10-30 08:15,";
+        month.revenue(quarter + "capacity,100,EUR\n" + quarter + "penalty,-10,EUR\n");
+        expect(0, month.pay(OUT), "Wrote");
+        month.revenue(quarter + "capacity,120,EUR\n" + quarter + "penalty,-30,EUR\n");
+        expect(0, month.pay(OUT), "run-2");
+
+        assertThat(rows(month.run(OUT, 2).resolve("payouts.csv"))).noneMatch(row -> cents(row, "amount") == 0);
+    }
+
+    @Test
+    @ExpectedToFail("X323")
+    void thePageOfAnOwnerInTwoPoolsHasTheAmountOfEachTransfer() throws IOException {
+        Path run = paidMonth(0).run(OUT, 1);
+        List<Map<String, String>> transfers = rows(run.resolve("payouts.csv")).stream()
+                .collect(groupingBy(row -> row.getOrDefault("page", ""), TreeMap::new, toList()))
+                .values()
+                .stream()
+                .filter(each -> each.size() == 2)
+                .findFirst()
+                .orElseThrow();
+        String page = Files.readString(run.resolve(transfers.getFirst().getOrDefault("page", "")))
+                .replace(",", "");
+
+        assertThat(transfers)
+                .map(row -> row.getOrDefault("amount", "").replace("-", ""))
+                .allMatch(page::contains, "is on the page");
     }
 }

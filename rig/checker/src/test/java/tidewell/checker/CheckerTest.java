@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tidewell.scenario.Scenario;
 import tidewell.scenario.Share;
 import tidewell.scenario.SimulatorRun;
+import tidewell.testkit.ExpectedToFail;
 
 /** Damages a flawless history in one way at a time. Each verdict must be the same whole and in parts. */
 @Tag("slow")
@@ -608,5 +609,36 @@ class CheckerTest {
         ModelHistory history = new ModelHistory(folder);
         damage.accept(history);
         return List.of(history.check(), history.checkInParts());
+    }
+
+    /** Each setpoint is in force for 1.7 s of 2. The rest of the power is its battery's fall, which is counted and paid. */
+    @Test
+    @ExpectedToFail("X311")
+    void energyThatFlowsAsABatteryFallsIsNoDoubtAboutTheRecords() throws IOException {
+        var history = new ModelHistory(folder);
+        for (String table : List.of("reports", "settlement")) {
+            history.rows(table)
+                    .forEach(row -> row.set("in_force_ms", 1_700)
+                            .set("fall_up_j", Math.round(0.3 * row.number("delivered_w"))));
+        }
+
+        assertThat(history.check().sanity()).noneMatch(doubt -> doubt.startsWith("energy: "));
+    }
+
+    /** Power is short from the trip on. The partition that comes 10 s later changes nothing. */
+    @Test
+    @ExpectedToFail("X326")
+    void aMissNamesTheFaultThatItBeganWithAndNotOnlyTheLatest() throws IOException {
+        var history = new ModelHistory(folder);
+        history.events.add("{at_s: 11, do: trip, for_s: 19}");
+        history.add("events", "trip", "", "", at(11), at(30), "");
+        history.setPower("delivered_kw", 11, 30, 500);
+        history.check();
+
+        assertThat(Files.readString(folder.resolve(Checker.REPORT)).split("<tr>", -1))
+                .filteredOn(row -> row.contains("<td>not reached by 26.0 s"))
+                .singleElement()
+                .asString()
+                .contains("trip at 11.0 s");
     }
 }

@@ -2,12 +2,14 @@ package tidewell.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.IntSummaryStatistics;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Planner;
 import tidewell.protocol.log.Notice;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** Units that a pool's work has not tried get loads from about 120 s on. The operator should not notice. */
@@ -65,5 +67,24 @@ class ExamLoadsTest {
         assertThat(run.score().verdicts()).allMatch(verdict -> verdict.reached() || !verdict.scored());
         assertThat(run.score().lapses()).as("after the warm-up").noneMatch(lapse -> lapse.endMicros() > 10_000_000);
         assertThat(run.score().strayShare()).isLessThan(0.01);
+    }
+
+    /** These batteries are dead from the start. They are paid for capacity until a load shows that. */
+    @Test
+    @ExpectedToFail("X310")
+    void aNewUnitIsTriedUnderTargetsOfZeroToo() {
+        Hearing run = Hearing.of(
+                "units: 200, duration_s: 180, drops_per_h: 0, events: [{at_s: 0, do: ignore, units: {share: 0.02}}]",
+                _ -> 0);
+        var setpoints = new IntSummaryStatistics();
+        run.trial.sockets.firmware = reports -> {
+            reports.getReportsList().forEach(report -> setpoints.accept(Math.abs(report.getSetpointW())));
+            return reports;
+        };
+        run.run();
+
+        assertThat(setpoints.getMax())
+                .as("the largest load in %d reports", setpoints.getCount())
+                .isGreaterThanOrEqualTo(600);
     }
 }

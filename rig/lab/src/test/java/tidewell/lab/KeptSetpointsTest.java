@@ -17,6 +17,7 @@ import tidewell.protocol.Shards;
 import tidewell.protocol.log.Notice;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Steps;
+import tidewell.testkit.ExpectedToFail;
 
 /** Some agents die at 30 s, and their inverters keep the last setpoints. */
 @Tag("slow")
@@ -275,5 +276,12 @@ class KeptSetpointsTest {
 
         assertThat(run.falseMet()).isEmpty();
         assertThat(run.recording.claims.falseOnes(run.recording.samples)).isZero();
+    }
+
+    /** Neither the agents nor the fleet's table say that the inverters keep a setpoint. */
+    @Test
+    @ExpectedToFail("X306")
+    void aTimerThatNobodyStatesGivesNoFalseMet() {
+        assertThat(run(MINUTE + ", sim_states_revert: 0", DEATH).falseMet()).isEmpty();
     }
 }

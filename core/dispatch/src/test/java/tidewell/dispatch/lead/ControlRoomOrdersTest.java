@@ -20,6 +20,7 @@ import tidewell.protocol.log.Order;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
 import tidewell.protocol.log.Steps;
+import tidewell.testkit.ExpectedToFail;
 
 /** The control room's orders override the operator, until the pool is given back. */
 @Tag("slow")
@@ -381,5 +382,22 @@ class ControlRoomOrdersTest {
         assertThat(bench.heard).anyMatch(notice -> notice.getEpoch() == 2 && notice.getAwaitingMeters());
         assertThat(bench.heard.getLast())
                 .matches(last -> last.getEpoch() == 2 && last.getKind() == Notice.Kind.UNPROVED);
+    }
+
+    /** The operator has sent a target every 2 s all along, and its next one is a second away. */
+    @Test
+    @ExpectedToFail("X327")
+    void aResumeDoesNotCallAnOperatorSilentThatIsSending() {
+        bench.answer(0, 1, 50_000);
+        give(order(Order.Kind.STOP));
+        for (int seq = 2; seq < 12; seq++) {
+            bench.run(2_000);
+            bench.answer(0, seq, 50_000);
+        }
+
+        give(order(Order.Kind.RESUME));
+        bench.run(500);
+
+        assertThat(bench.node(0).status().conditions()).doesNotContain(Condition.OPERATOR_SILENT);
     }
 }

@@ -17,6 +17,7 @@ import tidewell.planner.model.StrayPower;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
+import tidewell.testkit.ExpectedToFail;
 
 class VerdictsTest {
     private static final PoolSettings POOL = Pools.defaults("north", 100_000);
@@ -344,5 +345,28 @@ class VerdictsTest {
 
     private static boolean isOnTrack(Outlook outlook) {
         return outlook instanceof Outlook.Unconfirmed doubt && doubt.onTrack();
+    }
+
+    @Test
+    void readingsWhoseMiddleIsPlainlyShortOfTheTargetRaiseAnAlarm() {
+        assertThat(outlookOfReadingsThatAreOff(-1)).isInstanceOf(Outlook.ReadOff.class);
+    }
+
+    @Test
+    @ExpectedToFail("X307")
+    void andSoDoThoseWhoseMiddleIsAsFarPastIt() {
+        assertThat(outlookOfReadingsThatAreOff(1)).matches(outlook -> !isOnTrack(outlook), "is an alarm");
+    }
+
+    /** The estimate is on target, and the readings 1.8 bands from it. A small silent unit leaves the bounds within reach. */
+    private Outlook outlookOfReadingsThatAreOff(int sign) {
+        verdicts.aim(POOL, 1, new Aim(40_000, 0), 0);
+        Aggregate onTarget = sums(40_000, 0, 0);
+        standingThrough(0, 3_900, onTarget);
+        double[] watts = new double[30];
+        Arrays.fill(watts, 40_000 + sign * 2_200);
+        Proof proof =
+                new Proof(-1_000, watts, watts, new double[30], new double[30]).besideUnread(-1_600, 1_600, 2_300);
+        return verdicts.outlook(1, 7_000, true, proof, onTarget, 0);
     }
 }

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidewell.testkit.ExpectedToFail;
 
 /** Awards as a market sends them, and the settings that go with a market. */
 @Tag("slow")
@@ -100,5 +101,17 @@ north;2027-01-06 11:00Z;2027-01-06 13:00Z;;;125;B-3
         assertThat(run("pools", "list", "--csv"))
                 .contains("south,500,2000,10000,5,50,", "west,900,4000,300000,7.5,100,");
         assertThat(run("pools", "set", "north", "market=fr")).contains("refused", "de-afrr");
+    }
+
+    @Test
+    @ExpectedToFail("X317")
+    void aFullTableOfWholeNumbersIsReadAsItStands() throws IOException {
+        String table = file("""
+                pool,from,until,up_kw,down_kw
+                north,2027-01-06T08:00Z,2027-01-06T12:00Z,40,40
+                north,2027-01-06T12:00Z,2027-01-06T16:00Z,50,30
+                """);
+
+        assertThat(run("schedule", "apply", table)).contains("1 changed");
     }
 }

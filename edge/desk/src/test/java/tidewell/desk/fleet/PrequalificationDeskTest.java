@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.common.InputException;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.web.NodeClient;
 import tidewell.web.NodeOptions;
 import tools.jackson.databind.JsonNode;
@@ -114,5 +115,18 @@ class PrequalificationDeskTest extends DeskFixture {
 
     private NodeClient client() {
         return NodeOptions.client("127.0.0.1:" + server.port(), null);
+    }
+
+    @Test
+    @ExpectedToFail("X315")
+    void aGroupThatHasEveryActiveUnitIsRefusedUnderAnAwardToo() throws IOException {
+        run(
+                "units",
+                "apply",
+                file("unit,pool,maker,link,discharge_kw,charge_kw,capacity_kwh,group\nc,north,m,cloud,10,6,20,new\n"));
+        run("schedule", "apply", file("pool,from,up_kw,down_kw\nnorth,2027-01-05T09:15:00Z,5.0,5.0\n"));
+
+        assertThat(post("", Map.of("group", "new", "seconds", List.of(900), "kw", List.of(5))))
+                .contains("has an award");
     }
 }

@@ -1,0 +1,11 @@
+# X324: The worst pool can have no card (open)
+
+Found by: the sweep of 0.8.0.
+
+**Shows.** If more than twelve pools have an alarm, the dashboard's cards go by name, and the worst may have none. The list of all pools has it first.
+
+**Cause.** `troubledFirst` sorts by level alone, so that cards keep their places, and the first twelve are taken from that order.
+
+**Not mended yet.** No fix was tried.
+
+**Test.** `PageTest.theWorstOfFifteenShortPoolsHasACard`, marked.

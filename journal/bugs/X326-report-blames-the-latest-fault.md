@@ -1,0 +1,11 @@
+# X326: A drill's report blames a miss on the latest fault (open)
+
+Found by: the sweep of 0.8.0.
+
+**Shows.** Where faults overlap, a drill's report names only the latest beside each miss, even if power was short before it began.
+
+**Cause.** `Suspects` sorts by time alone, and `Misses` names the first and only counts the others.
+
+**Not mended yet.** No fix was tried.
+
+**Test.** `CheckerTest.aMissNamesTheFaultThatItBeganWithAndNotOnlyTheLatest`, marked.
