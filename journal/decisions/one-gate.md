@@ -23,6 +23,8 @@ The `Gate` then checks each plan against `InForce`. An assertion that stops the 
 
 All had inverters with a timer or none. The first row is the gate being more careful than the planner needs to be. By their times most of the second came as dead agents returned, or as a paused leader woke. They were not traced one by one. Waiting errs low, so the gate does that, and raises no finding that might be false.
 
+**Reporting every setpoint beyond the ratings as a bug.** Ratings were cut to a tenth under load, beside three random faults. In 61 of about 100 runs the quick planner then had a setpoint beyond the new ones, which 0.8.0 sent. The gate stops those, and that is now its job and no finding. Which of the planner's paths made them was not traced. As many runs with a charge rating of 1 W never tripped it.
+
 **Letting another planner's whole excess force load off.** After a restart, quick units count with their ratings until they are read. That would have released every slow unit beside them. Only load that cannot be taken off forces any off.
 
 ## What the gate does not check

@@ -42,6 +42,21 @@ class BoundsOfSetpointsTest {
         assertThat(setpoints(run, 60_500, _ -> true).max().orElseThrow()).isBetween(4_000, 5_055);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void notEvenToUnitsThatAreOutOfReach(Speeds speeds) {
+        Hearing run = hearing(speeds.pool(
+                "duration_s: 80, events: [{at_s: 58, do: silence, direction: up, units: {share: 0.5}, for_s: 8}, {at_s: 58, do: silence, direction: down, units: {share: 0.3}, for_s: 8}]",
+                _ -> 280));
+        run.at(
+                60_000,
+                () -> run.trial.cluster.amend(unit ->
+                        unit.toBuilder().setDischargeW(500).setChargeW(500).build()));
+        run.trial.runPastTheLastTarget(0);
+
+        assertThat(setpoints(run, 60_500, _ -> true)).isNotEmpty().allMatch(watts -> Math.abs(watts) <= 1_000);
+    }
+
     /** For 10 s some state more than their rating, and some a charge. */
     @ParameterizedTest
     @EnumSource

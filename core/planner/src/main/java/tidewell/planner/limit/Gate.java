@@ -2,6 +2,7 @@ package tidewell.planner.limit;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +19,8 @@ import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
 
 /**
- * Every plan passes here, whichever planners made it. A setpoint beyond its unit's ratings is a bug, which is reported and not
- * sent. One that would rise past the log's share of an area's limit, or of the unfenced power, waits. See
+ * Every plan passes here, whichever planners made it. A setpoint beyond its unit's ratings is not sent, and is reported as a
+ * bug unless those were lowered. One that would rise past the log's share of an area's limit, or of the unfenced power, waits. See
  * journal/decisions/one-gate.md.
  */
 public final class Gate {
@@ -40,6 +41,9 @@ public final class Gate {
 
     /** From charging in full to discharging in full. A setpoint counts from the baseline, so it can be this far. */
     private int[] spanWatts = new int[0];
+
+    /** A planner goes by such a unit's last report and setpoint, which may be from before its ratings were lowered. */
+    private final BitSet lowered = new BitSet();
 
     private int[] sentWatts = new int[0];
     private PoolSettings settings = PoolSettings.getDefaultInstance();
@@ -64,7 +68,11 @@ public final class Gate {
                 sentWatts = Arrays.copyOf(sentWatts, spanWatts.length);
             }
             units.set(unit.getSlot(), unit);
-            spanWatts[unit.getSlot()] = unit.getDischargeW() + unit.getChargeW();
+            int watts = unit.getDischargeW() + unit.getChargeW();
+            if (watts < spanWatts[unit.getSlot()]) {
+                lowered.set(unit.getSlot());
+            }
+            spanWatts[unit.getSlot()] = watts;
         }
     }
 
@@ -121,14 +129,18 @@ public final class Gate {
 
         void ratings() {
             for (int i = 0; i < planned.getSlotsCount(); i++) {
-                if (Math.abs(planned.getWatts(i)) > spanWatts[planned.getSlots(i)]) {
+                int slot = planned.getSlots(i);
+                if (Math.abs(planned.getWatts(i)) <= spanWatts[slot]) {
+                    continue;
+                }
+                hold(i, 0);
+                if (!lowered.get(slot)) {
                     bugs.accept(new IllegalStateException(
                             "pool %s: a plan has %d W for unit %s, which is beyond its ratings"
                                     .formatted(
                                             settings.getName(),
                                             planned.getWatts(i),
-                                            units.get(planned.getSlots(i)).getName())));
-                    hold(i, 0);
+                                            units.get(slot).getName())));
                 }
             }
         }
