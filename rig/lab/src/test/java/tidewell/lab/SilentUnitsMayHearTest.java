@@ -1,6 +1,7 @@
 package tidewell.lab;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -19,6 +20,28 @@ class SilentUnitsMayHearTest {
                     + (22 + seed / 10.0) + ", do: silence, direction: up, for_s: 6, units: {maker: [m1, m2, m3]}}]";
 
             Hearing.of("units: 800, hardware: real, duration_s: 32, seed: " + seed + ", events: " + events, _ -> 0.5)
+                    .runWithNoUnaskedPower();
+        });
+    }
+
+    /** Too few are silent for their number to count, but each has a large part of the load. */
+    @Test
+    void tinyPoolsKeepTheBoundWhenAFewUnitsAreCutOff() {
+        ManySeeds.upTo(400).allPass(number -> {
+            int seed = 100 + number;
+            String events = "[{at_s: 0, do: lag, node: [0, 1, 2], delay_ms: 10, for_s: 90}, {at_s: "
+                    + (24 + seed % 20 * 0.1) + ", do: silence, for_s: " + (4 + seed % 7) + ", units: {share: 0.18}}]";
+            PoolCase pool = Hearing.withTargets(
+                            Hearing.pool(
+                                    "units: 14, hardware: real, duration_s: 44, seed: " + seed + ", events: " + events),
+                            _ -> 0.9)
+                    .with(Sharding.CROWDED);
+
+            new Hearing(
+                            pool,
+                            pool.settings(),
+                            () -> Planner.createWithout(
+                                    Set.of(), EarlierPools.exchangeWith(EarlierPools.ofTheRealFleet())))
                     .runWithNoUnaskedPower();
         });
     }

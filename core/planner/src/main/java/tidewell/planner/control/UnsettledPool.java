@@ -1,6 +1,7 @@
 package tidewell.planner.control;
 
 import static tidewell.planner.tuning.BoundTuning.HARMLESS_SHARE;
+import static tidewell.planner.tuning.BoundTuning.SMALL_TARGET_SHARE;
 
 import tidewell.planner.estimate.SentCommands;
 import tidewell.planner.steer.LoadBounds;
@@ -10,11 +11,14 @@ import tidewell.planner.tuning.PoolSizes;
 
 /**
  * Whether a small pool's forecast is too unsure to bound its power. That is so while many of its units are out of reach or
- * on probation, and just after holds have run out for want of a revision. See journal/decisions/power-if-heard.md.
+ * on probation, and just after holds have run out for want of a revision. A tiny pool is unsure of any large load that is out of reach. See journal/decisions/power-if-heard.md.
  */
 final class UnsettledPool {
     /** Late meters show within this time what became of a load that ran out. */
     private static final double UNSEEN_SECONDS = 3;
+
+    /** So much of the sold power may come unasked. In a tiny pool one unit carries more. */
+    private static final double UNASKED_SHARE = 0.03;
 
     private final Survey survey;
     private final LoadBounds bounds;
@@ -27,16 +31,31 @@ final class UnsettledPool {
     }
 
     /** Follows the last survey. */
-    void take(int shardsInPool) {
+    void take(int shardsInPool, double targetWatts) {
         boolean small = survey.table.rows() * shardsInPool <= PoolSizes.LOSSES_ERR_TOGETHER;
-        if (small && lapsedWatts() > HARMLESS_SHARE * survey.soldWatts) {
+        boolean tiny = survey.table.rows() * shardsInPool <= PoolSizes.TINY;
+        if ((small && lapsedWatts() > HARMLESS_SHARE * survey.soldWatts)
+                || (tiny && absentWatts() > UNASKED_SHARE * survey.soldWatts)) {
             lapsedSeconds = survey.nowSeconds();
         }
-        holds = small && (bounds.isUnsure() || survey.nowSeconds() < lapsedSeconds + UNSEEN_SECONDS);
+        // Under a small target the loads only cancel tails, and taking those off would bring the very power that is
+        // feared.
+        boolean loaded = Math.abs(targetWatts) > SMALL_TARGET_SHARE * survey.soldWatts;
+        holds = small && loaded && (bounds.isUnsure() || survey.nowSeconds() < lapsedSeconds + UNSEEN_SECONDS);
     }
 
     boolean holds() {
         return holds;
+    }
+
+    /** The loads that units out of reach may still have. */
+    private double absentWatts() {
+        double watts = 0;
+        for (int i = 0; i < survey.unreachable.all.count(); i++) {
+            SentCommands sent = survey.table.unit(survey.unreachable.all.get(i)).commands;
+            watts += Math.max(sent.furthestWatts(1, survey.nowSeconds()), sent.furthestWatts(-1, survey.nowSeconds()));
+        }
+        return watts;
     }
 
     /** The loads of steered units that have just run out, or will before a command can reach them. */
