@@ -48,13 +48,9 @@ class PrequalificationTest {
 
     @Test
     void aDipOf15PercentFailsWithItsPhaseNamed() throws IOException {
-        Profile whole = Profile.read("de-afrr");
-        Run run = run(
-                new Profile(
-                        "", null, whole.tolerances(), null, null, whole.phases().subList(0, 2)),
-                "units: 16, duration_s: 2, hardware: real, events: [{at_s: 1500, do: derate, to_pct: 27.1, for_s: 20}]");
-        assertThat(run.pool.wattsByMillis().ceilingEntry(1_512_000L).getValue() / 1e3)
-                .isCloseTo(0.85 * run.kw, withinPercentage(3));
+        Run run = withADipOf15Percent(this::germanWithLimitsCutTo, 1_512_000);
+
+        assertThat(kwAt(run, 1_512_000)).isCloseTo(0.85 * run.kw, withinPercentage(3));
         assertThat(run.verdict.faults()).singleElement().asString().startsWith("phase 'up 1': 5");
     }
 
@@ -67,20 +63,46 @@ class PrequalificationTest {
 
     @Test
     void aDipOf15PercentFailsPjmsTestToo() throws IOException {
-        // The limit that takes off 15% depends on how the planner has spread the load, so two runs find it.
-        Run first = pjmWithLimitsCutTo(27);
-        double wantedKw = 0.85 * first.kw;
-        double secondPct = 27 * wantedKw / kwInTheDip(first);
-        double secondKw = kwInTheDip(pjmWithLimitsCutTo(secondPct));
-        double kwPerPct = (secondKw - kwInTheDip(first)) / (secondPct - 27);
-        Run run = pjmWithLimitsCutTo(secondPct + (wantedKw - secondKw) / kwPerPct);
+        Run run = withADipOf15Percent(this::pjmWithLimitsCutTo, 512_000);
 
-        assertThat(kwInTheDip(run)).isCloseTo(0.85 * run.kw, withinPercentage(1));
+        assertThat(kwAt(run, 512_000)).isCloseTo(0.85 * run.kw, withinPercentage(1));
         assertThat(run.verdict.faults()).singleElement().asString().startsWith("phase 'full power': 4");
     }
 
-    private static double kwInTheDip(Run run) {
-        return run.pool.wattsByMillis().ceilingEntry(512_000L).getValue() / 1e3;
+    private interface Cut {
+        Run to(double pct) throws IOException;
+    }
+
+    /** The limit that takes off 15% depends on how the planner has spread the load, so a few runs find it. */
+    private static Run withADipOf15Percent(Cut cut, long atMillis) throws IOException {
+        double lowPct = 19;
+        double highPct = 35;
+        for (int tries = 1; ; tries++) {
+            double pct = (lowPct + highPct) / 2;
+            Run run = cut.to(pct);
+            double overShare = kwAt(run, atMillis) / (0.85 * run.kw) - 1;
+            if (Math.abs(overShare) < 0.01 || tries == 8) {
+                return run;
+            } else if (overShare > 0) {
+                highPct = pct;
+            } else {
+                lowPct = pct;
+            }
+        }
+    }
+
+    private static double kwAt(Run run, long millis) {
+        return run.pool.wattsByMillis().ceilingEntry(millis).getValue() / 1e3;
+    }
+
+    private Run germanWithLimitsCutTo(double pct) throws IOException {
+        archive = Files.createTempDirectory(archive, "run");
+        Profile whole = Profile.read("de-afrr");
+        return run(
+                new Profile(
+                        "", null, whole.tolerances(), null, null, whole.phases().subList(0, 2)),
+                "units: 16, duration_s: 2, hardware: real, events: [{at_s: 1500, do: derate, to_pct: " + pct
+                        + ", for_s: 20}]");
     }
 
     private Run pjmWithLimitsCutTo(double pct) throws IOException {

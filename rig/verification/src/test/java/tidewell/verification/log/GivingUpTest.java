@@ -220,22 +220,22 @@ class GivingUpTest {
         stage.cluster.kill(0);
         stage.cluster.start(2);
         stage.writeFor(3_000);
-        assertThat(formats).containsExactly(4);
-        assertThat(formatsOnDisk(1)).containsOnly(4);
+        assertThat(formats).containsExactly(5);
+        assertThat(formatsOnDisk(1)).containsOnly(5);
 
         assertThat(stage.log(1).vouch(List.of(0))).isTrue();
         stage.commit(3);
         formats.clear();
         stage.commit(1);
 
-        assertThat(formats).containsExactly(4);
-        assertThat(formatsOnDisk(1)).containsOnly(4);
-        assertThat(formatsOnDisk(2)).containsOnly(4);
+        assertThat(formats).containsExactly(5);
+        assertThat(formatsOnDisk(1)).containsOnly(5);
+        assertThat(formatsOnDisk(2)).containsOnly(5);
         stage.commit(2 * Stage.SNAPSHOT_ENTRIES);
         stage.restart(1, () -> {});
         stage.wipe(0);
         stage.assertWell();
-        assertThat(formatsOnDisk(1)).containsOnly(4);
+        assertThat(formatsOnDisk(1)).containsOnly(5);
     }
 
     private List<Integer> formatsOnDisk(int node) {
