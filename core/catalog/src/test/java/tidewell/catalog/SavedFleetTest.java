@@ -41,6 +41,7 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.protocol.saved.SavedSlot;
+import tidewell.testkit.ExpectedToFail;
 
 /** The whole fleet out of one catalog and into another. */
 @Tag("slow")
@@ -146,6 +147,21 @@ class SavedFleetTest {
         var request = CatalogRequest.newBuilder().setRestore(fleet);
         request.getSignatureBuilder().setBy("admin");
         cluster.insist(0, request);
+
+        assertThat(cluster.pool("p0").getChangesList())
+                .map(change -> AddedRatings.in(change, AddedRatings.Kind.CHANGED))
+                .containsExactly(new AddedRatings(-5_000, -5_000));
+    }
+
+    @Test
+    @ExpectedToFail("M305")
+    void aUnitThatHasNeverBeenActiveMakesUpForNoneThatLeaves() {
+        cluster.insist(0, Edits.units(Stream.of(Edits.unit("new", "p0").setStanding(Unit.Standing.SUSPENDED))));
+        var swap = Edits.units(Stream.of(
+                Edits.unit("new", "p0").setStanding(Unit.Standing.ACTIVE),
+                Edits.unit("u0", "p0").setStanding(Unit.Standing.RETIRED)));
+        swap.getSignatureBuilder().setBy("desk");
+        cluster.insist(0, swap);
 
         assertThat(cluster.pool("p0").getChangesList())
                 .map(change -> AddedRatings.in(change, AddedRatings.Kind.CHANGED))

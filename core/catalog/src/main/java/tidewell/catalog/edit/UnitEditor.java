@@ -473,6 +473,11 @@ final class UnitEditor {
         if (passed && request.getOverBackup()) {
             tally.warn(String.valueOf(refusal(edit, "was sold since the backup. In the record that counts from now.")
                     .getMessage()));
+        } else if (passed && pending) {
+            throw refusal(
+                    edit,
+                    "has an owner_from that has passed. Give the present time to replace the sale that is planned for "
+                            + ownerFrom(unit) + ", or leave the owner out to keep it.");
         } else if (passed) {
             throw refusal(
                     edit,

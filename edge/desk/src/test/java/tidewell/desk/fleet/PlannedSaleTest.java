@@ -38,7 +38,7 @@ class PlannedSaleTest extends DeskFixture {
     void aRowThatStatesTodaysOwnerLeavesIt() throws IOException {
         assertThat(run("units", "apply", file("unit,owner\nu1,Ada\n"))).isEqualTo("1 unchanged\n");
         assertThat(run("units", "apply", file("unit,owner,owner_from\nu1,Ada,2024-05-01T00:00Z\n")))
-                .contains("refused", "has passed");
+                .contains("refused", "has passed", "Give the present time");
         assertThat(run("units", "list")).endsWith(PLANNED);
     }
 
