@@ -786,6 +786,9 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [I318: Energy after a gateway unit's last record is outside the bounds](I318-energy-after-a-units-last-record.md)
 - [I319: A slow cloud's failed reading waited for a whole round](I319-a-slow-clouds-failed-reading-waited-a-round.md)
 - [I320: A lost Modbus link put half of the energy outside the bounds](I320-a-lost-modbus-link-hid-energy.md)
+- [I321: A changed house was taken for a lost release](I321-a-changed-house-was-taken-for-a-load.md)
+- [I322: An unknown charset stopped the gateway](I322-an-unknown-charset-stopped-the-gateway.md)
+- [I323: A keep-alive began a load that had been dropped](I323-a-keep-alive-began-a-dropped-load.md)
 - [I390: Behind the example bridge, an outage of the API put true energy outside the bounds of pay](I390-bridge-repeated-its-counter.md)
 - [K300: A move or a retirement dropped a load that still flowed](K300-a-retired-slot-dropped-its-load.md)
 - [K301: A prequalification test dropped its group's kept setpoints](K301-a-test-dropped-its-groups-load.md)
@@ -807,6 +810,8 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [K317: A planner that began during a test dropped its dead slow units' load](K317-a-new-planner-dropped-a-tested-slow-load.md)
 - [K318: Quick units cancelled a slow load that had ended, or never was](K318-an-ended-slow-load-was-cancelled.md)
 - [K319: A move stranded units whose agents had gone to the new pool](K319-a-move-stranded-its-units.md)
+- [K320: A split emptied a pool whose slow units had never connected](K320-a-split-presumed-uninstalled-units.md)
+- [K321: In a pool that was once restored, enrolling retired units again took their ratings off its power](K321-a-later-move-was-presumed-loaded.md)
 - [L300: A restore beside one dead node cut every pool to two replicas](L300-restore-cut-the-replicas.md)
 - [L301: One confirmed table of units ended every node](L301-a-table-ended-every-node.md)
 - [L302: A node whose disk hung left listings and changes unanswered for 110 s](L302-hung-disk-kept-clients-waiting.md)
@@ -816,6 +821,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M302: With a superseded statement moved away, `pay` went by an old one](M302-gap-in-the-issues.md)
 - [M303: A month was issued as final though one of its days was unfinished](M303-final-month-with-an-unfinished-day.md)
 - [M304: A statement from a backup cannot finish a day after which the pool rested (open)](M304-backup-cannot-finish-a-day.md)
+- [M305: New units that were enrolled as suspended hide those that left from an offer (open)](M305-resumed-new-units-hide-leavers.md)
 - [M320: A working unit that stated no limits earned no capacity pay](M320-no-limits-no-capacity-pay.md)
 - [M321: A file with only the corrected row took the month back](M321-short-file-takes-the-month-back.md)
 - [M322: Payments in two currencies had one id](M322-one-id-for-two-payments.md)
@@ -859,3 +865,33 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [S312: Each takeover made slow units wait their two minutes again](S312-a-takeover-restarted-the-two-minutes.md)
 - [S313: Slow load stayed on beside silent units that already filled the target](S313-load-stayed-on-beside-silent-units.md)
 - [S314: A withdrawn schedule came back in full](S314-a-withdrawn-schedule-came-back.md)
+- [S315: True power of a pool with shards can pass its award (open)](S315-shards-pass-the-award.md)
+- [X300: A house that changes under a kept setpoint puts energy outside the bounds of pay (open)](X300-kept-setpoint-and-a-moving-house.md)
+- [X301: A seller's proof names the buyer (open)](X301-sellers-proof-names-the-buyer.md)
+- [X302: A slow TLS handshake backdates a later target (open)](X302-slow-handshake-backdates-a-target.md)
+- [X303: The swing of an inverter that outlives its agent is in no bound (open)](X303-swing-of-an-orphaned-inverter.md)
+- [X304: Rare reports hide commands that many units lose together (open)](X304-rare-reports-hide-lost-commands.md)
+- [X305: A restored pool knows no timer that was first stated after its backup (open)](X305-timer-stated-after-the-backup.md)
+- [X306: A kept setpoint that nobody states is delivered twice (open)](X306-timer-that-nobody-states.md)
+- [X307: A plain overshoot behind late meters has no alarm of its own (open)](X307-overshoot-has-no-alarm.md)
+- [X308: A warning names one target, and has the size of the next (open)](X308-warning-has-the-next-targets-size.md)
+- [X309: With a guessed baseline, a plain miss has no alarm (open)](X309-guessed-baseline-hides-a-miss.md)
+- [X310: Promised test loads never come in a pool that is small or at rest (open)](X310-test-loads-that-never-come.md)
+- [X311: The drill's checker leaves out the energy of falls (open)](X311-checker-leaves-out-falls.md)
+- [X312: The desk can issue owners' statements from an export (open)](X312-desk-issues-statements.md)
+- [X313: The columns that 0.8.0 added to two listings are not last (open)](X313-new-columns-are-not-last.md)
+- [X314: A group cannot read an export whose folder it may enter (open)](X314-group-cannot-read-an-export.md)
+- [X315: A group's test can empty a pool that is sold (open)](X315-group-test-empties-a-sold-pool.md)
+- [X316: A trade is proposed for a stopped pool (open)](X316-trade-for-a-stopped-pool.md)
+- [X317: A full table of small whole numbers is refused (open)](X317-whole-numbers-are-refused.md)
+- [X318: A period's table lacks the alarm that stands through it (open)](X318-period-lacks-a-standing-alarm.md)
+- [X319: An alarm hides a pool's manual state from the count and the filter (open)](X319-alarm-hides-manual.md)
+- [X320: An alarm's history keeps the cause of its first second (open)](X320-history-keeps-the-first-second.md)
+- [X321: Owners' pages stay interim after the final run (open)](X321-interim-pages-stay.md)
+- [X322: Corrections that cancel give payouts of zero (open)](X322-payouts-of-zero.md)
+- [X323: The page of an owner in two pools does not match the transfers (open)](X323-page-nets-two-transfers.md)
+- [X324: The worst pool can have no card (open)](X324-worst-pool-has-no-card.md)
+- [X325: The dashboard shows an apostrophe before some notes (open)](X325-note-gets-an-apostrophe.md)
+- [X326: A drill's report blames a miss on the latest fault (open)](X326-report-blames-the-latest-fault.md)
+- [X327: A resume calls a sending operator silent (open)](X327-resume-calls-the-operator-silent.md)
+- [X328: The rest make up for units that leave while as many join (open)](X328-exchanged-units-are-made-up.md)
