@@ -187,3 +187,9 @@ Of 31 tables, each was loaded whole or refused with its cause. `limits withdraw`
 | `alarmed` | 12007 | An alarm whose end was never told ends with the next id. A node had ended that next one, and gone back to the first. | The same, unless that very node goes back. |
 | `ordered` | 12010 | `stopped_s` is within 1 s of four stops' length. It was 74 for 75.6. | It is exactly the seconds whose middle lay under a stop, which were 74. |
 | `syncs` | 12016 | Dispatch resumes once the one whole replica is back. With damage on a majority it waits, as the manual says. | It resumes after the manual's step, a restart of the damaged nodes. |
+
+## While the bugs of 0.8.0 were mended
+
+| seed | commit | what broke | what is known |
+| --- | --- | --- | --- |
+| 1000000014 | 64e9b15c4 | A target of a pool of about ten units was missed by 12%, with only a marked notice. | Five units had tripped 1.4 s before it was due, so it looks like the rest of [N220](N220-a-path-that-seemed-to-reach.md). Later steering gives the seed another course, which mends nothing. |
