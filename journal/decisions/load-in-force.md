@@ -32,3 +32,10 @@ A row that travels would also charge a new pool with a load that it never sent, 
 
 - Counting every retired slot that was not handed over. A suspended or moving unit is never marked as handed over, so parent and heir would both have counted it. `SplitCustody.LEFT` now says that an heir has a slot.
 - Counting a retired slot's last reading. The noise of an idle unit would have held its move up, for ever if it has no timer. Only a setpoint counts.
+- Waiting for a reading in the old slot alone. An agent that has gone to the new pool sends none ([K319](../bugs/K319-a-move-stranded-its-units.md)).
+- Steering by every bound of an unheard slow unit. Three of those bounds were far wider than any load ([K318](../bugs/K318-an-ended-slow-load-was-cancelled.md), [K320](../bugs/K320-a-split-presumed-uninstalled-units.md), [K321](../bugs/K321-a-later-move-was-presumed-loaded.md)).
+
+## The seeded test
+
+On 0.8.0, `TransitionsUnderLastingLoadTest` failed in 23 of the 30 seeds below 40 whose units have a timer or are quick. The other ten did not yet load their units enough to count.
+It then found K313, K315, K316 and K317 in the mended code. After K319, seed 96 alone of the first 120 fails: the dead units' 44 kW are counted, but units with late meters, which came back a second before the target fell, leave the pool at 75 kW for 70 for just over a deadline. That is not mended.
