@@ -10,4 +10,6 @@
 
 **Test.** `LoadOfRetiredSlotsTest.norARestartDuringThatTest`.
 
-**Cost.** A new field of a stored row, which 0.8.0 passes over, and an entry when a loaded slow unit falls silent or returns.
+**Cost.** A new field of a stored row, which 0.8.0 passes over, and an entry when a loaded slow unit of the group falls silent or returns.
+
+**Seen on the way, and not mended.** At first every slow unit's row had that mark. Those entries shifted the course of `SlowUnitsTest.aSuccessorKnowsOfALoadThatADeadAgentHasLeft`, and one bound of its wind-down was then false: power was claimed to have been down to 12 W, and its least was 61 W, where 48 W are spared. The cause was not found. Commit dbe0fd93f shows it.

@@ -604,12 +604,16 @@ final class SlowUnit {
         return nowSeconds < power.changedSeconds() + landingSeconds() + latenessSeconds();
     }
 
-    /** What the log should have of it. */
+    /**
+     * What the log should have of it.
+     *
+     * @param tested it is in the group of a test. Only then does another planner ask whether it is silent
+     */
     @Nullable
-    KeptSetpoint toLog() {
+    KeptSetpoint toLog(boolean tested) {
         boolean loaded = possible.watts(1) + possible.watts(-1) > 0;
         return loaded || (!isRetired() && (wasEverHeard() || inheritedUnloaded))
-                ? possible.propose(wantedWatts(), revertMillis, commandDelayMillis, loaded && silent)
+                ? possible.propose(wantedWatts(), revertMillis, commandDelayMillis, tested && loaded && silent)
                 : null;
     }
 

@@ -17,6 +17,7 @@ import tidewell.planner.model.Figures;
 import tidewell.planner.model.InForce;
 import tidewell.planner.model.Troubles;
 import tidewell.protocol.Award;
+import tidewell.protocol.Prequalifications;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Shards;
 import tidewell.protocol.Slowness;
@@ -278,7 +279,8 @@ public final class SlowUnits {
             if (changes.getUnitsCount() + changes.getEndedSlotsCount() >= MOST_CHANGES) {
                 return;
             }
-            KeptSetpoint wanted = unit.toLog();
+            KeptSetpoint wanted =
+                    unit.toLog(settings.hasPrequalification() && Prequalifications.includes(settings, unit.slot()));
             if (wanted == null && logged.containsKey(unit.slot())) {
                 changes.addEndedSlots(unit.slot());
             } else if (wanted != null && !Objects.equals(wanted, keptOf(unit.slot()))) {
