@@ -11,3 +11,4 @@ Found by: the sweep of 0.8.0, as two leads.
 **Test.** `OneFailureTest.aWaitEndsNoLoadThatNeedsNoWrite` and `aWaitOutlivesARestart`.
 
 **Cost.** A restart no longer ends a wait, which can last a day. One battery's own wait is still forgotten.
+A wait that outlasts the last reading still ends the loads. With `every_ms: 20000`, a wait of 15 s now costs nothing, and one of 30 s a release and 1 s of power, where it cost 42 s.

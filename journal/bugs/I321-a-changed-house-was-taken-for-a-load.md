@@ -11,3 +11,4 @@ Found by: a tester of the fix of [I301](I301-a-confirmed-release-was-never-check
 **Test.** `PossibleLoadTest.soDoesOneWhoseHouseLiesAmongItsEarlierSetpoints` and `andOneThatAJournalOfTheFirstVersionHasAsLoaded`.
 
 **Cost.** Such a battery gets one more release, and needs a rest of 31 s, where 0.8.0 took 11. A load that late readings had not yet shown is taken for the house if the load after it and two releases are all lost.
+The tester's run now gives 8.9 kW for a target of 10, where it gave 3 and 0.8.0 gives 10. That is likely one battery whose house stands at its last load, but it was not traced.
