@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.model.InForce;
@@ -51,7 +52,7 @@ class AgentsThatLeaveTest {
                 .setChargeW(5_000)
                 .setCapacityWh(10_000)
                 .setRevertMs(Reverts.NEVER)
-                .setWritesPerDay(slow ? 288 : 0);
+                .setReadingEveryMs(slow ? 60_000 : 0);
         planner.enrol(settings, List.of(unit.build()));
         hear(reading(0, 0), 0);
         planner.commanded(
@@ -77,7 +78,7 @@ class AgentsThatLeaveTest {
     @ValueSource(booleans = {false, true})
     void theLoadEndsOnceItHandsInItsRecordsAsWithdrawn(boolean slow) {
         loadAndMove(slow);
-        hear(report(8_000).setBootId(2).setWithdrawn(true), 8_000);
+        hear(report(59_000).setBootId(2).setWithdrawn(true), 59_000);
 
         assertThat(wattsLater()).isZero();
     }
@@ -89,6 +90,16 @@ class AgentsThatLeaveTest {
         hear(reading(WATTS - 1, 4_200), 4_200);
 
         assertThat(wattsLater()).isZero();
+    }
+
+    @Test
+    void aSlowUnitThatIsStillReadGoesByItsReadings() {
+        loadAndMove(true);
+        for (long nowMillis = 4_200; nowMillis < 60_000; nowMillis += 1_000) {
+            hear(reading(WATTS, nowMillis).setMeterAgeMs((int) nowMillis - 3_000), nowMillis);
+        }
+
+        assertThat(wattsLater()).isEqualTo(WATTS);
     }
 
     @ParameterizedTest

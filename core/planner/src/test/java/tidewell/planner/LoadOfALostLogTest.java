@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.model.InForce;
 import tidewell.protocol.ReportRow;
@@ -92,10 +93,21 @@ class LoadOfALostLogTest {
     }
 
     @Test
-    void anHeirPresumesNothingOfASlowUnitThatItsParentNeverLoaded() {
+    void nothingIsPresumedOfAUnitWithNoRowThatBecomesSlow() {
+        planner.enrol(LOST, List.of(unit(false).setRevertMs(TIMER_MILLIS).build()));
+        planner.plan(0);
+
+        planner.enrol(LOST, List.of(unit(true).setRevertMs(TIMER_MILLIS).build()));
+
+        assertThat(wattsAt(15_000)).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ACTIVE", "RETIRED"})
+    void anHeirPresumesNothingOfASlowUnitThatItsParentNeverLoaded(Unit.Standing inParent) {
         Unit.Builder unit = unit(true).setRevertMs(TIMER_MILLIS);
         Planner parent = Planner.create();
-        parent.enrol(LOST, List.of(unit.build()));
+        parent.enrol(LOST, List.of(unit.setStanding(inParent).build()));
         parent.proof(0);
         PoolSettings.Builder heir = LOST.toBuilder();
         heir.getShardBuilder().setModulus(2).setInheritedSlots(1).setStage(Shard.Stage.RELEASED);

@@ -91,7 +91,9 @@ public final class KeptLoads {
             return;
         }
         nowSeconds = Math.max(nowSeconds, unit.link.heardSeconds());
-        KeptLoad kept = lengthen(unit, report.getRevertMs(), report.getCommandDelayMs());
+        KeptLoad kept = Release.saysItHasStopped(report)
+                ? unit.kept
+                : lengthen(unit, report.getRevertMs(), report.getCommandDelayMs());
         if (kept == null) {
             return;
         }

@@ -33,10 +33,18 @@ public final class Release {
                     && Counted.of(report.getRecords(i)).has(Flag.UNRELEASED);
         }
         // An agent that has no reading may not reach its inverter.
-        boolean ended =
-                report.hasDeliveredW() ? report.stamp() >= loadStamp && !belied && !failed : report.getWithdrawn();
-        sinceSeconds =
-                ended && report.getSetpointW() == 0 ? Math.min(sinceSeconds, atSeconds) : Double.POSITIVE_INFINITY;
+        boolean ended = report.hasDeliveredW() && report.stamp() >= loadStamp && !belied && !failed;
+        sinceSeconds = saysItHasStopped(report)
+                ? Double.NEGATIVE_INFINITY
+                : ended && report.getSetpointW() == 0 ? Math.min(sinceSeconds, atSeconds) : Double.POSITIVE_INFINITY;
+    }
+
+    /**
+     * As an agent does that hands in its records, and then leaves. That counts at once, or a successor would never learn of it.
+     * Such an agent may know no times, and state the longest.
+     */
+    public static boolean saysItHasStopped(ReportRow report) {
+        return report.getWithdrawn() && !report.hasDeliveredW() && report.getSetpointW() == 0;
     }
 
     public boolean isOver(double commandDelaySeconds, double nowSeconds) {

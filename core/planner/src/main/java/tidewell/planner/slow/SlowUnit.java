@@ -103,6 +103,10 @@ final class SlowUnit {
     private boolean taughtUnloaded;
 
     private boolean inheritedUnloaded;
+
+    /** No other log has had it, so a row has preceded any load. */
+    private boolean hasOnlyOwnLoads;
+
     private double fadesUntilSeconds = Double.NEGATIVE_INFINITY;
 
     /** The setpoint that it is to have, while that has not been sent. */
@@ -213,7 +217,9 @@ final class SlowUnit {
             revertMillis = enrolled.getRevertMs();
             commandDelayMillis = enrolled.getCommandDelayMs();
         }
-        state(report.getRevertMs(), report.getCommandDelayMs());
+        if (!Release.saysItHasStopped(report)) {
+            state(report.getRevertMs(), report.getCommandDelayMs());
+        }
         gapEndSeconds = report.getGapLeftMs() > 0 ? atSeconds + report.getGapLeftMs() / 1e3 : gapEndSeconds;
         if (isPresumed()) {
             firstKnown(
@@ -384,19 +390,24 @@ final class SlowUnit {
     void advance(boolean inherited, SplitCustody custody, double nowSeconds, double listenedSeconds) {
         inheritedUnloaded |= taughtUnloaded && custody == SplitCustody.ARRIVING;
         taughtUnloaded = false;
+        hasOnlyOwnLoads = !inherited;
         // Nothing is presumed of a slot that its unit has left.
         boolean mayHaveALoad = possible.isLogged() || enrolled.getMoving();
         if (!isRetired() || (mayHaveALoad && !isSteeredByATest() && custody != SplitCustody.LEFT)) {
             possible.catchUp(
                     ratingWatts(1),
                     ratingWatts(-1),
-                    steeredElsewhere || (inherited && !inheritedUnloaded && !possible.isLogged()),
+                    (steeredElsewhere && (possible.isLogged() || revertMillis == 0))
+                            || (inherited && !inheritedUnloaded && !possible.isLogged()),
                     nowSeconds);
             steeredElsewhere = false;
         }
+        // Its readings may be too rare to belie its agent in time, so they alone count while they come.
+        boolean isRead = isAnswering(listenedSeconds) && !Double.isNaN(readWatts);
         boolean released = Reverts.hasLeft(enrolled)
                 && custody != SplitCustody.ARRIVING
-                && ((isUnfenced() && Reverts.isReleased(enrolled)) || release.isOver(landingSeconds(), nowSeconds));
+                && ((isUnfenced() && Reverts.isReleased(enrolled))
+                        || (!isRead && release.isOver(landingSeconds(), nowSeconds)));
         if (released || (isSteeredByATest() && isPresumed())) {
             possible.released();
         }
@@ -638,7 +649,9 @@ final class SlowUnit {
     /** An heir's log begins empty, so it has only this for the times that a dead agent had stated. The rest only steers. */
     void recall(Lesson lesson, double takenSeconds) {
         state(lesson.whole(revertMillis), lesson.whole(commandDelayMillis));
-        taughtUnloaded |= lesson.flag(possible.isNone()) && lesson.isRead();
+        taughtUnloaded |= lesson.flag(possible.isNone()
+                        || (hasOnlyOwnLoads && !possible.isLogged() && possible.watts(1) + possible.watts(-1) == 0))
+                && lesson.isRead();
         if (lesson.isRead() && takenSeconds < Math.max(taughtSeconds, Math.max(heardSeconds, sentSeconds))) {
             return;
         }
