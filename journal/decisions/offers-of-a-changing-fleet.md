@@ -23,7 +23,7 @@ The first form took the whole ratings of all that had left off every older hour,
 
 Now the margin comes from the figures as they were, and only the like days are set against today's fleet. Whole ratings are taken off only for what left in the last two days of figures. After that the figures themselves show the loss. All 40 seeds pass.
 A unit that comes back counts against those that left, or an hour's suspension would lower the offer for days. At first new units did too. A tester then replaced 36 of 40 by units that were not installed yet, and got a bid of 99 kW on 20 kW that worked. So the record keeps the two kinds apart.
-The same tester lost the note of a retirement by restoring a pool beside a living catalog. Such a restore now notes what the pool has lost since its backup.
+The same tester lost the note of a retirement by restoring a pool beside a living catalog. Such a restore now notes what the pool has lost since its backup. The first form of that never ran, since its test signed the request and a real restore does not. The next tester saw that.
 
 ## Limits and absences
 

@@ -144,9 +144,7 @@ class SavedFleetTest {
         fleet.getPoolsBuilder(0).getSettingsBuilder().clearRecordedLogs().addRecordedLogs(Shards.NONE);
         cluster.insist(0, Edits.units(Stream.of(Edits.unit("u0", "p0").setStanding(Unit.Standing.RETIRED))));
 
-        var request = CatalogRequest.newBuilder().setRestore(fleet);
-        request.getSignatureBuilder().setBy("admin");
-        cluster.insist(0, request);
+        cluster.insist(0, CatalogRequest.newBuilder().setRestore(fleet));
 
         assertThat(cluster.pool("p0").getChangesList())
                 .map(change -> AddedRatings.in(change, AddedRatings.Kind.CHANGED))

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidewell.catalog.change.CatalogDraft;
+import tidewell.catalog.change.RecordedChanges;
 import tidewell.catalog.change.RequestTally;
 import tidewell.catalog.directory.CatalogCodec;
 import tidewell.catalog.directory.Directory;
@@ -31,6 +32,7 @@ import tidewell.common.Replicas;
 import tidewell.protocol.AddedRatings;
 import tidewell.protocol.BackupMarks;
 import tidewell.protocol.Shards;
+import tidewell.protocol.log.Change;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
@@ -115,7 +117,7 @@ final class FleetRestorer {
                 markMoves(name(pool));
             }
             if (!filled.contains(pool) && saved.getRecordedLogsList().contains(Shards.NONE)) {
-                noteLeavers(pool);
+                noteLeavers(pool, fleet.getSavedUs());
             }
             saved.getRecordedLogsList().forEach(log -> LogMarks.mark(draft, name(pool), log));
             if (saved.getRecordedLogsList().contains(Shards.NONE) || filled.contains(pool)) {
@@ -151,17 +153,20 @@ final class FleetRestorer {
     }
 
     /** The record goes back to the backup's, whose figures would pass for those of today's fleet. */
-    private void noteLeavers(SavedPool saved) {
+    private void noteLeavers(SavedPool saved, long askedMicros) {
+        // The rest of a restore is not listed.
+        var changes = new RecordedChanges();
         rows(saved).map(UnitRow::getUnit).forEach(then -> {
             AddedRatings since = AddedRatings.by(
                             draft.unit(name(saved), then.getSlot()).getUnit())
                     .plus(AddedRatings.by(then).negated());
-            tally.recorded()
-                    .added(
-                            name(saved),
-                            AddedRatings.Kind.CHANGED,
-                            new AddedRatings(Math.min(0, since.dischargeWatts()), Math.min(0, since.chargeWatts())));
+            changes.added(
+                    name(saved),
+                    AddedRatings.Kind.CHANGED,
+                    new AddedRatings(Math.min(0, since.dischargeWatts()), Math.min(0, since.chargeWatts())));
         });
+        changes.file(
+                Change.newBuilder().setBy("a restore").setAskedUs(askedMicros).build(), draft, tally, census);
     }
 
     /** The record names units and shards by number, so the pool must have given out none in another way. */

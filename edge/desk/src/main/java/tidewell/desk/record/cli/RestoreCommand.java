@@ -156,7 +156,7 @@ public final class RestoreCommand extends ClusterCommand {
 
     private SavedFleet prepare(SavedFleet running, List<PoolRestore> restores) throws IOException {
         Instant now = Times.instant(running.getSavedUs());
-        var wanted = SavedFleet.newBuilder();
+        var wanted = SavedFleet.newBuilder().setSavedUs(running.getSavedUs());
         Parallel.map(restores, restore -> {
                     Optional<SavedPool> present = poolIn(running, restore.pool());
                     // A damaged pool is made, so that it is known to be lost. One that is there is not touched.
