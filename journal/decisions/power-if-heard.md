@@ -13,7 +13,7 @@ It is nearly free in a true outage, because each silent unit is soon told to do 
 | Cuts add up, and not as squares, while a quarter is in doubt | 1, 3.1, 62.4 | 0, 2.4, 61.1 | 0, 1.7, 55.4 | 1, 3.2, 73.3 |
 | **The hard bound meanwhile** | 0, 0.0, 76.2 | 0, 0.5, 67.7 | 0, 0.4, 63.7 | 0, 1.7, 73.7 |
 
-**Why only up to 400 units.** On the gate's pools of 800 it cost 5 to 7 points in `late-reports`, `heard-blind` and `large-one-way-in-steps`, which keep the bound without it. Without it, 200 units gave 3.1% at worst in 180 runs, 400 gave 2.0% in 60, and 1,200 gave 0.4% in 30.
+**Why only up to 400 units.** On the gate's pools of 800 it cost 5 to 7 points in `late-reports`, `heard-blind` and `large-one-way-in-steps`, which keep the bound without it. Without it, 200 units gave 3.1% at worst in 180 runs, 400 gave 2.0% in 60, and 1,200 gave 0.4% in 30. That was too few runs: [repeated delays pass 3% above that size](../bugs/P309-late-reports-above-400-units.md).
 
 **Holds that run out** ([P305](../bugs/P305-lapsed-load-was-given-again.md)) bring the same bound. Leaving the swing of restarted inverters out of it also held in the lab, and saved 0.4 to 1.9 points. It is in because a real pool went from 171 to 256 kW on setpoints of 206.
 Holding back rises for all falling power cost a point on steep ramps, so power that a target of the last 8 s asked for is let off.

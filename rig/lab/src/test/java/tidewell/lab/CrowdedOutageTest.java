@@ -4,27 +4,38 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Planner;
 import tidewell.scenario.Recipe;
+import tidewell.testkit.ExpectedToFail;
 
 /** A maker falls silent in many small pools at once. See journal/decisions/worst-case-of-a-move.md. */
 @Tag("slow")
 class CrowdedOutageTest {
+    private static final ScoreTally OUTAGES = new ScoreTally();
+
+    @BeforeAll
+    static void runTheOutages() {
+        var families = new Families(0, 0, null);
+        for (int seed = 1; seed <= 5; seed++) {
+            run(families.cases("crowded-outage", seed), Sharding.CROWDED, OUTAGES);
+        }
+    }
+
     /** Substitutes that wait until each silent load has surely ended lose about one target in each pool. */
     @Test
+    @ExpectedToFail("P310")
     void substitutesArriveAsTheHoldsEnd() {
-        var families = new Families(0, 0, null);
-        var tally = new ScoreTally();
-        for (int seed = 1; seed <= 5; seed++) {
-            run(families.cases("crowded-outage", seed), Sharding.CROWDED, tally);
-        }
+        assertThat(OUTAGES.misses()).as("misses in 100 pools").isLessThan(90);
+    }
 
-        assertThat(tally.misses()).as("misses in 100 pools").isLessThan(90);
-        assertThat(tally.unaskedPercent()).isLessThan(3);
+    @Test
+    void andBringNoUnaskedPower() {
+        assertThat(OUTAGES.unaskedPercent()).isLessThan(3);
     }
 
     /** One battery may carry a third of such a pool, and its last renewal may or may not have come. */

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Planner;
 import tidewell.scenario.Recipe;
+import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** Reports are late or lost, while commands come as promptly as ever. */
@@ -20,6 +21,23 @@ class SilentUnitsMayHearTest {
                     + (22 + seed / 10.0) + ", do: silence, direction: up, for_s: 6, units: {maker: [m1, m2, m3]}}]";
 
             Hearing.of("units: 800, hardware: real, duration_s: 32, seed: " + seed + ", events: " + events, _ -> 0.5)
+                    .runWithNoUnaskedPower();
+        });
+    }
+
+    @Test
+    @ExpectedToFail("P309")
+    void poolsThatAreJustTooLargeForTheHardBoundKeepItToo() {
+        ManySeeds.upTo(30).allPass(seed -> {
+            String delays = IntStream.iterate(20, second -> second < 65, second -> second + 11)
+                    .mapToObj(second -> "{at_s: " + (second + seed % 20 * 0.1)
+                            + ", do: delay, direction: up, delay_s: 3.6, for_s: " + (2 + seed % 7)
+                            + ", units: {share: 0.7}}")
+                    .collect(Collectors.joining(", "));
+
+            Hearing.of(
+                            "units: 420, hardware: real, duration_s: 70, seed: " + seed + ", events: [" + delays + "]",
+                            _ -> 0.85)
                     .runWithNoUnaskedPower();
         });
     }
