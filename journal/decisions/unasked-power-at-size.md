@@ -15,6 +15,7 @@ Every run is listed, in its order. Each cell has unasked power and delivery, in 
 
 † The machine had only 64 GB, and a node was killed late in the run, most likely for want of memory. The other three runs had 128 GB. ‡ On 8 vCPU. § The host kept back 1.3 vCPU, and hardly any in the next two.
 
+A third run of `thousand-pools` with P307 was stopped before it had been scored, for lack of time. No logs of these runs are kept.
 P307 changes only pools of up to 400 units, which `large-fleet` and `overload` do not have, so those were not run again.
 
 **What else they showed.** The second run of `large-fleet` with P305 had 17.6% of stray power after the last target, where the others had 1.2 and 1.3%. Its history was not kept, and it is not traced. All other runs had up to 3.5%.
