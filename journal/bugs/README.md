@@ -812,6 +812,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [K319: A move stranded units whose agents had gone to the new pool](K319-a-move-stranded-its-units.md)
 - [K320: A split emptied a pool whose slow units had never connected](K320-a-split-presumed-uninstalled-units.md)
 - [K321: In a pool that was once restored, enrolling retired units again took their ratings off its power](K321-a-later-move-was-presumed-loaded.md)
+- [K322: Four holes in what is presumed of slow units, and in an agent's word](K322-holes-in-presumption-and-release.md)
 - [L300: A restore beside one dead node cut every pool to two replicas](L300-restore-cut-the-replicas.md)
 - [L301: One confirmed table of units ended every node](L301-a-table-ended-every-node.md)
 - [L302: A node whose disk hung left listings and changes unanswered for 110 s](L302-hung-disk-kept-clients-waiting.md)
@@ -844,6 +845,10 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P304: Power that outlasted the ramp to zero got no notice](P304-an-untold-tail.md)
 - [P305: Load whose holds had run out went to quick units, while slow ones still gave it](P305-lapsed-load-was-given-again.md)
 - [P306: The gate passed any unasked power that its baseline had](P306-the-gate-excused-unasked-power.md)
+- [P307: A pool of a dozen units passed the bound when one of them was cut off](P307-one-unit-of-a-tiny-pool.md)
+- [P308: After a deep fall during a split, homes swing back past a small target (open)](P308-homes-swing-back-after-a-split.md)
+- [P309: Just above 400 units, reports that are late again and again still pass the bound (open)](P309-late-reports-above-400-units.md)
+- [P310: Tiny pools miss more targets in a maker's outage (open)](P310-tiny-pools-wait-for-silent-loads.md)
 - [P390: A stopped pool with a long deadline went on sending zeros](P390-stop-under-a-long-deadline.md)
 - [R300: A lost shard gave receipts for records that were never paid](R300-lost-shard-gave-receipts.md)
 - [R301: The hourly backup shipped a damaged copy, and a killed run stopped the later ones](R301-damaged-backup-shipped.md)
