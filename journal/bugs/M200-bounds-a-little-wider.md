@@ -30,3 +30,5 @@ On six seeds of the lab that raises the energy error from 28 to 45%. Without it,
 The first run now misses that ceiling too, downward. That is an open regression, and a third marked test holds it.
 
 Marked tests hold the flapping run to 1% and to 1.3%, and both fail. So that it cannot get worse unseen, the ordinary tests hold its downward width to 1.4%. That is looser than the 1.3% that they asked before.
+
+**After 0.8.0.** With the bound on unasked power, the flapping runs came within their limits, and their three marks are off. The bounds did not change, so that is the luck of the draw and no fix. The overloaded run stays marked.

@@ -813,6 +813,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [K320: A split emptied a pool whose slow units had never connected](K320-a-split-presumed-uninstalled-units.md)
 - [K321: In a pool that was once restored, enrolling retired units again took their ratings off its power](K321-a-later-move-was-presumed-loaded.md)
 - [K322: Four holes in what is presumed of slow units, and in an agent's word](K322-holes-in-presumption-and-release.md)
+- [K323: Power passes its schedule by half, after all nodes restart during a split (open)](K323-a-spike-after-a-restart-in-a-split.md)
 - [L300: A restore beside one dead node cut every pool to two replicas](L300-restore-cut-the-replicas.md)
 - [L301: One confirmed table of units ended every node](L301-a-table-ended-every-node.md)
 - [L302: A node whose disk hung left listings and changes unanswered for 110 s](L302-hung-disk-kept-clients-waiting.md)
