@@ -176,3 +176,12 @@ These are the other falls of the stored baseline against d09c1768's, on the seed
 | `real-sharp` | 0.9 of delivery | Not traced. |
 | `each-reversal-20s` | 1.8 of delivery in all | 1.3 are explained above. The earlier 0.5 are not traced. |
 | `loss-in-a-tight-fleet`, `real-everyday`, `real-outages` | 4.0, 2.7 and 2.5 of `met` | Probably the rule for a silent maker, as in `blinks`. That was not shown for these three. |
+
+## After 0.8.0
+
+Two families are stored anew, and all others keep the rows of 0.8.0.
+
+| family | change | cause |
+| --- | --- | --- |
+| `crowded-outage` | Delivery falls from 97.0 to 95.3%. | Small pools keep the hard bound while a large load is out of reach ([P307](../bugs/P307-one-unit-of-a-tiny-pool.md)). |
+| `slow-units-alone` | Unasked power falls from about 100%. | It is scored by the pool's own deadline (P306). That is a change of the score, and no gain. |
