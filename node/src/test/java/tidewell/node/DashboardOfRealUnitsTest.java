@@ -50,6 +50,8 @@ class DashboardOfRealUnitsTest extends BackupFixture {
                 "their lost commands show",
                 () -> read("/v1/pools/a/troubles").contains("\"trouble\":\"commands_lost\""));
         Eventually.holds("none is listed", () -> page("/#/troubles/a").contains("Every unit answers and follows"));
+        // The list is made for each request, and the pool's page rests on a census that can be some seconds old.
+        Eventually.holds("nor on the pool's page", () -> !page("/#/pool/a").contains("Commands do not reach it"));
         // Usable power allows for each unit's measured gain, so it can be just under the ratings. A unit has 5 kW.
         assertThat(page("/#/pool/a"))
                 .contains("Stopped</b> since 20")
