@@ -185,3 +185,6 @@ Two families are stored anew, and all others keep the rows of 0.8.0.
 | --- | --- | --- |
 | `crowded-outage` | Delivery falls from 97.0 to 95.3%. | Small pools keep the hard bound while a large load is out of reach ([P307](../bugs/P307-one-unit-of-a-tiny-pool.md)). |
 | `slow-units-alone` | Unasked power falls from about 100%. | It is scored by the pool's own deadline (P306). That is a change of the score, and no gain. |
+
+In `slow-units-alone`, delivery also falls from 99.90 to 99.83%, overshoot rises from 0.3 to 1.3%, and false alarms from 7.5 to 7.8%. That came with the mends of slow units ([S312](../bugs/S312-a-takeover-restarted-the-two-minutes.md)), and was not traced to one of them.
+Seventeen other families deliver 0.15 to 0.9 points less, which the gate allows, and `large-one-way-in-steps` falls most. The bound on unasked power is the likely cause, which was not shown for each.
