@@ -29,6 +29,11 @@ interface Connection extends Places.Tenant {
     /** Returns once the system has the bytes, so a slow reader holds up its own response and fills no memory. */
     void write(HttpObject part) throws IOException;
 
+    /** For a small response, after which the next request is read. It need not wait, and a failure shows in {@link #read}. */
+    default void writeAndReadOn(HttpObject whole) throws IOException {
+        write(whole);
+    }
+
     long waitedNanos();
 
     /** A request has begun or ended. */

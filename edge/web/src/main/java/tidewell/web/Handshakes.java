@@ -16,6 +16,7 @@ import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import tidewell.web.identity.Credentials;
 
 /**
@@ -27,6 +28,7 @@ import tidewell.web.identity.Credentials;
  */
 public final class Handshakes implements AutoCloseable {
     private static final long IDLE_THREAD_SECONDS = 10;
+    static final long LATE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final byte[] CLOUD = Credentials.CLOUD_PROTOCOL.getBytes(US_ASCII);
 
@@ -34,7 +36,9 @@ public final class Handshakes implements AutoCloseable {
     private enum Rank {
         BEGUN,
         CLOUD,
-        OTHER
+        OTHER,
+        /** It was to be taken in turn, and has waited so long that its client would give up before its answer. */
+        LATE
     }
 
     private record Step(Rank rank, long number, Runnable work) implements Runnable, Comparable<Step> {
@@ -51,8 +55,14 @@ public final class Handshakes implements AutoCloseable {
 
     private final AtomicLong stepsTaken = new AtomicLong();
     private final ThreadPoolExecutor threads;
+    private final LongSupplier nanos;
 
     public Handshakes(String port, int threadCount) {
+        this(port, threadCount, System::nanoTime);
+    }
+
+    Handshakes(String port, int threadCount, LongSupplier nanos) {
+        this.nanos = nanos;
         threads = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
@@ -71,8 +81,9 @@ public final class Handshakes implements AutoCloseable {
     }
 
     /**
-     * For a port whose newcomers are few enough to be taken in turn. Begun handshakes still go first: a client of TLS 1.3
-     * has sent its request by then, and counts the wait as that for its answer.
+     * For a port whose newcomers are mostly few enough to be taken in turn. One that has waited a second goes behind those that
+     * have not, so that a storm ends here too. Begun handshakes still go first: a client of TLS 1.3 has sent its request by
+     * then, and counts the wait as that for its answer.
      */
     Executor inTurn(Channel connection) {
         return new Handshake(connection, false);
@@ -117,8 +128,23 @@ public final class Handshakes implements AutoCloseable {
         @Override
         public void execute(Runnable work) {
             long number = stepsTaken.getAndIncrement();
-            var step = new Step(rank, newestFirst ? number : -number, work);
+            Rank now = rank;
             rank = Rank.BEGUN;
+            if (newestFirst || now == Rank.BEGUN) {
+                queue(new Step(now, newestFirst ? number : -number, work));
+                return;
+            }
+            long cameNanos = nanos.getAsLong();
+            queue(new Step(now, -number, () -> {
+                if (nanos.getAsLong() - cameNanos < LATE_NANOS || threads.isShutdown()) {
+                    work.run();
+                } else {
+                    queue(new Step(Rank.LATE, number, work));
+                }
+            }));
+        }
+
+        private void queue(Step step) {
             threads.execute(step);
             if (step.rank != Rank.BEGUN) {
                 var _ = connection.closeFuture().addListener(_ -> threads.remove(step));

@@ -3,6 +3,7 @@ package tidewell.web;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -49,6 +50,30 @@ final class RequestBody extends InputStream {
     /** Whether the client still waits to be asked for it. */
     boolean withheld() {
         return withheld;
+    }
+
+    boolean isRead() {
+        return last && !piece.hasRemaining();
+    }
+
+    /** Whatever its length, and whoever sends it. */
+    void skipRest() throws IOException {
+        maxBytes = Long.MAX_VALUE;
+        recheck = () -> {};
+        while (hasMore()) {
+            piece.position(piece.limit());
+        }
+    }
+
+    /** The JDK's own takes 16 KB for the shortest. */
+    @Override
+    public byte[] readAllBytes() throws IOException {
+        var all = new ByteArrayOutputStream(0);
+        while (hasMore()) {
+            all.write(piece.array(), piece.position(), piece.remaining());
+            piece.position(piece.limit());
+        }
+        return all.toByteArray();
     }
 
     @Override

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The routes of a server. A path is made of fixed segments and {@code {name}} segments, and the first match wins. */
@@ -33,17 +32,25 @@ public final class Router {
     }
 
     private record Pattern(Route route, List<String> parts) {
-        Optional<Match> match(List<String> segments) {
+        boolean fits(String[] segments) {
+            boolean fits = parts.size() == segments.length;
+            for (int i = segments.length - 1; fits && i >= 0; i--) {
+                fits = parts.get(i).startsWith("{")
+                        ? !segments[i].isEmpty()
+                        : parts.get(i).equals(segments[i]);
+            }
+            return fits;
+        }
+
+        Match match(String[] segments) {
             var parameters = new HashMap<String, String>();
-            for (int i = 0; i < parts.size(); i++) {
+            for (int i = 0; i < segments.length; i++) {
                 String part = parts.get(i);
-                if (part.startsWith("{") && !segments.get(i).isEmpty()) {
-                    parameters.put(part.substring(1, part.length() - 1), segments.get(i));
-                } else if (!part.equals(segments.get(i))) {
-                    return Optional.empty();
+                if (part.startsWith("{")) {
+                    parameters.put(part.substring(1, part.length() - 1), segments[i]);
                 }
             }
-            return Optional.of(new Match(route, parameters));
+            return new Match(route, parameters);
         }
     }
 
@@ -86,27 +93,22 @@ public final class Router {
     }
 
     Match match(String method, String rawPath) {
-        // In a path, unlike in a query, a plus is a plus.
-        List<String> segments = Arrays.stream(rawPath.split("/", -1))
-                .map(segment -> URLDecoder.decode(segment.replace("+", "%2B"), StandardCharsets.UTF_8))
-                .toList();
-        var matches = new ArrayList<Match>();
+        String[] segments = rawPath.split("/", -1);
+        if (rawPath.contains("%")) {
+            // In a path, unlike in a query, a plus is a plus.
+            Arrays.setAll(segments, i -> URLDecoder.decode(segments[i].replace("+", "%2B"), StandardCharsets.UTF_8));
+        }
+        var otherMethods = new ArrayList<String>();
         for (Pattern pattern : patterns) {
-            if (pattern.parts().size() == segments.size()) {
-                pattern.match(segments).ifPresent(matches::add);
+            if (pattern.fits(segments)) {
+                if (pattern.route().method().equals(method)) {
+                    return pattern.match(segments);
+                }
+                otherMethods.add(pattern.route().method());
             }
         }
-        if (matches.isEmpty()) {
-            throw HttpException.notFound("nothing is at " + rawPath + ": /v1/openapi.yaml lists the routes");
-        }
-        return matches.stream()
-                .filter(match -> match.route().method().equals(method))
-                .findFirst()
-                .orElseThrow(() -> new HttpException(
-                        405,
-                        rawPath + " takes "
-                                + matches.stream()
-                                        .map(match -> match.route().method())
-                                        .toList()));
+        throw otherMethods.isEmpty()
+                ? HttpException.notFound("nothing is at " + rawPath + ": /v1/openapi.yaml lists the routes")
+                : new HttpException(405, rawPath + " takes " + otherMethods);
     }
 }

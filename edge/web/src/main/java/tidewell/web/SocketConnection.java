@@ -23,6 +23,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The socket is read only when the connection's thread has run out of input, so at most one read of it is held in memory.
@@ -52,6 +53,9 @@ final class SocketConnection extends SimpleChannelInboundHandler<HttpObject> imp
     private volatile long waitingSinceNanos = System.nanoTime();
     private volatile boolean waiting = true;
     private int headerCount;
+
+    /** A write that asks for the next read itself. For the connection's own thread. */
+    private @Nullable ChannelFuture readsOn;
 
     SocketConnection(Channel channel, EventLoop ahead) {
         this.ahead = ahead;
@@ -96,16 +100,20 @@ final class SocketConnection extends SimpleChannelInboundHandler<HttpObject> imp
 
     @Override
     public Input read(long deadlineNanos) throws IOException {
-        if (unread.isEmpty() && channel.isOpen()) {
-            askedNanos = System.nanoTime();
-            asking = true;
-            channel.read();
+        ChannelFuture writing = readsOn;
+        readsOn = null;
+        if (writing == null && unread.isEmpty() && channel.isOpen()) {
+            ask();
         }
+
         try {
             long waitNanos = channel.isOpen() ? deadlineNanos - System.nanoTime() : 0;
             beginWait();
             Input next = unread.poll(waitNanos, TimeUnit.NANOSECONDS);
             asking = false;
+            if (writing != null && next instanceof End) {
+                writing.await(MAX_WRITE_TIME.toMillis());
+            }
             endWait();
             if (next == null || next instanceof End) {
                 close();
@@ -131,6 +139,28 @@ final class SocketConnection extends SimpleChannelInboundHandler<HttpObject> imp
         } catch (InterruptedException stopping) {
             throw interrupted();
         }
+    }
+
+    /** It spares both threads a wake-up. Nothing more is read until the system has the bytes, so a slow reader fills no memory. */
+    @Override
+    public void writeAndReadOn(HttpObject whole) throws IOException {
+        if (!unread.isEmpty()) {
+            write(whole);
+            return;
+        }
+        readsOn = channel.writeAndFlush(whole, channel.newPromise().addListener(written -> {
+            if (written.isSuccess()) {
+                ask();
+            } else {
+                close();
+            }
+        }));
+    }
+
+    private void ask() {
+        askedNanos = System.nanoTime();
+        asking = true;
+        channel.read();
     }
 
     /** The decoder calls this for each header's name. */

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class HandshakesTest {
@@ -37,6 +38,24 @@ class HandshakesTest {
         }
 
         assertThat(done).containsExactly("begun", "cloud", "newest", "oldest");
+    }
+
+    @Test
+    void inTurnThoseThatHaveWaitedTooLongHoldUpNoFreshClient() throws Exception {
+        List<String> done = new CopyOnWriteArrayList<>();
+        var nanos = new AtomicLong();
+        var othersHaveCome = new CompletableFuture<Boolean>();
+        var oldestDone = new CompletableFuture<Boolean>();
+        try (var handshakes = new Handshakes("test", 1, nanos::get)) {
+            handshakes.of(new EmbeddedChannel()).execute(othersHaveCome::join);
+            handshakes.inTurn(new EmbeddedChannel()).execute(() -> oldestDone.complete(done.add("oldest")));
+            handshakes.inTurn(new EmbeddedChannel()).execute(() -> done.add("old"));
+            nanos.set(Handshakes.LATE_NANOS);
+            handshakes.inTurn(new EmbeddedChannel()).execute(() -> done.add("fresh"));
+            othersHaveCome.complete(true);
+            oldestDone.get(10, TimeUnit.SECONDS);
+        }
+        assertThat(done).containsExactly("fresh", "old", "oldest");
     }
 
     @Test

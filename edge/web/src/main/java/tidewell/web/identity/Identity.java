@@ -1,13 +1,16 @@
 package tidewell.web.identity;
 
 import java.net.URLEncoder;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
@@ -21,6 +24,12 @@ import javax.security.auth.x500.X500Principal;
 public record Identity(Role role, String name, Set<String> pools) {
     public static final Identity LOCAL = new Identity(Role.LOCAL, "local", Set.of());
 
+    private static final int MAX_OPERATORS = 256;
+
+    /** An operator's subject may name a thousand pools, and each of its hundreds of connections shows it. The key is its
+     * bytes, since principals are equal whatever their case. */
+    private static final Map<ByteBuffer, Identity> OPERATORS = new ConcurrentHashMap<>();
+
     public Identity {
         pools = Set.copyOf(pools);
     }
@@ -31,9 +40,26 @@ public record Identity(Role role, String name, Set<String> pools) {
 
     /** Empty if the subject is not one that {@link #subject} could have made. */
     public static Optional<Identity> of(X509Certificate certificate) {
+        X500Principal subject = certificate.getSubjectX500Principal();
+        ByteBuffer key = ByteBuffer.wrap(subject.getEncoded());
+        Identity known = OPERATORS.get(key);
+        if (known != null) {
+            return Optional.of(known);
+        }
+        Optional<Identity> read = read(subject);
+        read.filter(it -> it.role == Role.OPERATOR).ifPresent(operator -> {
+            if (OPERATORS.size() >= MAX_OPERATORS) {
+                OPERATORS.clear();
+            }
+            OPERATORS.put(key, operator);
+        });
+        return read;
+    }
+
+    private static Optional<Identity> read(X500Principal subject) {
         List<Rdn> parts;
         try {
-            parts = new LdapName(certificate.getSubjectX500Principal().getName()).getRdns();
+            parts = new LdapName(subject.getName()).getRdns();
         } catch (InvalidNameException unreadable) {
             return Optional.empty();
         }

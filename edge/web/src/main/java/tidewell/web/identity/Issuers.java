@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
 
 /** The authorities of a {@code ca.pem}. Only a signature says which of them issued something. */
 final class Issuers {
@@ -53,6 +54,9 @@ final class Issuers {
 
     private final List<Issuer> all;
 
+    /** Each status asks, and to find them checks a signature. */
+    private volatile @Nullable List<String> flaws;
+
     /** A certificate is asked about at each request, and to check its signature takes most of a millisecond. */
     private final Map<Digest, Optional<Issuer>> found = new ConcurrentHashMap<>();
 
@@ -70,7 +74,12 @@ final class Issuers {
     }
 
     List<String> flaws() {
-        return all.stream().flatMap(it -> it.flaw().stream()).toList();
+        List<String> known = flaws;
+        if (known == null) {
+            known = all.stream().flatMap(it -> it.flaw().stream()).toList();
+            flaws = known;
+        }
+        return known;
     }
 
     List<X509Certificate> certificates() {
