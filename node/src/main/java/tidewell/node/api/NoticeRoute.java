@@ -44,6 +44,9 @@ public final class NoticeRoute {
     private static final Pattern PLACE = Pattern.compile("\\d{1,18}");
     private static final Duration HEARTBEAT = Duration.ofMillis(500);
 
+    /** A write costs as much as many notices, so those that are no alarm share one. The latest of them has 270 ms to spare. */
+    private static final Duration REST = Duration.ofMillis(20);
+
     private record Event(
             String pool,
             long epoch,
@@ -119,7 +122,8 @@ public final class NoticeRoute {
     private long writeAfter(long seen, Source source, Predicate<Posted> wanted, OutputStream out)
             throws IOException, InterruptedException {
         out.flush();
-        List<Posted> news = source.bulletin().after(seen, HEARTBEAT);
+        source.bulletin().rest(seen, REST);
+        List<Posted> news = source.bulletin().after(seen, HEARTBEAT.minus(REST));
         write(out, ":\n\n");
         if (news.isEmpty()) {
             return seen;
@@ -132,10 +136,9 @@ public final class NoticeRoute {
             if (wanted.test(posted)
                     && (informed.getAsBoolean()
                             || !NoticeKinds.isGoodNews(posted.notice().getKind()))) {
-                write(
-                        out,
-                        "id: " + source.idPrefix() + posted.number() + "\ndata: "
-                                + Json.MAPPER.writeValueAsString(event(posted)) + "\n\n");
+                write(out, "id: " + source.idPrefix() + posted.number() + "\ndata: ");
+                out.write(Json.MAPPER.writeValueAsBytes(event(posted)));
+                write(out, "\n\n");
             }
         }
         return news.getLast().number();

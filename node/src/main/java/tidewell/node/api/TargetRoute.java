@@ -65,6 +65,6 @@ public final class TargetRoute {
         }
         long watts = OperatorSign.of(placement.settings()).toWatts(target.targetKw());
         var offer = new Offer(target.seq(), watts, Math.round(ageMillis), Offer.OWN_SEQ).readBy(placement.settings());
-        return Reply.response(targets.offer(placement, offer, request.waitedMillis()));
+        return Reply.response(targets.offerAtAPace(placement, offer, request.waitedMillis()));
     }
 }

@@ -72,6 +72,7 @@ public final class Targets {
     private final ReplicaClocks clocks;
     private final StallWatch stalls;
     private final Retries retries = new Retries();
+    private final RetryPace pace = new RetryPace();
     private final Consumer<Answered> observer;
     private final Map<String, RateLimit> rates = new ConcurrentHashMap<>();
 
@@ -125,6 +126,19 @@ public final class Targets {
         }
         observer.accept(new Answered(pool, answer, clock.nowMillis() - arrivedMillis, offer.ageMillis()));
         return answer;
+    }
+
+    /** Like {@link #offer}, for a client that sets the pace of its own retries. */
+    Answer offerAtAPace(Placement placement, Offer offer, long unreadMillis) throws InterruptedException {
+        long arrivedMillis = clock.nowMillis() - unreadMillis;
+        Answer answer = offer(placement, offer, unreadMillis);
+        long nowMillis = clock.nowMillis();
+        boolean starved = machine.tickLength().strain().isStarved(nowMillis);
+        long waitMillis = arrivedMillis + pace.leastMillis(placement.pool(), offer.seq(), answer, starved) - nowMillis;
+        return waitMillis <= 0
+                ? answer
+                : machine.within(Duration.ofMillis(waitMillis), new CompletableFuture<>(), answer)
+                        .join();
     }
 
     private Answer turnAway(String pool, Offer offer, Answer refusal) {

@@ -54,7 +54,7 @@ public final class OnCallRoutes {
         router.get(
                         "/v1/status",
                         Access.READ_FILTERED,
-                        request -> Response.json(self.status().seenBy(request.identity())))
+                        request -> Response.bytes(Response.JSON, self.statusJson(request.identity())))
                 .get("/v1/health", Access.ANYONE, _ -> health())
                 .get("/v1/ready", Access.ANYONE, _ -> ready())
                 .get("/v1/overview", Access.WATCH, _ -> Response.json(overview()))

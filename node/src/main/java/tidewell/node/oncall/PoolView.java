@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidewell.catalog.directory.Directory;
+import tidewell.catalog.directory.Placement;
 import tidewell.catalog.wire.PoolRow;
 import tidewell.common.Words;
 import tidewell.desk.fleet.OrderJson;
@@ -16,6 +17,7 @@ import tidewell.dispatch.status.LackOfCover;
 import tidewell.dispatch.status.MeterSumQuality;
 import tidewell.dispatch.status.PoolFinding;
 import tidewell.dispatch.status.PoolStatus;
+import tidewell.dispatch.wire.Alarm;
 import tidewell.node.api.AlarmView;
 import tidewell.node.pool.HostedPool;
 import tidewell.node.pool.ReplicaSighting;
@@ -164,18 +166,44 @@ public record PoolView(
         }
     }
 
-    static PoolView of(HostedPool hosted, Directory directory, long nowMillis) {
-        Optional<ReplicaSighting> seen = hosted.sighting();
+    /**
+     * All that a view is made from.
+     *
+     * @param asOfMillis see {@link ReplicaSighting#alikeSinceMillis}
+     */
+    record Basis(
+            Optional<ReplicaSighting> seen,
+            long asOfMillis,
+            Placement placement,
+            Optional<Alarm> alarm,
+            int unitsIfSplit) {
+        static Basis of(HostedPool hosted, Directory directory, long nowMillis) {
+            Optional<ReplicaSighting> seen = hosted.sighting();
+            return new Basis(
+                    seen,
+                    seen.map(it -> it.alikeSinceMillis(nowMillis)).orElse(0L),
+                    hosted.placement(),
+                    hosted.watchdog().flatMap(watchdog -> watchdog.episode().open()),
+                    directory
+                            .poolRow(hosted.placement().pool())
+                            .map(PoolView::unitsIfSplit)
+                            .orElse(0));
+        }
+    }
+
+    static PoolView of(Basis basis) {
+        Optional<ReplicaSighting> seen = basis.seen();
+        long nowMillis = basis.asOfMillis();
         Optional<ReplicaStatus> log = seen.map(ReplicaSighting::log);
         Optional<PoolStatus> status = seen.flatMap(it -> it.shown(nowMillis));
         PoolSettings settings =
-                status.map(PoolStatus::settings).orElse(hosted.placement().settings());
+                status.map(PoolStatus::settings).orElse(basis.placement().settings());
         Figures figures = status.map(PoolStatus::figures).orElse(NO_FIGURES);
         long targetWatts = status.map(PoolStatus::targetWatts).orElse(0L);
         Award award = status.map(PoolStatus::award).orElse(new Award(settings.getSoldW(), settings.getSoldW()));
         return new PoolView(
                 settings.getName(),
-                hosted.placement().replicas(),
+                basis.placement().replicas(),
                 log.map(ReplicaStatus::leader).orElse(ReplicatedLog.NOBODY),
                 seen.filter(it -> it.serves(nowMillis)).isPresent(),
                 seen
@@ -188,8 +216,7 @@ public record PoolView(
                 seen.flatMap(it -> it.current(nowMillis)).map(PoolStatus::findings).orElse(List.of()).stream()
                         .map(Judged::of)
                         .toList(),
-                hosted.watchdog()
-                        .flatMap(watchdog -> watchdog.episode().open())
+                basis.alarm()
                         .map(alarm -> AlarmView.of(settings.getName(), alarm))
                         .orElse(null),
                 status.map(PoolStatus::order)
@@ -201,12 +228,7 @@ public record PoolView(
                 log.map(ReplicaStatus::voters).orElse(List.of()),
                 seen.filter(ReplicaSighting::whole).isPresent(),
                 status.map(PoolStatus::enrolmentVersion).orElse(0L),
-                Math.max(
-                        figures.units(),
-                        directory
-                                .poolRow(settings.getName())
-                                .map(PoolView::unitsIfSplit)
-                                .orElse(0)),
+                Math.max(figures.units(), basis.unitsIfSplit()),
                 figures.answering(),
                 status.map(PoolStatus::unstoredUnits).orElse(0),
                 log.map(ReplicaStatus::term).orElse(0L),

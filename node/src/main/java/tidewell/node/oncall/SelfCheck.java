@@ -27,6 +27,7 @@ import tidewell.protocol.Clock;
 import tidewell.protocol.Shards;
 import tidewell.replication.ReplicaStatus;
 import tidewell.web.identity.Credentials;
+import tidewell.web.identity.Identity;
 
 /** Looks this node over. */
 public final class SelfCheck {
@@ -50,6 +51,7 @@ public final class SelfCheck {
     private final Subject subject;
     private final SharedPoolServices services;
     private final Usage usage;
+    private final PoolViews poolViews = new PoolViews();
     private final String self;
     private final String processId =
             HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
@@ -67,9 +69,9 @@ public final class SelfCheck {
     public NodeStatus status() {
         subject.pools().refresh().join();
         long nowMillis = services.clock().nowMillis();
-        List<PoolView> views = subject.pools().all().stream()
-                .map(pool -> PoolView.of(pool, subject.catalog().directory(), nowMillis))
-                .toList();
+        List<PoolView> views = poolViews.of(subject.pools().all().stream()
+                .map(pool -> PoolView.Basis.of(pool, subject.catalog().directory(), nowMillis))
+                .toList());
         List<Finding> findings = findings(nowMillis);
         Long folderBytes = usage.folderBytes();
         return new NodeStatus(
@@ -89,6 +91,11 @@ public final class SelfCheck {
                 views.stream().filter(view -> !Shards.isShard(view.pool())).toList(),
                 views.stream().filter(view -> Shards.isShard(view.pool())).toList(),
                 findings);
+    }
+
+    /** {@link #status}, as far as this reader may see it. */
+    byte[] statusJson(Identity reader) {
+        return poolViews.json(status().seenBy(reader));
     }
 
     /** A node that holds no replica may only not have heard of its pools yet. */

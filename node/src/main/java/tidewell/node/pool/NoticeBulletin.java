@@ -8,6 +8,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import tidewell.node.pool.NoticeBoard.Posted;
 import tidewell.protocol.Clock;
+import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.log.Notice;
 
 /** One numbered series of notices, of which the latest are kept for listeners. Any thread may use it. */
@@ -15,7 +16,9 @@ public final class NoticeBulletin {
     private final Clock clock;
     private final Deque<Posted> kept = new ArrayDeque<>();
     private long last;
+    private long lastAlarm;
     private CountDownLatch next = new CountDownLatch(1);
+    private CountDownLatch nextAlarm = new CountDownLatch(1);
 
     NoticeBulletin(Clock clock) {
         this.clock = clock;
@@ -23,16 +26,21 @@ public final class NoticeBulletin {
 
     /** A listener that is woken may take this thread's core, so no lock is held by then. */
     void post(String pool, Notice notice) {
-        keep(pool, notice).countDown();
+        keep(pool, notice).forEach(CountDownLatch::countDown);
     }
 
-    private synchronized CountDownLatch keep(String pool, Notice notice) {
+    private synchronized List<CountDownLatch> keep(String pool, Notice notice) {
         kept.addLast(new Posted(++last, pool, notice, clock.nowMillis()));
         if (kept.size() > NoticeBoard.KEPT) {
             kept.removeFirst();
         }
-        CountDownLatch awaited = next;
+        boolean routine = NoticeKinds.isGoodNews(notice.getKind()) || notice.getAwaitingMeters();
+        List<CountDownLatch> awaited = routine ? List.of(next) : List.of(next, nextAlarm);
         next = new CountDownLatch(1);
+        if (!routine) {
+            lastAlarm = last;
+            nextAlarm = new CountDownLatch(1);
+        }
         return awaited;
     }
 
@@ -67,6 +75,15 @@ public final class NoticeBulletin {
     public List<Posted> after(long number, Duration patience) throws InterruptedException {
         newsAfter(number).await(patience.toMillis(), TimeUnit.MILLISECONDS);
         return after(number);
+    }
+
+    /** Waits so long, unless any after this number is more than good news or a wait for meters. */
+    public void rest(long number, Duration time) throws InterruptedException {
+        alarmAfter(number).await(time.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private synchronized CountDownLatch alarmAfter(long number) {
+        return lastAlarm > number ? new CountDownLatch(0) : nextAlarm;
     }
 
     private synchronized CountDownLatch newsAfter(long number) {

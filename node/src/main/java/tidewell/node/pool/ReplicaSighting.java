@@ -34,6 +34,12 @@ public record ReplicaSighting(
     /** Its figures are not live for longer than this. */
     public static final long LIVE_MILLIS = 2_000;
 
+    /** The earliest time at which all its methods answered as they do now. */
+    public long alikeSinceMillis(long nowMillis) {
+        long ageMillis = nowMillis - takenMillis;
+        return takenMillis + (ageMillis < LIVE_MILLIS ? 0 : ageMillis < STALE_MILLIS ? LIVE_MILLIS : STALE_MILLIS);
+    }
+
     /** For people: the last word, with the quality that its figures have now. */
     public Optional<PoolStatus> shown(long nowMillis) {
         return nowMillis - takenMillis < LIVE_MILLIS ? pool : pool.map(PoolStatus::outdated);

@@ -1,6 +1,7 @@
 package tidewell.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -8,6 +9,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -101,6 +103,25 @@ class NoticeRouteTest {
             assertThat(events.next()).contains("\"epoch_unconfirmed\":true");
             assertThat(events.next()).doesNotContain("epoch_unconfirmed");
         });
+    }
+
+    @Test
+    void noAlarmWaitsForOthersToShareItsWrite() throws Exception {
+        var board = new NoticeBoard(new VirtualTime(0), (_, _) -> {});
+        var resting = Thread.ofVirtual()
+                .start(() -> assertThatCode(() -> board.verdicts().rest(0, Duration.ofDays(1)))
+                        .doesNotThrowAnyException());
+        board.post("p", Notice.newBuilder().setKind(Notice.Kind.MET).build());
+        board.post(
+                "p",
+                Notice.newBuilder()
+                        .setKind(Notice.Kind.UNCONFIRMED)
+                        .setAwaitingMeters(true)
+                        .build());
+        assertThat(resting.join(Duration.ofMillis(50))).isFalse();
+        board.post("p", Notice.newBuilder().setKind(Notice.Kind.UNCONFIRMED).build());
+        resting.join();
+        board.verdicts().rest(2, Duration.ofDays(1));
     }
 
     private void listen(NoticeBoard board, UnaryOperator<HttpRequest.Builder> headers, Consumer<Iterator<String>> check)
