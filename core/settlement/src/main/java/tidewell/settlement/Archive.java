@@ -55,7 +55,7 @@ public final class Archive {
         var segments = new SegmentFolder(folder.resolve(pool));
         var ledger = new PoolLedger(new PoolLedger.Surroundings(
                 pool, node, segments, retention, CutRule.DEFAULT, clock, loop, wire, thread, this::memoryIsShort));
-        ledger.putOffCutsWhile(this::givesWay);
+        ledger.giveWayWhile(this::givesWay);
         ledgers.put(pool, ledger);
         return ledger;
     }

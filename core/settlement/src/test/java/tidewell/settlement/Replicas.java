@@ -53,6 +53,9 @@ final class Replicas {
     final Set<Integer> cutOff = new HashSet<>();
     double lossShare;
     long delayMillis;
+    /** By node, for how long a task waits for the archive's thread. */
+    final long[] backlogMillis = new long[3];
+
     int piecesSent;
     int unsealedPiecesSent;
     Meddler wire = (_, message) -> message;
@@ -214,7 +217,7 @@ final class Replicas {
                 clock,
                 time,
                 (to, message) -> send(node, to, message),
-                time,
+                task -> time.schedule(task, backlogMillis[node]),
                 () -> memoryIsShort));
         time.execute(() -> ledger.start(new SteadyLog(node, members, _ -> {
             throw new AssertionError("a ledger proposes only through the coordinator");

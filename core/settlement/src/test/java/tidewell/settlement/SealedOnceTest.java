@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +70,56 @@ class SealedOnceTest {
         replicas.pass(4_000);
 
         assertSealedOn(0, 3 - down);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aSlowReplicasPartIsNotDoneTwice(int slow) throws IOException {
+        replicas.backlogMillis[slow] = 5_000;
+        Set<Integer> workers = noteWorkers();
+        replicas.sealAll();
+        replicas.pass(20_000);
+
+        assertThat(workers).containsExactlyInAnyOrder(0, 2);
+        assertThat(replicas.unsealedPiecesSent).isEqualTo(2);
+        assertSealedOn(0, 1, 2);
+    }
+
+    @Test
+    void aStrainedFollowerLeavesItsTurnToTheOther() throws IOException {
+        replicas.ledger(2).giveWayWhile(() -> true);
+        Set<Integer> workers = noteWorkers();
+        replicas.sealAll();
+
+        assertThat(workers).containsExactlyInAnyOrder(0, 1);
+        assertSealedOn(0, 1, 2);
+    }
+
+    @Test
+    void aFollowerWhoseDiskHangsIsNotAwaitedForGood() throws IOException {
+        replicas.backlogMillis[2] = 3_600_000;
+        replicas.sealAll();
+        replicas.pass(20_000);
+
+        assertSealedOn(0, 1);
+    }
+
+    /** Those that have worked on a file which nobody had confirmed. A word goes to both peers, so its sender is the third. */
+    private Set<Integer> noteWorkers() {
+        Set<Integer> workers = new HashSet<>();
+        List<Integer> receivers = new ArrayList<>();
+        var confirmed = new AtomicBoolean();
+        replicas.wire = (to, message) -> {
+            confirmed.compareAndSet(false, message.getHolding().getConfirmed());
+            if (message.getHolding().getAtWork() && !confirmed.get()) {
+                receivers.add(to);
+                if (receivers.size() == 2) {
+                    workers.add(3 - receivers.removeLast() - receivers.removeLast());
+                }
+            }
+            return message;
+        };
+        return workers;
     }
 
     @Test

@@ -38,11 +38,14 @@ record Candidate(
     }
 
     static Candidate makeAndReadBack(LedgerTail.Built built) throws IOException {
-        Candidate made = make(built);
-        if (!holds(made.file, built)) {
-            throw new DamageException(built.link().number(), "does not read back as what it was made from");
-        }
-        return made.trusted(Trust.READ_BACK);
+        return make(built)
+                .readBack(built)
+                .orElseThrow(() ->
+                        new DamageException(built.link().number(), "does not read back as what it was made from"));
+    }
+
+    Optional<Candidate> readBack(LedgerTail.Built built) throws IOException {
+        return holds(file, built) ? Optional.of(trusted(Trust.READ_BACK)) : Optional.empty();
     }
 
     /** Empty unless a peer's file says all that this replica's log does, and nothing else. */
@@ -61,7 +64,7 @@ record Candidate(
         return Hash.of(file.toByteArray()).toByteString();
     }
 
-    Candidate trusted(Trust further) {
+    private Candidate trusted(Trust further) {
         return new Candidate(link, file, fileHash, sealStep, further, stored);
     }
 

@@ -5,7 +5,8 @@ import java.util.OptionalLong;
 
 /**
  * When the coordinator ends a segment. Larger segments compress better; smaller ones need less memory, make
- * smaller snapshots, and give an epoch sooner, since a query decodes its whole segment.
+ * smaller snapshots, and give an epoch sooner, since a query decodes its whole segment. Each log has marks in time
+ * of its own, at which its segments end unless they fill up first, so that a node's logs are not all sealed at once.
  *
  * @param lagMillis how long a command waits for its record before it may be sealed without it
  * @param logBytes the size of the entries that fill a segment, at about 20 bytes a row
@@ -18,10 +19,40 @@ public record CutRule(long lagMillis, long maxAgeMillis, long logBytes) {
     /** Bounds the memory for building a segment after sealing has fallen behind. */
     private static final int MAX_OVERSIZE = 4;
 
-    /** False only if {@link #throughStamp}, which reads every entry, would find none due, so many times over. */
-    boolean mayBeDue(LedgerBook book, long nowMillis, int times) {
-        return book.unsealedBytes() >= times * fullBytes(book.roster().size())
-                || book.oldestAgeMillis(nowMillis) >= times * maxAgeMillis;
+    /** 2^32 over the golden ratio, which sets names that differ in a digit evenly apart. */
+    private static final int SCATTER = 0x9E3779B9;
+
+    /** False only if {@link #throughStamp}, which reads every entry, would find none due. */
+    boolean mayBeDue(LedgerBook book, long nowMillis) {
+        return book.unsealedBytes() >= fullBytes(book.roster().size())
+                || isOld(book.head().pool(), nowMillis - book.oldestAgeMillis(nowMillis), nowMillis);
+    }
+
+    /** It may wait no longer, however strained its node is. */
+    boolean isOverdue(LedgerBook book, long nowMillis) {
+        return book.unsealedBytes() / MAX_OVERSIZE >= fullBytes(book.roster().size())
+                || book.oldestAgeMillis(nowMillis) / MAX_OVERSIZE >= maxAgeMillis;
+    }
+
+    /** This log's own part of a span of time. */
+    static long shareOf(String log, long spanMillis) {
+        return (long) (Integer.toUnsignedLong(log.hashCode() * SCATTER) / 0x1p32 * (double) spanMillis);
+    }
+
+    /** What was logged by a mark is cut {@link #lagMillis} later. */
+    long millisUntilMark(String log, long fromMillis) {
+        return periodMillis() - Math.floorMod(fromMillis - shareOf(log, periodMillis()), periodMillis());
+    }
+
+    private long periodMillis() {
+        return Math.max(1, maxAgeMillis - lagMillis);
+    }
+
+    /** A segment that began just before a mark ends midway to the next, so that none is tiny and none too old. */
+    private boolean isOld(String log, long begunMillis, long nowMillis) {
+        long untilMark = millisUntilMark(log, begunMillis);
+        long lengthMillis = untilMark < periodMillis() / 3 ? untilMark + periodMillis() / 2 : untilMark;
+        return nowMillis - begunMillis - lagMillis >= lengthMillis;
     }
 
     /** No cut parts what is filed under one revision, so a backlog of records must wait for a seal or the next revision. */
@@ -51,7 +82,7 @@ public record CutRule(long lagMillis, long maxAgeMillis, long logBytes) {
         boolean due = ripeBytes > 0
                 && (urgent
                         || ripeBytes + LedgerMargins.bytesThrough(tail.earlierTerms(), throughStamp) >= fullBytes
-                        || nowMillis - entries.getFirst().seenMillis() >= maxAgeMillis);
+                        || isOld(tail.head.pool(), entries.getFirst().seenMillis(), nowMillis));
         return due ? OptionalLong.of(throughStamp) : OptionalLong.empty();
     }
 }

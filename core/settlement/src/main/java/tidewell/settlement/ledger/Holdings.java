@@ -45,6 +45,14 @@ final class Holdings {
                 .anyMatch(word -> word.getConfirmed() && word.getCandidate().equals(fileHash));
     }
 
+    boolean isAtWork(int node) {
+        return believed(node).getAtWork();
+    }
+
+    boolean givesWay(int node) {
+        return believed(node).getGivesWay();
+    }
+
     Optional<Download> offer() {
         return words.keySet().stream()
                 .map(node -> new Download(node, believed(node).getCandidate()))

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,13 +20,17 @@ import tidewell.settlement.wire.Want;
 
 /**
  * Gets one cut's segment onto this replica's disk. The coordinator makes the file, one follower confirms it against its own
- * log, and then all store those bytes. A replica that has waited too long for another's part does that part itself. It runs on the loop.
+ * log, and then all store those bytes. A replica that has waited too long for another's part does that part itself.
+ * It waits far longer for one that says that it is at work, since to do that twice would only slow both. It runs on the loop.
  */
 final class Sealer {
     private static final Logger LOG = LoggerFactory.getLogger(Sealer.class);
     private static final long LEAST_PATIENCE_MILLIS = 750;
     /** About a tenth of what a core makes or confirms. */
     private static final long PATIENCE_BYTES_PER_MILLI = 2_000;
+
+    /** For a peer that is at work, whose disk may hang, and for any while this node is strained and hears late. */
+    private static final long FURTHER_PATIENCE_MILLIS = 20_000;
 
     private static final long ANSWER_MILLIS = 250;
 
@@ -35,17 +40,27 @@ final class Sealer {
     private final LedgerTail tail;
     private final Cut cut;
     private final Holdings holdings;
+    private final BooleanSupplier givesWay;
     private final long patienceMillis;
     private final AnswerWait answer = new AnswerWait(ANSWER_MILLIS);
 
     private @Nullable Candidate candidate;
     private @Nullable Download download;
     private long waitsUntilMillis;
+    private long waitsAtMostUntilMillis;
     private long askAgainMillis;
     private boolean working;
+    private boolean strained;
     private boolean ended;
 
-    Sealer(PoolLedger.Surroundings around, ReplicatedLog log, Keeper keeper, LedgerTail tail, Cut cut) {
+    Sealer(
+            PoolLedger.Surroundings around,
+            ReplicatedLog log,
+            Keeper keeper,
+            LedgerTail tail,
+            Cut cut,
+            BooleanSupplier givesWay) {
+        this.givesWay = givesWay;
         this.around = around;
         this.log = log;
         this.keeper = keeper;
@@ -89,9 +104,7 @@ final class Sealer {
         if (download != null && download.take(piece)) {
             askAgainMillis = around.clock().nowMillis();
             answer.answered(askAgainMillis);
-            if (download.isWhole()) {
-                waitAnew();
-            }
+            waitAnew();
             advance();
         } else {
             answer.answeredLate();
@@ -101,6 +114,11 @@ final class Sealer {
     void advance() {
         if (ended) {
             return;
+        }
+        strained = givesWay.getAsBoolean();
+        boolean awaitsPiece = candidate == null && download != null && !download.isWhole();
+        if (strained || (!awaitsPiece && peers().stream().anyMatch(holdings::isAtWork))) {
+            waitsUntilMillis = Math.min(around.clock().nowMillis() + patienceMillis, waitsAtMostUntilMillis);
         }
         if (!working && keeper.mayWork()) {
             boolean waited = around.clock().nowMillis() >= waitsUntilMillis || peers().isEmpty();
@@ -138,19 +156,23 @@ final class Sealer {
     private void judge(Download whole, boolean waited) {
         ByteString file = whole.bytes();
         if (holdings.confirms(whole.fileHash)) {
+            // In one step, or a slow replica would lose it to the seal, and have to fetch and decode it after all.
             work(() -> Candidate.hashOf(file).equals(whole.fileHash)
-                    ? Candidate.accept(file, cut.getNumber())
+                    ? keeper.store(Candidate.accept(file, cut.getNumber()))
                     : confirm(file));
         } else if (waited || hasTurnAfter(whole.peer)) {
             work(() -> confirm(file));
         }
     }
 
-    /** The replicas that did not make the file take turns, cut by cut. */
+    /** The replicas that did not make the file take turns, cut by cut. Strained ones do only if all are. */
     private boolean hasTurnAfter(int maker) {
         List<Integer> others =
                 log.members().stream().filter(node -> node != maker).sorted().toList();
-        return !others.isEmpty() && others.get(Math.floorMod(cut.getNumber(), others.size())) == around.node();
+        List<Integer> free =
+                others.stream().filter(node -> !holdings.givesWay(node)).toList();
+        List<Integer> takers = free.isEmpty() ? others : free;
+        return !takers.isEmpty() && takers.get(Math.floorMod(cut.getNumber(), takers.size())) == around.node();
     }
 
     /** On the archive's thread. */
@@ -175,8 +197,15 @@ final class Sealer {
                 work(() -> keeper.store(own));
             }
         } else if (waited && !own.stored()) {
-            work(() -> Candidate.makeAndReadBack(tail.build(cut)));
+            work(() -> readBack(own));
         }
+    }
+
+    /** On the archive's thread. */
+    private Candidate readBack(Candidate own) throws IOException {
+        LedgerTail.Built built = tail.build(cut);
+        Optional<Candidate> sound = own.readBack(built);
+        return sound.isPresent() ? sound.get() : Candidate.makeAndReadBack(built);
     }
 
     private void work(Callable<Candidate> job) {
@@ -191,10 +220,22 @@ final class Sealer {
 
     private void waitAnew() {
         waitsUntilMillis = around.clock().nowMillis() + patienceMillis;
+        waitsAtMostUntilMillis = waitsUntilMillis + FURTHER_PATIENCE_MILLIS;
+    }
+
+    /** To store a file is no part that another could do. */
+    private boolean isAtWork() {
+        return candidate == null
+                ? (working || (download != null && hasTurnAfter(download.peer)))
+                        && (download == null || !holdings.confirms(download.fileHash))
+                : working && candidate.trust() == Trust.UNREAD && !holdings.confirms(candidate.fileHash());
     }
 
     private void gossip() {
-        var word = Holding.newBuilder().setSalt(cut.getSalt());
+        var word = Holding.newBuilder()
+                .setSalt(cut.getSalt())
+                .setAtWork(isAtWork())
+                .setGivesWay(strained);
         if (candidate != null) {
             word.setCandidate(candidate.fileHash()).setConfirmed(candidate.trust() == Trust.CONFIRMED);
             if (candidate.stored()) {
