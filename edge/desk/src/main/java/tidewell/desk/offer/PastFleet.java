@@ -49,11 +49,16 @@ final class PastFleet {
 
     /** The desk itself had taken the units away, so the figures of that time say nothing of the pool. */
     boolean wasAway(long second) {
-        double leastKw = Math.min(at(ratedKw, second - SETTLING_SECONDS), at(ratedKw, second + SETTLING_SECONDS));
-        return leastKw < IN_SERVICE_SHARE * Math.min(todayKw, at(mostRatedKwSoFar, second))
+        return isOutOfService(second - SETTLING_SECONDS)
+                || isOutOfService(second + SETTLING_SECONDS)
                 || conditions.tests().stream()
                         .anyMatch(test -> second > test.fromSecond() - SETTLING_SECONDS
                                 && second < test.untilSecond() + SETTLING_SECONDS);
+    }
+
+    /** A pool that has yet to get its units has not lost them. */
+    private boolean isOutOfService(long second) {
+        return at(ratedKw, second) < IN_SERVICE_SHARE * Math.min(todayKw, at(mostRatedKwSoFar, second));
     }
 
     /** The units that have left since may have been the best, so all their ratings go. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -74,6 +75,19 @@ class ChangingFleetTest {
                     .isSortedAccordingTo((one, next) -> Math.abs(one - next) < 1e-6 ? 0 : Double.compare(one, next));
             assertThat(withMoreUnits.get(i)).isPositive().isLessThanOrEqualTo(coverKw() + 1e-6);
         }
+    }
+
+    /** The manual's trial gives a pool its first target within seconds of enrolling its units. */
+    @Test
+    void theFirstSecondsOfANewPoolCount() {
+        var enrolled = List.of(new PastConditions.Step(START, 1_000, 1_000));
+        var history = new CoverHistory(
+                new PastConditions(0, START, List.of(), enrolled, List.of(), List.of()),
+                Map.of(Way.UP, 1_000.0, Way.DOWN, 1_000.0));
+
+        history.read("series", new StringReader(series + "2027-02-01T00:00:10Z" + ",600".repeat(6) + "\n"));
+
+        assertThat(history.lowest(Way.UP, 1).map(Power::kw)).contains(600.0);
     }
 
     private double coverKw() {
