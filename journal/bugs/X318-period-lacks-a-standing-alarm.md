@@ -1,4 +1,4 @@
-# X318: A period's table lacks the alarm that stands through it (open)
+# X318: A period's table lacks the alarm that stands through it
 
 Found by: the sweep of 0.8.0.
 
@@ -6,6 +6,6 @@ Found by: the sweep of 0.8.0.
 
 **Cause.** The record has no row of it in that period, and `pastPanels` adds the standing alarm only to the chart.
 
-**Not mended yet.** No fix was tried.
+**Fix.** The standing alarm is added to the period's alarms, from which both the table and the chart's marks are made.
 
-**Test.** `PageTest.aPeriodListsTheAlarmThatStandsThroughIt`, marked.
+**Test.** `PageTest.aPeriodListsTheAlarmThatStandsThroughIt`.

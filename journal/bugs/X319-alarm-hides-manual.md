@@ -1,4 +1,4 @@
-# X319: An alarm hides a pool's manual state from the count and the filter (open)
+# X319: An alarm hides a pool's manual state from the count and the filter
 
 Found by: the sweep of 0.8.0.
 
@@ -6,6 +6,6 @@ Found by: the sweep of 0.8.0.
 
 **Cause.** The headline and `matches` go by a pool's one worst state.
 
-**Not mended yet.** No fix was tried.
+**Fix.** The counts and the filter go by a pool's standing and its order.
 
-**Test.** `PageTest.aPoolOnManualIsFoundAsSuchBesideItsAlarm`, marked.
+**Test.** `PageTest.aPoolOnManualIsFoundAsSuchBesideItsAlarm`.

@@ -1,4 +1,4 @@
-# X324: The worst pool can have no card (open)
+# X324: The worst pool can have no card
 
 Found by: the sweep of 0.8.0.
 
@@ -6,6 +6,6 @@ Found by: the sweep of 0.8.0.
 
 **Cause.** `troubledFirst` sorts by level alone, so that cards keep their places, and the first twelve are taken from that order.
 
-**Not mended yet.** No fix was tried.
+**Fix.** The twelve worst pools get the cards, which then keep their places by level and name.
 
-**Test.** `PageTest.theWorstOfFifteenShortPoolsHasACard`, marked.
+**Test.** `PageTest.theWorstOfFifteenShortPoolsHasACard`.

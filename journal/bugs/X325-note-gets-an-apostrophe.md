@@ -1,4 +1,4 @@
-# X325: The dashboard shows an apostrophe before some notes (open)
+# X325: The dashboard shows an apostrophe before some notes
 
 Found by: the sweep of 0.8.0.
 
@@ -6,6 +6,6 @@ Found by: the sweep of 0.8.0.
 
 **Cause.** The page reads `alarms.csv`, and `parseCsv` does not take off the guard against spreadsheets.
 
-**Not mended yet.** No fix was tried.
+**Fix.** `parseCsv` takes the guard off. A note that was typed with an apostrophe before such a sign loses it there, since the table cannot tell the two apart.
 
-**Test.** `PageTest.aNoteThatBeginsLikeAFormulaIsShownAsItWasTyped`, marked.
+**Test.** `PageTest.aNoteThatBeginsLikeAFormulaIsShownAsItWasTyped`.

@@ -7,7 +7,15 @@
  */
 export function parseCsv(text) {
   const [header, ...rows] = text.trimEnd().split("\n").map(cellsOf);
-  return rows.map((cells) => Object.fromEntries(header.map((column, i) => [column, cells[i]])));
+  return rows.map((cells) => Object.fromEntries(header.map((column, i) => [column, asTyped(cells[i])])));
+}
+
+/**
+ * Takes off the apostrophes that keep a spreadsheet from running text as a formula.
+ * @param {string} cell
+ */
+function asTyped(cell = "") {
+  return cell.replace(/^'(?=[=+\-@])/, "").replace(/;'(?=['" ]*[=+\-@])/g, ";");
 }
 
 /** @param {string} line */

@@ -5,7 +5,7 @@ import { liveSpan, powerChart, rangeOf } from "./chart.js";
 import { el, facts, hash, link, panel, table } from "./dom.js";
 import { count, power, sum } from "./format.js";
 import { legend, makersPanel, metered, meteredNote, noticesPanel } from "./panels.js";
-import { adviceList, badge, liveView, order, reason, standing, troubledFirst } from "./standing.js";
+import { adviceList, badge, compareGravity, liveView, order, reason, standing, statesOf, troubledFirst } from "./standing.js";
 
 /** @import {Feed} from "./feed.js" */
 /** @import {ClusterNode, Overview, Point, Pool, PoolView} from "./types.js" */
@@ -23,7 +23,8 @@ const MAX_COORDINATED_NAMED = 4;
 export function overviewPage(overview, feed) {
   const { pools } = overview;
   const known = pools.flatMap((pool) => liveView(pool) ?? []);
-  const shown = troubledFirst(pools).slice(0, MAX_CARDS);
+  const worst = new Set(pools.toSorted(compareGravity).slice(0, MAX_CARDS));
+  const shown = troubledFirst(pools.filter((pool) => worst.has(pool)));
   feed.open(shown.map((pool) => pool.name));
   return [
     el("div.summary", [headline(overview), totals(known, pools.length)]),
@@ -53,7 +54,7 @@ export function overviewPage(overview, feed) {
 function headline({ pools, nodes, makers_out }) {
   const troubled = troubledFirst(pools).filter((pool) => standing(pool).level !== "calm");
   const down = nodes.filter((node) => !node.answering).length;
-  const counts = [...Map.groupBy(troubled, (pool) => standing(pool).words)];
+  const counts = [...Map.groupBy(troubled.flatMap(statesOf), (words) => words)];
   return el("div.headline", [
     troubled.length
       ? el(`h1.${standing(troubled[0]).level}`, `Attention: ${count(troubled.length)} of ${count(pools.length)} pools`)

@@ -9,7 +9,7 @@ import { fromReplica } from "./records.js";
 import { causeWords, levelOf } from "./standing.js";
 
 /** @import {Mark} from "./chart.js" */
-/** @import {Detail, Overview, Point} from "./types.js" */
+/** @import {Detail, Incident, Overview, Point} from "./types.js" */
 /** @typedef {Record<string, string>} Row */
 /** @typedef {{at: number, low: number, high: number, delivered: number, live: boolean, inBand: boolean}} Second */
 
@@ -41,7 +41,7 @@ export function periodTabs(pool, current) {
  * @param {number} soldWatts
  * @param {Detail} detail
  * @param {string} period
- * @param {() => Mark[]} standing the alarm that stands now. It has no row in the period if it has stood all the while
+ * @param {() => Incident[]} standing the alarm that stands now. It has no row in the period if it has stood all the while
  */
 export function pastPanels(overview, pool, soldWatts, detail, period, standing) {
   const { millis } = PERIODS[period];
@@ -50,9 +50,9 @@ export function pastPanels(overview, pool, soldWatts, detail, period, standing) 
   return fromReplica(overview, pool, `series.csv?${from}&to=${new Date(span.to).toISOString()}`, async (answer) => {
     const seconds = judged(parseCsv(await answer.text()), soldWatts, detail);
     const alarms = overview.reader.reads_alarms ? await alarmsOf(pool, from) : [];
+    if (alarms.every(({ last }) => last.end)) alarms.push(...standing().map(asRows));
     /** @type {Mark[]} */
     const marks = alarms.map(({ last }) => ({ from: Date.parse(last.start), to: last.end ? Date.parse(last.end) : span.to, style: levelOf(last.severity) }));
-    if (alarms.every(({ last }) => last.end)) marks.push(...standing());
     const times = [0, 1, 2, 3].map((third) => utc(span.from + (third * millis) / 3).slice(11, 16) + (third === 3 ? " UTC" : ""));
     return [
       panel(
@@ -134,6 +134,15 @@ async function alarmsOf(pool, from) {
   return [...Map.groupBy(rows, (row) => row.alarm).values()]
     .map((events) => ({ last: events[events.length - 1], seen: events.filter((row) => row.event === "acknowledged") }))
     .reverse();
+}
+
+/**
+ * An incident's amount may be that of several pools, so it is left out.
+ * @param {Incident} incident
+ * @returns {{last: Row, seen: Row[]}}
+ */
+function asRows({ start, severity, cause, origin, detail, acknowledgements }) {
+  return { last: { start, severity, cause, origin, detail }, seen: acknowledgements.map(({ by, note }) => ({ by, note })) };
 }
 
 /** @param {{last: Row, seen: Row[]}[]} alarms */

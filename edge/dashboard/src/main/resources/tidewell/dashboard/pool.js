@@ -7,7 +7,7 @@ import { HISTORY_MILLIS } from "./feed.js";
 import { age, count, power } from "./format.js";
 import { legend, makersPanel, metered, meteredNote, noticesPanel } from "./panels.js";
 import { PERIODS, pastPanels, periodTabs } from "./past.js";
-import { adviceList, badge, levelOf, liveView, order, reason } from "./standing.js";
+import { adviceList, badge, liveView, order, reason } from "./standing.js";
 import { troublesTable } from "./troubles.js";
 
 /** @import {Feed} from "./feed.js" */
@@ -37,8 +37,7 @@ export function poolPage(overview, feed, name, period, fromRecord) {
   const why = pool.heard ? "No replica is ready, so these figures may be old." : `These figures are ${age(view.age_ms)} old.`;
   const past = period && Object.hasOwn(PERIODS, period) ? period : undefined;
   const standing = () => (feed.incidents?.incidents ?? [])
-    .filter(({ end, pools }) => !end && pools.includes(name) && view.findings.some((finding) => finding.detail))
-    .map(({ start, severity }) => ({ from: Date.parse(start), to: overview.now_ms, style: levelOf(severity) }));
+    .filter(({ end, pools }) => !end && pools.includes(name) && view.findings.some((finding) => finding.detail));
   return [
     el("div.summary", [title, outdated ? el("p", why) : figures(name, view, detail)]),
     el(`div.columns.${outdated ? "outdated" : ""}`, [

@@ -3,7 +3,7 @@
 import { el, hash, link } from "./dom.js";
 import { count, power } from "./format.js";
 import { metered, meteredNote } from "./panels.js";
-import { adviceOf, badge, causeWords, compareGravity, liveView, standing } from "./standing.js";
+import { adviceOf, badge, causeWords, compareGravity, liveView, standing, statesOf } from "./standing.js";
 
 /** @import {Child} from "./dom.js" */
 /** @import {Overview, Pool, PoolView} from "./types.js" */
@@ -60,9 +60,8 @@ const COLUMNS = [
  * @param {string} filter in lower case
  */
 function matches(pool, filter) {
-  const { words, origin } = standing(pool);
   return filter === `node ${liveView(pool)?.coordinator}`
-    || [pool.name, words, origin, adviceWords(pool)].some((text) => text.toLowerCase().includes(filter));
+    || [pool.name, ...statesOf(pool), standing(pool).origin, adviceWords(pool)].some((text) => text.toLowerCase().includes(filter));
 }
 
 /**

@@ -71,6 +71,20 @@ export function standing(pool) {
 }
 
 /**
+ * Its standing, and the control room's order even if something worse hides it.
+ * @param {Pool} pool
+ */
+export function statesOf(pool) {
+  const given = pool.view?.order;
+  return [...new Set([standing(pool).words, ...(given ? [orderWords(given.kind)] : [])])];
+}
+
+/** @param {string} kind */
+function orderWords(kind) {
+  return kind === "STOP" ? CAUSES.STOPPED : CAUSES.MANUAL;
+}
+
+/**
  * By level alone, so that cards keep their places while the amounts move.
  * @param {Pool[]} pools
  */
@@ -127,7 +141,7 @@ export function order(pool) {
   if (!given) return "";
   const until = given.kind === "STOP" ? "it is resumed" : utcSecond(given.until_ms);
   return el("small", [
-    el("b", given.kind === "STOP" ? "Stopped" : "Manual"),
+    el("b", orderWords(given.kind)),
     ` since ${utcSecond(given.given_ms)}, until ${until}`,
     ...(given.by ? [", by ", el("bdi", given.by)] : []),
     ...(given.reason ? [": ", el("bdi", given.reason)] : []),

@@ -30,7 +30,6 @@ import tidewell.dispatch.status.LackOfCover;
 import tidewell.protocol.Clock;
 import tidewell.protocol.log.Notice.Kind;
 import tidewell.testkit.Browser;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.web.Access;
 import tidewell.web.HttpException;
 import tidewell.web.Response;
@@ -674,13 +673,11 @@ class PageTest {
 
     /** It has stood for the whole period, so the record has no row of it there. */
     @Test
-    @ExpectedToFail("X318")
     void aPeriodListsTheAlarmThatStandsThroughIt() throws Exception {
         assertThat(alarmsOfAQuarter("")).contains("units are silent");
     }
 
     @Test
-    @ExpectedToFail("X325")
     void aNoteThatBeginsLikeAFormulaIsShownAsItWasTyped() throws Exception {
         assertThat(alarmsOfAQuarter(
                         "a-1,acknowledged,critical,short,,250,off,2027-01-15T07:50:00Z,,ada,'-500 kW agreed\n"))
@@ -695,7 +692,6 @@ class PageTest {
     }
 
     @Test
-    @ExpectedToFail("X319")
     void aPoolOnManualIsFoundAsSuchBesideItsAlarm() throws Exception {
         cluster.replicas.set(0, FakeCluster.onManualAndShort("a"));
 
@@ -703,7 +699,6 @@ class PageTest {
     }
 
     @Test
-    @ExpectedToFail("X324")
     void theWorstOfFifteenShortPoolsHasACard() throws Exception {
         for (int number = 11; number <= 25; number++) {
             cluster.pools.add("p" + number);
