@@ -1,4 +1,4 @@
-# X321: Owners' pages stay interim after the final run (open)
+# X321: Owners' pages stay interim after the final run
 
 Found by: the sweep of 0.8.0.
 
@@ -6,6 +6,6 @@ Found by: the sweep of 0.8.0.
 
 **Cause.** `PayRuns.needs` compares the amounts, and not whether the last run was an interim one.
 
-**Not mended yet.** No fix was tried.
+**Fix.** An interim run has the file `interim.txt`, and a final run is written after such a one even if nothing is due. An interim run of 0.8.0 has no such file, so its pages stay until something changes.
 
-**Test.** `PayTest.aFinalRunAfterAnInterimOneLeavesPagesOfAClosedMonth`, marked.
+**Test.** `PayTest.aFinalRunAfterAnInterimOneLeavesPagesOfAClosedMonth`.

@@ -1,4 +1,4 @@
-# X322: Corrections that cancel give payouts of zero (open)
+# X322: Corrections that cancel give payouts of zero
 
 Found by: the sweep of 0.8.0.
 
@@ -6,6 +6,6 @@ Found by: the sweep of 0.8.0.
 
 **Cause.** `Payout.hasARow` asks whether any kind has changed, and not the sum.
 
-**Not mended yet.** No fix was tried.
+**Fix.** A payout has a row only if its sum is not zero. The kinds that cancelled appear in the owner's next row, so the sum of all runs stays right for each kind that is paid.
 
-**Test.** `PayTest.correctionsThatCancelGiveNoPayoutOfZero`, marked.
+**Test.** `PayTest.correctionsThatCancelGiveNoPayoutOfZero`.

@@ -1,4 +1,4 @@
-# X323: The page of an owner in two pools does not match the transfers (open)
+# X323: The page of an owner in two pools does not match the transfers
 
 Found by: the sweep of 0.8.0.
 
@@ -6,6 +6,6 @@ Found by: the sweep of 0.8.0.
 
 **Cause.** `OwnerPage.payment` sums the payouts of all pools.
 
-**Not mended yet.** No fix was tried.
+**Fix.** The page has one sentence for each transfer, with its own reference.
 
-**Test.** `PayTest.thePageOfAnOwnerInTwoPoolsHasTheAmountOfEachTransfer`, marked.
+**Test.** `PayTest.thePageOfAnOwnerInTwoPoolsHasTheAmountOfEachTransfer`.

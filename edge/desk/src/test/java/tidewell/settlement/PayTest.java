@@ -29,7 +29,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tidewell.common.FolderLock;
 import tidewell.common.Markup;
 import tidewell.settlement.ledger.CutRule;
-import tidewell.testkit.ExpectedToFail;
 
 /** {@code -Dseeds} draws more months. */
 @Tag("slow")
@@ -390,7 +389,6 @@ class PayTest {
     }
 
     @Test
-    @ExpectedToFail("X321")
     void aFinalRunAfterAnInterimOneLeavesPagesOfAClosedMonth() throws IOException {
         var month = new MadeUpMonth(root, 0);
         expect(0, month.pay(OUT, "--interim"), "Wrote");
@@ -407,7 +405,6 @@ class PayTest {
     }
 
     @Test
-    @ExpectedToFail("X322")
     void correctionsThatCancelGiveNoPayoutOfZero() throws IOException {
         var month = new MadeUpMonth(root, 0);
         month.terms(0, 0);
@@ -421,7 +418,6 @@ class PayTest {
     }
 
     @Test
-    @ExpectedToFail("X323")
     void thePageOfAnOwnerInTwoPoolsHasTheAmountOfEachTransfer() throws IOException {
         Path run = paidMonth(0).run(OUT, 1);
         List<Map<String, String>> transfers = rows(run.resolve("payouts.csv")).stream()

@@ -35,6 +35,7 @@ record PayRuns(Path folder) {
 
     private static final String SUMMARY = "summary.csv";
     private static final String WITHHELD = "withheld.csv";
+    private static final String INTERIM = "interim.txt";
     private static final String DIGEST = PAYOUTS + ".sha256";
 
     /** Beside each run's folder, and written after it. It stays if someone moves that away. */
@@ -116,6 +117,7 @@ record PayRuns(Path folder) {
     boolean needs(MonthPay pay) throws IOException {
         Path latest = numbered(count());
         return pay.payouts().stream().anyMatch(MonthPay.Payout::hasARow)
+                || (!pay.isInterim() && Files.exists(latest.resolve(INTERIM)))
                 || differs(latest.resolve(SUMMARY), pay::writeSummary)
                 || differs(latest.resolve(WITHHELD), pay::writeWithheld);
     }
@@ -151,6 +153,9 @@ record PayRuns(Path folder) {
             Outputs.file(draft.resolve(SUMMARY), pay::writeSummary);
             Outputs.file(draft.resolve(WITHHELD), pay::writeWithheld);
             Outputs.file(draft.resolve(PAYOUTS), pay::writePayouts);
+            if (pay.isInterim()) {
+                write(draft.resolve(INTERIM), "The pages of this run say that the month is not closed.\n");
+            }
             write(draft.resolve(DIGEST), digestOf(draft));
             return true;
         });

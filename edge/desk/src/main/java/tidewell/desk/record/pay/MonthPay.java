@@ -25,7 +25,7 @@ public final class MonthPay {
         }
 
         public boolean hasARow() {
-            return !owed.equals(paidBefore);
+            return due().total() != 0;
         }
     }
 
@@ -46,6 +46,10 @@ public final class MonthPay {
                 .map(each -> new Payout(
                         each.getKey(), each.getValue(), paidBefore.getOrDefault(each.getKey(), Amounts.NONE)))
                 .toList();
+    }
+
+    public boolean isInterim() {
+        return basis.interim();
     }
 
     /** By owner, and then by pool. */

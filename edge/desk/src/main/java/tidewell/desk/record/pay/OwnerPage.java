@@ -73,7 +73,7 @@ public final class OwnerPage {
                         Map.entry("currency", code),
                         Map.entry("zone", Markup.escape(basis.zone().getId())),
                         Map.entry("total", money(owed.total())),
-                        Map.entry("payment", payment(owed.total())),
+                        Map.entry("payment", payment()),
                         Map.entry("kinds", kinds(owed)),
                         Map.entry(
                                 "payChart",
@@ -93,27 +93,26 @@ public final class OwnerPage {
                         Map.entry("days", dayRows())));
     }
 
-    private String payment(long owedCents) {
+    private String payment() {
         long before = payouts.stream()
                 .mapToLong(payout -> payout.paidBefore().total())
                 .sum();
-        long due = owedCents - before;
-        String amount = money(Math.abs(due)) + " " + basis.currency();
         var text = new StringBuilder();
         if (basis.run() > 1) {
             text.append("The month has been worked out again. You were paid %s %s for it before. "
                     .formatted(money(before), basis.currency()));
         }
-        text.append(
-                due > 0
-                        ? "You are now paid " + amount + "."
-                        : due < 0 ? amount + " is charged to you." : "Nothing is due now.");
-        String ids = payouts.stream()
-                .filter(Payout::hasARow)
-                .map(payout -> "<code>" + payout.payee().id(basis) + "</code>")
-                .collect(joining(", "));
-        text.append(basis.interim() ? " The month is not closed yet, so a later payment may correct this." : "");
-        return text + (ids.isEmpty() ? "" : " Reference: " + ids);
+        String transfers =
+                payouts.stream().filter(Payout::hasARow).map(this::transfer).collect(joining("<br>"));
+        text.append(transfers.isEmpty() ? "Nothing is due now." : transfers);
+        return text + (basis.interim() ? "<br>The month is not closed yet, so a later payment may correct this." : "");
+    }
+
+    private String transfer(Payout payout) {
+        long due = payout.due().total();
+        String amount = money(Math.abs(due)) + " " + basis.currency();
+        return (due > 0 ? "You are now paid " + amount + "." : amount + " is charged to you.") + " Reference: <code>"
+                + payout.payee().id(basis) + "</code>";
     }
 
     private String kinds(Amounts owed) {
