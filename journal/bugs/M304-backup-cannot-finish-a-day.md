@@ -1,4 +1,4 @@
-# M304: A statement from a backup cannot finish a day after which the pool rested (open)
+# M304: A statement from a backup cannot finish a day after which the pool rested
 
 Found by: a tester.
 
@@ -6,6 +6,6 @@ Found by: a tester.
 
 **Cause.** `RecordSource.Folder` takes the last revision for the end of what the record knows. A backup does not note when it sealed the pool.
 
-**Not mended yet.** The list of a backup needs that time, and so a new format. Its `savedUs` will not do, since it is read after the copying, and also moves when a pool's record fails.
+**Fix.** The backup's list has `complete_us` for each pool: the node's time when it gave the fleet, less all that the command had waited since before the seals. It moves only once the pool's record has been copied. `saved_us` would not do, since it is read after the copying, and also moves when a pool's record fails. A backup that got no answer from the catalog keeps the earlier time. The test's stand-in for a node had a clock that stood still, and now has the replicas'.
 
-**Test.** `CorrectionAfterARestoreTest.aBackupFinishesADayAfterWhichThePoolRested`, marked.
+**Test.** `CorrectionAfterARestoreTest.aBackupFinishesADayAfterWhichThePoolRested`.

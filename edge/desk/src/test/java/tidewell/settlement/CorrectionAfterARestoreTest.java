@@ -17,7 +17,6 @@ import tidewell.protocol.Pools;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.log.Order;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 /** A restore or a vouch has put another chain in the place of the one that a statement was issued from. */
 @Tag("slow")
@@ -305,7 +304,6 @@ class CorrectionAfterARestoreTest {
     }
 
     @Test
-    @ExpectedToFail("M304")
     void aBackupFinishesADayAfterWhichThePoolRested() throws IOException {
         Books books = record(2, 2, true);
         books.replicas.pass(20 * HOUR);

@@ -158,7 +158,7 @@ final class Desk implements Logs, AutoCloseable {
                         .build()
                         .toByteString()));
         return SavedFleet.newBuilder()
-                .setSavedUs(Replicas.START_MICROS)
+                .setSavedUs(groups.getFirst().time.wallMicros())
                 .addPools(pool)
                 .build();
     }

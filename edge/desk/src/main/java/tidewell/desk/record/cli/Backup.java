@@ -85,7 +85,8 @@ record Backup(SegmentFolder folder, BackupList.Entry entry) {
         } catch (DamageException damage) {
             problem = damage.getMessage();
         }
-        return new Backup(folder, new BackupList.Entry(logs, null, 0, new TreeMap<>(), problem, OF_EARLIER_RELEASE));
+        return new Backup(
+                folder, new BackupList.Entry(logs, null, null, 0, new TreeMap<>(), problem, OF_EARLIER_RELEASE));
     }
 
     String pool() {

@@ -62,6 +62,8 @@ public final class BackupCommand extends ClusterCommand {
 
     private final Set<String> hadARecord = new HashSet<>();
 
+    private Optional<Long> sealedMicros = Optional.empty();
+
     /** Some pool's record goes on from the folder's. Until then, one that is down may be another cluster's of that name. */
     private boolean isFoldersCluster;
 
@@ -133,11 +135,14 @@ public final class BackupCommand extends ClusterCommand {
                 .filter(pool -> !backup.pool(pool).entry().logs().isEmpty())
                 .forEach(hadARecord::add);
         var seals = new Attempts();
+        long askedNanos = System.nanoTime();
         // A seal is mostly waiting.
         List<Optional<Checkpoint>> checkpoints =
                 Parallel.map(pools, pool -> seals.of(name(pool), () -> new RemotePool(client, name(pool)).seal()));
         var catalog = new Attempts();
         Optional<SavedFleet> first = catalog.of("", () -> fleet(client));
+        // By the node's clock, as the record's times are, and before any seal began.
+        sealedMicros = first.map(fleet -> fleet.getSavedUs() - (System.nanoTime() - askedNanos) / 1_000);
         if (mayBeOld && first.filter(fleet -> hasMore(fleet, pools)).isPresent()) {
             update(client, pools(client), backup, false);
             return;
@@ -237,7 +242,7 @@ public final class BackupCommand extends ClusterCommand {
         if (inCatalog.isEmpty() || !hasEverySlot(inCatalog.get(), before, logs)) {
             saveWithoutCatalog(remote, listed, logs, backup);
         }
-        backup.noteRecord(remote.name(), logs);
+        backup.noteRecord(remote.name(), logs, sealedMicros);
         return "pool " + remote.name() + ": " + checkpoint.segments() + " segments, " + (checkpoint.segments() - held)
                 + " new"
                 + (checkpoint.shards().isEmpty()
@@ -316,7 +321,7 @@ public final class BackupCommand extends ClusterCommand {
                 attempts.of(name, () -> {
                     backup.putFromCatalog(pool, fleet);
                     if (notStarted.contains(name)) {
-                        backup.noteRecord(name, new TreeMap<>());
+                        backup.noteRecord(name, new TreeMap<>(), Optional.empty());
                     }
                     return pool;
                 });
@@ -324,7 +329,7 @@ public final class BackupCommand extends ClusterCommand {
             if (pools.stream().noneMatch(listed -> name(listed).equals(name))) {
                 createdMeanwhile.add(name);
                 if (isNew && backup.pools().contains(name)) {
-                    backup.noteRecord(name, new TreeMap<>());
+                    backup.noteRecord(name, new TreeMap<>(), Optional.empty());
                 }
             }
         }

@@ -216,8 +216,9 @@ final class BackupFolder {
                 && remote.segment(log, number).link().hash().toString().equals(hash);
     }
 
-    void noteRecord(String pool, SortedMap<String, Extent> logs) {
-        entries.put(pool, pool(pool).entry().withRecord(logs).withCopies(new TreeMap<>()));
+    void noteRecord(String pool, SortedMap<String, Extent> logs, Optional<Long> sealedMicros) {
+        BackupList.Entry entry = pool(pool).entry().withRecord(logs).withCopies(new TreeMap<>());
+        entries.put(pool, sealedMicros.map(entry::completeUntil).orElse(entry));
     }
 
     void noteRevoked(List<String> serials) {

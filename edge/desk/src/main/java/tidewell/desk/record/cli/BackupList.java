@@ -37,7 +37,7 @@ record BackupList(int format, boolean updating, SortedMap<String, Entry> pools, 
     /**
      * In 2, the fleet may have the times of changes and the slots that were given anew. In 3, a revocation may name its issuer.
      * In 4, units may have revert times and dated labels, which an earlier release would drop.
-     * In 5, they may say that they are moving, and which load they may still have.
+     * In 5, they may say that they are moving, and which load they may still have. A record says until when it is complete.
      */
     private static final int FORMAT = 5;
 
@@ -48,6 +48,7 @@ record BackupList(int format, boolean updating, SortedMap<String, Entry> pools, 
 
     /**
      * @param logs the pool's own and its shards', by name, if they have segments
+     * @param completeUs they have all that was commanded before this, by a node's clock. Null if that is not known
      * @param fleet the hash of the pool's settings and units. Null while the tables of an earlier release stand for it
      * @param savedUs when those were read, by the node's clock, or 0
      * @param copies the hashes of the files for people, which a restore does not need
@@ -56,33 +57,38 @@ record BackupList(int format, boolean updating, SortedMap<String, Entry> pools, 
      */
     record Entry(
             SortedMap<String, Extent> logs,
+            @Nullable Long completeUs,
             @Nullable String fleet,
             long savedUs,
             SortedMap<String, String> copies,
             @Nullable String uncopied,
             @Nullable String caveat) {
         static final Entry NEW =
-                new Entry(new TreeMap<>(), null, 0, new TreeMap<>(), "the backup did not get to it", null);
+                new Entry(new TreeMap<>(), null, null, 0, new TreeMap<>(), "the backup did not get to it", null);
 
         Extent extent(String log) {
             return logs.getOrDefault(log, Extent.NOTHING);
         }
 
         Entry withRecord(SortedMap<String, Extent> copied) {
-            return new Entry(copied, fleet, savedUs, copies, null, caveat);
+            return new Entry(copied, completeUs, fleet, savedUs, copies, null, caveat);
+        }
+
+        Entry completeUntil(long micros) {
+            return new Entry(logs, micros, fleet, savedUs, copies, uncopied, caveat);
         }
 
         /** An earlier copy of the record stays good. */
         Entry withFailure(String problem) {
-            return new Entry(logs, fleet, savedUs, copies, uncopied == null ? null : problem, caveat);
+            return new Entry(logs, completeUs, fleet, savedUs, copies, uncopied == null ? null : problem, caveat);
         }
 
         Entry withFleet(String hash, long atMicros, @Nullable String newCaveat) {
-            return new Entry(logs, hash, atMicros, copies, uncopied, newCaveat);
+            return new Entry(logs, completeUs, hash, atMicros, copies, uncopied, newCaveat);
         }
 
         Entry withCopies(SortedMap<String, String> hashes) {
-            return new Entry(logs, fleet, savedUs, hashes, uncopied, caveat);
+            return new Entry(logs, completeUs, fleet, savedUs, hashes, uncopied, caveat);
         }
     }
 

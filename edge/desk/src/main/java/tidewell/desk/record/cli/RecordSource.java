@@ -123,7 +123,12 @@ sealed interface RecordSource extends AutoCloseable {
             }
             Chain chain = chain(pool);
             Link head = chain.head();
-            return new Stored(folder(pool), chain, new Basis(head.number(), Times.instant(head.lastMicros()), false));
+            long completeMicros = BackupList.read(root)
+                    .map(list -> list.pools().get(pool))
+                    .map(BackupList.Entry::completeUs)
+                    .filter(micros -> micros > head.lastMicros())
+                    .orElse(head.lastMicros());
+            return new Stored(folder(pool), chain, new Basis(head.number(), Times.instant(completeMicros), false));
         }
 
         @Override
