@@ -1,4 +1,4 @@
-# X315: A group's test can empty a pool that is sold (open)
+# X315: A group's test can empty a pool that is sold
 
 Found by: the sweep of 0.8.0.
 
@@ -6,6 +6,6 @@ Found by: the sweep of 0.8.0.
 
 **Cause.** `PrequalificationEditor.begun` calls `requireNothingSold` only for a test with no group.
 
-**Not mended yet.** No fix was tried.
+**Fix.** One rule serves a test's start and a change of the schedule during it: the units outside the test must be rated for the award and the energy schedule of that time. A test of all units is the case in which none is outside. It goes by ratings, since the catalog does not know what a pool covers.
 
-**Test.** `PrequalificationDeskTest.aGroupThatHasEveryActiveUnitIsRefusedUnderAnAwardToo`, marked.
+**Test.** `PrequalificationDeskTest.aGroupThatHasEveryActiveUnitIsRefusedUnderAnAwardToo`.

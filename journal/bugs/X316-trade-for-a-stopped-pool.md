@@ -1,4 +1,4 @@
-# X316: A trade is proposed for a stopped pool (open)
+# X316: A trade is proposed for a stopped pool
 
 Found by: the sweep of 0.8.0.
 
@@ -6,6 +6,6 @@ Found by: the sweep of 0.8.0.
 
 **Cause.** `ProposalRoute.stockOf` ignores orders.
 
-**Not mended yet.** No fix was tried.
+**Fix.** A pool under an order gets no proposal, and the command says why. `schedule apply` still loads a trade, which may lie after the order's end.
 
-**Test.** `ProposalOfAStoppedPoolTest`, marked.
+**Test.** `ProposalOfAStoppedPoolTest`.

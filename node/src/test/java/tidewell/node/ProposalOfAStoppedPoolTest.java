@@ -8,14 +8,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tidewell.desk.fleet.PoolsCommand;
 import tidewell.desk.fleet.ScheduleCommand;
-import tidewell.testkit.ExpectedToFail;
 
 @Timeout(120)
 @Tag("slow")
 class ProposalOfAStoppedPoolTest extends BackupFixture {
     /** A stopped pool follows no schedule, so whoever trades on its proposal is left with that energy. */
     @Test
-    @ExpectedToFail("X316")
     void theDeskIsToldOfTheStop() throws Exception {
         apply("pools", "pool,sold_kw\na,10\n");
         apply("units", UNITS + units("a", 0, 2));

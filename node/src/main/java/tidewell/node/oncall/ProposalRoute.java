@@ -43,10 +43,13 @@ record ProposalRoute(Catalog catalog, Supplier<Overview> overview, DeskTime time
         return request.flag("csv") ? Response.text(Response.CSV, proposals.csv()) : Response.json(proposals);
     }
 
-    /** With most units unheard, as just after a restart, their charge is a guess that nobody should trade on. */
+    /**
+     * With most units unheard, as just after a restart, their charge is a guess that nobody should trade on. Under an order
+     * nobody knows whether the pool will follow a schedule.
+     */
     private static Optional<Proposal.Stock> stockOf(PoolSettings pool, List<PoolView> views) {
         return views.stream()
-                .filter(view -> view.pool().equals(pool.getName()) && view.isMostlyHeard())
+                .filter(view -> view.pool().equals(pool.getName()) && view.isMostlyHeard() && view.order() == null)
                 .findAny()
                 .map(view -> new Proposal.Stock(
                         whole(view.up().energyKwh()),

@@ -471,7 +471,7 @@ paths:
                 required: [schedule, unknown]
                 properties:
                   schedule: {type: array, items: {$ref: "#/components/schemas/Scheduled"}}
-                  unknown: {type: array, items: {type: string}, description: "Pools with no coordinator, or with most units unheard."}
+                  unknown: {type: array, items: {type: string}, description: "Pools that are stopped or on manual, with no coordinator, or with most units unheard."}
         default: {$ref: "#/components/responses/Error"}
   /v1/pools/{pool}/units:
     get:

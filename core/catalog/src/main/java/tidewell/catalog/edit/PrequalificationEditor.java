@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import tidewell.catalog.change.CatalogDraft;
@@ -20,6 +21,7 @@ import tidewell.common.InputException;
 import tidewell.common.Labels;
 import tidewell.common.Numbers;
 import tidewell.common.TextFiles;
+import tidewell.protocol.AddedRatings;
 import tidewell.protocol.Award;
 import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.Prequalifications;
@@ -117,13 +119,20 @@ final class PrequalificationEditor {
                         + prequalification.getSteps().getFromSList().getLast());
         List<Unit> units = units(prequalification.getGroup());
         prequalification.setUnits(units.size());
-        if (prequalification.getGroup().isEmpty()) {
-            requireNothingSold(Prequalifications.backSecond(prequalification));
-        } else if (units.size() > MAX_UNITS_IN_GROUP) {
-            throw refusal(
-                    "has over " + MAX_UNITS_IN_GROUP + " units in that group. Divide it, or test the whole pool.");
-        } else {
+        if (!prequalification.getGroup().isEmpty()) {
+            if (units.size() > MAX_UNITS_IN_GROUP) {
+                throw refusal(
+                        "has over " + MAX_UNITS_IN_GROUP + " units in that group. Divide it, or test the whole pool.");
+            }
             units.forEach(unit -> prequalification.addSlots(unit.getSlot()));
+        }
+        PoolSettings tested = pool.getSettings().toBuilder()
+                .setPrequalification(prequalification)
+                .build();
+        if (owesMoreThanTheRest(draft, pool, tested, request.getNowS())) {
+            throw refusal(
+                    "has an award or an energy schedule before %s, and would have too few units left for it. Test a smaller group, or later."
+                            .formatted(Instant.ofEpochSecond(Prequalifications.backSecond(prequalification))));
         }
         double upWatts = ratedWatts(units, 1, Unit::getDischargeW);
         double downWatts = ratedWatts(units, -1, Unit::getChargeW);
@@ -173,19 +182,26 @@ final class PrequalificationEditor {
         return (double) units.stream().mapToLong(rating).sum();
     }
 
-    private void requireNothingSold(long backSecond) {
-        if (owesPower(pool.getSettings(), request.getNowS(), backSecond)) {
-            throw refusal(
-                    "has an award or an energy schedule before %s, and would have no unit left for it. Test a group, or later."
-                            .formatted(Instant.ofEpochSecond(backSecond)));
+    /** Whether, during the test that the settings have, the pool owes more than the units outside it are rated for. */
+    static boolean owesMoreThanTheRest(CatalogDraft draft, PoolRow pool, PoolSettings settings, long nowSecond) {
+        Prequalification test = settings.getPrequalification();
+        long backSecond = Prequalifications.backSecond(test);
+        if (nowSecond >= backSecond) {
+            return false;
         }
-    }
-
-    static boolean owesPower(PoolSettings pool, long fromSecond, long toSecond) {
-        return (Award.haveBegun(pool, toSecond)
-                        && !Award.most(pool, fromSecond, toSecond).isNothing())
-                || EnergySchedule.mostWatts(pool, 1, fromSecond, toSecond) > 0
-                || EnergySchedule.mostWatts(pool, -1, fromSecond, toSecond) > 0;
+        Set<Integer> tested = Set.copyOf(test.getSlotsList());
+        AddedRatings rest = draft.base()
+                .units(pool, 0)
+                .map(found -> found.getRow().getUnit())
+                .filter(unit -> !test.getGroup().isEmpty() && !tested.contains(unit.getSlot()))
+                .map(AddedRatings::by)
+                .reduce(AddedRatings.NONE, AddedRatings::plus);
+        Award award =
+                Award.haveBegun(settings, backSecond) ? Award.most(settings, nowSecond, backSecond) : new Award(0, 0);
+        return award.upWatts() + Math.max(0, EnergySchedule.mostWatts(settings, 1, nowSecond, backSecond))
+                        > rest.dischargeWatts()
+                || award.downWatts() + Math.max(0, EnergySchedule.mostWatts(settings, -1, nowSecond, backSecond))
+                        > rest.chargeWatts();
     }
 
     private InputException refusal(String cause) {

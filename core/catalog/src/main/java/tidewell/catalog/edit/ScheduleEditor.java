@@ -114,7 +114,7 @@ final class ScheduleEditor {
             return;
         }
         draft.pool(pool).setSettings(old.toBuilder().setSchedule(schedule)).setDefinitionVersion(draft.version());
-        requireUnitsFor(draft.pool(pool).getSettings(), edits.getFirst());
+        requireUnitsFor(old, draft.pool(pool).getSettings(), edits.getFirst());
         boolean begins = !hasAwards(was) && hasAwards(schedule.build());
         List<ScheduleEdit> awards =
                 edits.stream().filter(UP.given().or(DOWN.given())).toList();
@@ -143,15 +143,15 @@ final class ScheduleEditor {
         }
     }
 
-    private void requireUnitsFor(PoolSettings pool, ScheduleEdit first) {
-        long nowSecond = request.getNowS();
+    /** A pool that is already short of units must still be able to lower what it owes. */
+    private void requireUnitsFor(PoolSettings old, PoolSettings pool, ScheduleEdit first) {
         long backSecond = Prequalifications.backSecond(pool.getPrequalification());
-        if (pool.getPrequalification().getGroup().isEmpty()
-                && nowSecond < backSecond
-                && PrequalificationEditor.owesPower(pool, nowSecond, backSecond)) {
+        PoolRow row = draft.base().directory().poolRow(pool.getName()).orElseThrow();
+        if (PrequalificationEditor.owesMoreThanTheRest(draft, row, pool, request.getNowS())
+                && !PrequalificationEditor.owesMoreThanTheRest(draft, row, old, request.getNowS())) {
             throw RequestTally.refusal(
                     first.getLine(),
-                    "all units of pool %s are under test until %s, so none would deliver this. Let it begin later, or end the test with `tidewell prequalify --pool %1$s --stop`."
+                    "units of pool %s are under test until %s, and too few are left to deliver this. Let it begin later, or end the test with `tidewell prequalify --pool %1$s --stop`."
                             .formatted(pool.getName(), Instant.ofEpochSecond(backSecond)));
         }
     }

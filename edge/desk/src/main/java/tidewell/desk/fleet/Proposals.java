@@ -8,7 +8,7 @@ import tidewell.common.TableWriter;
 /**
  * The trades that a cluster proposes, as rows of the schedule.
  *
- * @param unknown the pools that get none, since too little is known of their charge
+ * @param unknown the pools that get none, since an order holds them or too little is known of their charge
  */
 public record Proposals(List<Row> schedule, List<String> unknown) {
     public static final String ROUTE = "/v1/schedule/proposal";

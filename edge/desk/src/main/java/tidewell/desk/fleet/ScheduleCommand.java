@@ -85,8 +85,10 @@ public final class ScheduleCommand implements Subcommand {
             PrintWriter remarks = spec.commandLine().getErr();
             proposals
                     .unknown()
-                    .forEach(pool -> remarks.println("No proposal for " + pool
-                            + ": it has no coordinator, or most of its units are not answering."));
+                    .forEach(
+                            pool -> remarks.println(
+                                    "No proposal for " + pool
+                                            + ": it is stopped or on manual, it has no coordinator, or most of its units are not answering."));
             if (accept && !proposals.schedule().isEmpty()) {
                 client.change(
                                 ROUTE + "?file=proposal",

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.common.InputException;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.web.NodeClient;
 import tidewell.web.NodeOptions;
 import tools.jackson.databind.JsonNode;
@@ -118,7 +117,6 @@ class PrequalificationDeskTest extends DeskFixture {
     }
 
     @Test
-    @ExpectedToFail("X315")
     void aGroupThatHasEveryActiveUnitIsRefusedUnderAnAwardToo() throws IOException {
         run(
                 "units",
