@@ -1,4 +1,4 @@
-# M305: New units that were enrolled as suspended hide those that left from an offer (open)
+# M305: New units that were enrolled as suspended hide those that left from an offer
 
 Found by: a tester of the mend of [M301](M301-offers-of-power-that-is-not-there.md).
 
@@ -6,6 +6,6 @@ Found by: a tester of the mend of [M301](M301-offers-of-power-that-is-not-there.
 
 **Cause.** A resumption counts against units that left, so that an hour's suspension does not lower the offers of two days. The catalog does not know whether a suspended unit has ever been active.
 
-**Not mended yet.** A unit's row would have to say so, and its first activation would then count as joining. Letting nothing make up for a loss is simpler, but then a pool that was suspended for a minute has no offer for two days.
+**Fix.** A unit's row says that it came to its pool suspended and has not been active since, and its first activation counts as joining. A restore marks every suspended unit so, which can only lower an offer. Letting nothing make up for a loss would be simpler, but then a pool that was suspended for a minute has no offer for two days.
 
-**Test.** `SavedFleetTest.aUnitThatHasNeverBeenActiveMakesUpForNoneThatLeaves`, marked.
+**Test.** `SavedFleetTest.aUnitThatHasNeverBeenActiveMakesUpForNoneThatLeaves`.

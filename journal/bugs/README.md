@@ -822,8 +822,9 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M301: Offers sold power that was not there, or none at all](M301-offers-of-power-that-is-not-there.md)
 - [M302: With a superseded statement moved away, `pay` went by an old one](M302-gap-in-the-issues.md)
 - [M303: A month was issued as final though one of its days was unfinished](M303-final-month-with-an-unfinished-day.md)
-- [M304: A statement from a backup cannot finish a day after which the pool rested (open)](M304-backup-cannot-finish-a-day.md)
-- [M305: New units that were enrolled as suspended hide those that left from an offer (open)](M305-resumed-new-units-hide-leavers.md)
+- [M304: A statement from a backup cannot finish a day after which the pool rested](M304-backup-cannot-finish-a-day.md)
+- [M305: New units that were enrolled as suspended hide those that left from an offer](M305-resumed-new-units-hide-leavers.md)
+- [M306: In two runs, pay is just over a percent too low (open)](M306-pay-just-over-a-percent-low.md)
 - [M320: A working unit that stated no limits earned no capacity pay](M320-no-limits-no-capacity-pay.md)
 - [M321: A file with only the corrected row took the month back](M321-short-file-takes-the-month-back.md)
 - [M322: Payments in two currencies had one id](M322-one-id-for-two-payments.md)
@@ -887,17 +888,17 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [X312: The desk can issue owners' statements from an export (open)](X312-desk-issues-statements.md)
 - [X313: The columns that 0.8.0 added to two listings are not last (open)](X313-new-columns-are-not-last.md)
 - [X314: A group cannot read an export whose folder it may enter (open)](X314-group-cannot-read-an-export.md)
-- [X315: A group's test can empty a pool that is sold (open)](X315-group-test-empties-a-sold-pool.md)
-- [X316: A trade is proposed for a stopped pool (open)](X316-trade-for-a-stopped-pool.md)
+- [X315: A group's test can empty a pool that is sold](X315-group-test-empties-a-sold-pool.md)
+- [X316: A trade is proposed for a stopped pool](X316-trade-for-a-stopped-pool.md)
 - [X317: A full table of small whole numbers is refused (open)](X317-whole-numbers-are-refused.md)
-- [X318: A period's table lacks the alarm that stands through it (open)](X318-period-lacks-a-standing-alarm.md)
-- [X319: An alarm hides a pool's manual state from the count and the filter (open)](X319-alarm-hides-manual.md)
+- [X318: A period's table lacks the alarm that stands through it](X318-period-lacks-a-standing-alarm.md)
+- [X319: An alarm hides a pool's manual state from the count and the filter](X319-alarm-hides-manual.md)
 - [X320: An alarm's history keeps the cause of its first second (open)](X320-history-keeps-the-first-second.md)
-- [X321: Owners' pages stay interim after the final run (open)](X321-interim-pages-stay.md)
-- [X322: Corrections that cancel give payouts of zero (open)](X322-payouts-of-zero.md)
-- [X323: The page of an owner in two pools does not match the transfers (open)](X323-page-nets-two-transfers.md)
-- [X324: The worst pool can have no card (open)](X324-worst-pool-has-no-card.md)
-- [X325: The dashboard shows an apostrophe before some notes (open)](X325-note-gets-an-apostrophe.md)
+- [X321: Owners' pages stay interim after the final run](X321-interim-pages-stay.md)
+- [X322: Corrections that cancel give payouts of zero](X322-payouts-of-zero.md)
+- [X323: The page of an owner in two pools does not match the transfers](X323-page-nets-two-transfers.md)
+- [X324: The worst pool can have no card](X324-worst-pool-has-no-card.md)
+- [X325: The dashboard shows an apostrophe before some notes](X325-note-gets-an-apostrophe.md)
 - [X326: A drill's report blames a miss on the latest fault (open)](X326-report-blames-the-latest-fault.md)
 - [X327: A resume calls a sending operator silent (open)](X327-resume-calls-the-operator-silent.md)
 - [X328: The rest make up for units that leave while as many join (open)](X328-exchanged-units-are-made-up.md)

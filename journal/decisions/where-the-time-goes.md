@@ -294,3 +294,8 @@ The first three are the product's: a starved leader steers on a picture that is 
 
 `status` warned of lost room in both final runs, of one node and of two. In the first it was the node whose pools had just missed.
 The runs of this page's last two sections, and those with direct links, took 202 core-hours.
+
+## Before each report is read once: a9617d78c
+
+**The question.** Do the units or the logs take most of a node at full size, now that the bound on unasked power has changed the planner? A fit of small runs says units, and the profile above says logs.
+Only the nine nodes have the real mix. One run of `whole-target` is made, with twelve simulators.

@@ -41,7 +41,6 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedFleet;
 import tidewell.protocol.saved.SavedPool;
 import tidewell.protocol.saved.SavedSlot;
-import tidewell.testkit.ExpectedToFail;
 
 /** The whole fleet out of one catalog and into another. */
 @Tag("slow")
@@ -152,7 +151,6 @@ class SavedFleetTest {
     }
 
     @Test
-    @ExpectedToFail("M305")
     void aUnitThatHasNeverBeenActiveMakesUpForNoneThatLeaves() {
         cluster.insist(0, Edits.units(Stream.of(Edits.unit("new", "p0").setStanding(Unit.Standing.SUSPENDED))));
         var swap = Edits.units(Stream.of(

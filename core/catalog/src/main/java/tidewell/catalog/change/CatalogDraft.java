@@ -116,6 +116,7 @@ public final class CatalogDraft {
                 .setUnit(unit.toBuilder().setSlot(slot).setSlotGivenAnew(wasRestored))
                 .putAllLabels(labelled.getLabelsMap())
                 .addAllFormerLabels(labelled.getFormerLabelsList())
+                .setYetToServe(unit.getStanding() == Unit.Standing.SUSPENDED)
                 .build();
         pageOf(name, slot).add(row.toByteString());
         written(pool, row);

@@ -211,6 +211,9 @@ final class UnitEditor {
                 .putAllLabels(LabelEditor.merged(row.getLabelsMap(), edit))
                 .build();
         edited = LabelHistory.noted(row, edited, request.getAskedUs());
+        if (edited.getUnit().getStanding() == Standing.ACTIVE) {
+            edited = edited.toBuilder().clearYetToServe().build();
+        }
         String maker = UnitRows.latest(edited).getMaker();
         if (!maker.equals(UnitRows.latest(row).getMaker())) {
             edited = UnitRows.handedOver(edited, maker);
@@ -521,11 +524,11 @@ final class UnitEditor {
                         poolOf(home, before),
                         AddedRatings.Kind.CHANGED,
                         AddedRatings.by(old).negated());
-        boolean stays = poolOf(home, after).equals(poolOf(home, before));
+        boolean hasServed = poolOf(home, after).equals(poolOf(home, before)) && !before.getYetToServe();
         tally.recorded()
                 .added(
                         poolOf(home, after),
-                        stays ? AddedRatings.Kind.CHANGED : AddedRatings.Kind.JOINED,
+                        hasServed ? AddedRatings.Kind.CHANGED : AddedRatings.Kind.JOINED,
                         AddedRatings.by(unit));
         if (!poolOf(home, after).equals(home)) {
             tally.recorded().changed(destination, unit.getName(), all);
