@@ -23,6 +23,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -47,6 +48,10 @@ class LinkTlsTest {
     private static final Identity UNIT = new Identity(Role.UNIT, "u1", Set.of());
 
     private record Link(Optional<Identity> client, Certificate node) {}
+
+    private interface Port {
+        SslHandler handler(ByteBufAllocator buffers, Executor steps);
+    }
 
     private final Authority authority;
     private final Credentials node;
@@ -93,13 +98,43 @@ class LinkTlsTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void itIsNative() {
-        assertNative();
+        assertThat(List.<Port>of(node::linkServer, node::webServer, node::peerServer, node::peerClient))
+                .allMatch(LinkTlsTest::isNative);
     }
 
-    private void assertNative() {
-        SslHandler tls = node.linkServer(ByteBufAllocator.DEFAULT, Runnable::run);
-        assertThat(tls.engine()).isInstanceOf(ReferenceCountedOpenSslEngine.class);
+    private static boolean isNative(Port port) {
+        SslHandler tls = port.handler(ByteBufAllocator.DEFAULT, Runnable::run);
         new EmbeddedChannel(tls).finishAndReleaseAll();
+        return tls.engine() instanceof ReferenceCountedOpenSslEngine;
+    }
+
+    /** Says whom the dialling node has reached. */
+    private Optional<Identity> dial(Credentials other) {
+        SslHandler tls = node.peerClient(ByteBufAllocator.DEFAULT, Runnable::run);
+        var server = new EmbeddedChannel(other.peerServer(ByteBufAllocator.DEFAULT, Runnable::run));
+        var client = new EmbeddedChannel(tls);
+        try {
+            for (int flight = 0; flight < 4; flight++) {
+                pass(client, server);
+                pass(server, client);
+            }
+            return node.identify(tls.engine().getSession());
+        } finally {
+            server.finishAndReleaseAll();
+            client.finishAndReleaseAll();
+        }
+    }
+
+    @Test
+    void aNodeThatDialsRefusesAStrangerAndANodeThatHasBeenRevokedSince(@TempDir Path elsewhere) {
+        Credentials other = Credentials.load(authority.issue(Identity.node(1), List.of()));
+        assertThat(dial(other)).contains(Identity.node(1));
+        Credentials stranger = Authority.create(elsewhere).credentials(Identity.node(1));
+        assertThatThrownBy(() -> dial(stranger)).hasStackTraceContaining("valid certification path");
+
+        authority.revoke(Role.NODE, "1", false);
+        node.refresh();
+        assertThatThrownBy(() -> dial(other)).hasStackTraceContaining("is revoked");
     }
 
     @Test
@@ -121,7 +156,9 @@ class LinkTlsTest {
                 .formatted(Base64.getMimeEncoder().encodeToString(own.getEncoded()));
         Files.writeString(folder.resolve("ca.pem"), pem, StandardOpenOption.APPEND);
         assertThat(node.refresh()).isTrue();
-        assertNative();
+        assertThat(List.<Port>of(node::linkServer, node::peerServer, node::peerClient))
+                .allMatch(LinkTlsTest::isNative);
+        assertThat(isNative(node::webServer)).isFalse();
 
         Files.writeString(folder.resolve("identities.csv"), "issuer;subject;role;name\nCN=u1,O=unit;*;unit;*\n");
         assertThat(node.refresh()).isTrue();
@@ -134,7 +171,7 @@ class LinkTlsTest {
 
         Files.writeString(folder.resolve("identities.csv"), table + "viewer;ann\n");
         assertThat(node.refresh()).isTrue();
-        assertNative();
+        assertThat(isNative(node::linkServer)).isTrue();
     }
 
     @Test

@@ -1,11 +1,14 @@
 package tidewell.node.iec104;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import tidewell.iec104.Plant;
 import tidewell.iec104.PointTable;
@@ -40,10 +43,11 @@ public final class StationPort {
         // With TLS the door keeps the count.
         int limit = sockets.secure() ? Integer.MAX_VALUE : Station.MAX_CONNECTIONS;
         var door = new Door(sockets, MAX_STRANGERS, StationPort::quota, clock);
-        listener = sockets.bind(address, new AcceptLimiter(sockets, limit, ADMITTED_PER_SECOND, clock), channel -> {
-            door.receive(channel);
-            attach(channel);
-        });
+        listener = sockets.bind(
+                address, new AcceptLimiter(sockets, limit, ADMITTED_PER_SECOND, clock), StationPort::tls, channel -> {
+                    door.receive(channel);
+                    attach(channel);
+                });
         return listener;
     }
 
@@ -58,10 +62,13 @@ public final class StationPort {
     }
 
     /** IEC 62351-3 allows TLS 1.2, and common masters have nothing newer. */
+    private static SslHandler tls(Credentials own, ByteBufAllocator unused, Executor steps) {
+        SSLEngine engine = own.serverEngine();
+        Credentials.allowTls12(engine);
+        return new SslHandler(engine, steps);
+    }
+
     private void attach(Channel channel) {
-        Optional.ofNullable(channel.pipeline().get(SslHandler.class))
-                .map(SslHandler::engine)
-                .ifPresent(Credentials::allowTls12);
         Objects.requireNonNull(station).attach(channel, () -> sockets.identify(channel));
     }
 

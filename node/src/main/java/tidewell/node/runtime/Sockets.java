@@ -102,9 +102,9 @@ public final class Sockets implements AutoCloseable {
         return handshakes.waiting();
     }
 
-    /** Takes the port. Nothing is accepted until the returned channel is set to read. */
+    /** Takes a port for other nodes. Nothing is accepted until the returned channel is set to read. */
     public Channel bind(InetSocketAddress address, ChannelHandler limiter, Consumer<Channel> setUp) throws IOException {
-        return bind(address, limiter, (own, _, steps) -> new SslHandler(own.serverEngine(), steps), setUp);
+        return bind(address, limiter, Credentials::peerServer, setUp);
     }
 
     public Channel bind(InetSocketAddress address, ChannelHandler limiter, Tls tls, Consumer<Channel> setUp)
@@ -136,7 +136,7 @@ public final class Sockets implements AutoCloseable {
                 .channel(Transport.connection())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .option(ChannelOption.SO_LINGER, 0)
-                .handler(initializer((own, _, steps) -> new SslHandler(own.clientEngine(), steps), setUp))
+                .handler(initializer(Credentials::peerClient, setUp))
                 .connect(address);
     }
 

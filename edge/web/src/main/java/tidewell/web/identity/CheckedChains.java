@@ -15,14 +15,13 @@ import javax.net.ssl.X509ExtendedTrustManager;
 final class CheckedChains extends X509ExtendedTrustManager {
     private static final int MAX_CHAINS = 200_000;
 
-    /** A connection keeps all that its client has shown, needed or not. */
-    private static final int MAX_CHAIN_BYTES = 8 << 10;
-
     private final X509ExtendedTrustManager checks;
+    private final int maxChainBytes;
     private final Set<Digest> passed = ConcurrentHashMap.newKeySet();
 
-    CheckedChains(X509ExtendedTrustManager checks) {
+    CheckedChains(X509ExtendedTrustManager checks, int maxChainBytes) {
         this.checks = checks;
+        this.maxChainBytes = maxChainBytes;
     }
 
     @Override
@@ -35,8 +34,8 @@ final class CheckedChains extends X509ExtendedTrustManager {
         for (X509Certificate certificate : chain) {
             bytes += certificate.getEncoded().length;
         }
-        if (bytes > MAX_CHAIN_BYTES) {
-            throw new CertificateException("a client's certificates may have " + MAX_CHAIN_BYTES + " bytes in all");
+        if (bytes > maxChainBytes) {
+            throw new CertificateException("a client's certificates may have " + maxChainBytes + " bytes in all");
         }
         checks.checkClientTrusted(chain, kind, engine);
         if (passed.size() >= MAX_CHAINS) {

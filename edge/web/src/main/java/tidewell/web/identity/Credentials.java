@@ -8,8 +8,10 @@ import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
@@ -33,9 +35,9 @@ public final class Credentials {
     private final @Nullable Path folder;
     private final SSLContext context;
     private final Expiries expiries = new Expiries();
+    private final Map<PortTls.Use, PortTls> ports = new ConcurrentHashMap<>();
     private volatile KeySet keys;
     private volatile @Nullable String problem;
-    private volatile @Nullable LinkTls links;
     private List<String> versions;
 
     Credentials(KeySet first, @Nullable Path folder, List<String> versions) {
@@ -159,6 +161,7 @@ public final class Credentials {
         return parameters;
     }
 
+    /** The JDK's, for a port that must {@link #allowTls12}. */
     public SSLEngine serverEngine() {
         SSLEngine engine = context.createSSLEngine();
         engine.setUseClientMode(false);
@@ -166,21 +169,34 @@ public final class Credentials {
         return engine;
     }
 
-    /** Like {@link #serverEngine}, and several times as quick to shake hands. It must be added to a pipeline, which frees it. */
-    @SuppressWarnings("ReferenceEquality")
+    /** For the port of units and makers. Like the next three, it must be added to a pipeline, which frees it. */
     public SslHandler linkServer(ByteBufAllocator buffers, Executor steps) {
-        KeySet inUse = keys;
-        LinkTls tls = links;
-        if (tls == null || tls.keys() != inUse) {
-            tls = LinkTls.of(inUse);
-            links = tls;
-        }
-        return tls.context().newHandler(buffers, steps);
+        return handler(PortTls.Use.LINKS, buffers, steps);
+    }
+
+    public SslHandler webServer(ByteBufAllocator buffers, Executor steps) {
+        return handler(PortTls.Use.WEB, buffers, steps);
+    }
+
+    public SslHandler peerServer(ByteBufAllocator buffers, Executor steps) {
+        return handler(PortTls.Use.PEERS, buffers, steps);
+    }
+
+    /** It accepts any node's certificate, whatever the host. Ask {@link #identify} which node it is. */
+    public SslHandler peerClient(ByteBufAllocator buffers, Executor steps) {
+        return handler(PortTls.Use.DIALLING_PEERS, buffers, steps);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private SslHandler handler(PortTls.Use use, ByteBufAllocator buffers, Executor steps) {
+        return ports.compute(use, (_, last) -> last != null && last.keys() == keys ? last : PortTls.of(keys, use))
+                .context()
+                .newHandler(buffers, steps);
     }
 
     /** Whether a {@link #linkServer} now keeps its state on the heap. */
     public boolean linksAreOnTheHeap() {
-        return LinkTls.isOnTheHeap(keys);
+        return PortTls.isOnTheHeap(keys, PortTls.Use.LINKS);
     }
 
     /** Only with the ciphers that have what TLS 1.3 demands: forward secrecy and authenticated encryption. */

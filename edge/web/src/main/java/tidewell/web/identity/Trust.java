@@ -80,7 +80,7 @@ record Trust(X509Certificate own, Issuers issuers, Set<String> clusterKeys, Iden
     }
 
     /** The owner's own, or one that comes before or after it. Any other gives the roles of its rows alone. */
-    private boolean isOfTheCluster(Issuer issuer) {
+    boolean isOfTheCluster(Issuer issuer) {
         return isOwn(issuer) || clusterKeys.contains(issuer.key());
     }
 
