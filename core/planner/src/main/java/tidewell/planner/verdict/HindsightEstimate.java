@@ -3,7 +3,6 @@ package tidewell.planner.verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.OptionalDouble;
 import tidewell.planner.model.Aggregate;
@@ -59,8 +58,9 @@ final class HindsightEstimate {
             TargetApproach approach, long nowMillis, List<Sample> path, List<Sample> errors, long untilMillis) {
         double highWatts = Double.NEGATIVE_INFINITY;
         double lowWatts = Double.POSITIVE_INFINITY;
+        var error = new MovingMean(errors);
         for (Sample sample : path) {
-            double watts = sample.watts + meanWattsAround(Math.min(sample.millis, untilMillis), errors);
+            double watts = sample.watts + error.wattsAround(Math.min(sample.millis, untilMillis));
             double doubtWatts =
                     nowMillis < approach.deadlineMillis ? DOUBT_SHARE * approach.doubtOf(sample.doubtWatts) : 0;
             highWatts = Math.max(highWatts, watts - doubtWatts);
@@ -70,15 +70,27 @@ final class HindsightEstimate {
         return ShortfallSize.larger(Math.max(0, targetWatts - highWatts), Math.min(0, targetWatts - lowWatts));
     }
 
-    /** 0 if there is none. It runs for each step of each open target, where a stream was a small pool's hottest code. */
-    private static double meanWattsAround(long millis, List<Sample> samples) {
-        var near = new DoubleSummaryStatistics();
-        for (Sample sample : samples) {
-            if (Math.abs(sample.millis - millis) <= AVERAGED_MILLIS) {
-                near.accept(sample.watts);
-            }
+    /** The mean of the samples around an instant that moves on. They are in the order of time. */
+    private static final class MovingMean {
+        private final List<Sample> samples;
+        private int from;
+        private int to;
+        private double sumWatts;
+
+        MovingMean(List<Sample> samples) {
+            this.samples = samples;
         }
-        return near.getAverage();
+
+        /** 0 if there is none. */
+        double wattsAround(long millis) {
+            for (; to < samples.size() && samples.get(to).millis <= millis + AVERAGED_MILLIS; to++) {
+                sumWatts += samples.get(to).watts;
+            }
+            for (; from < to && samples.get(from).millis < millis - AVERAGED_MILLIS; from++) {
+                sumWatts -= samples.get(from).watts;
+            }
+            return from == to ? 0 : sumWatts / (to - from);
+        }
     }
 
     /** How much more the counters show than was estimated. */
@@ -94,12 +106,18 @@ final class HindsightEstimate {
     }
 
     private List<Sample> path(TargetApproach approach, long nowMillis, Estimate estimate) {
-        var path = new ArrayList<>(past);
+        var path = new ArrayList<Sample>();
+        for (Sample sample : past) {
+            if (approach.counts(sample.millis)) {
+                path.add(sample);
+            }
+        }
         for (int step = 1; step < estimate.watts().length; step++) {
             long millis = nowMillis + (long) step * Aggregate.FORECAST_STEP_MILLIS;
-            path.add(new Sample(millis, estimate.watts()[step], estimate.doubtWatts()));
+            if (approach.counts(millis)) {
+                path.add(new Sample(millis, estimate.watts()[step], estimate.doubtWatts()));
+            }
         }
-        path.removeIf(sample -> !approach.counts(sample.millis));
         return path;
     }
 }
