@@ -67,6 +67,10 @@ public final class DeviceIdentity {
         return nowSeconds < wentBackSeconds + REMEMBERED_SECONDS;
     }
 
+    double touch() {
+        return returnedSeconds + keptRecordsSeconds;
+    }
+
     void recall(Lesson lesson) {
         if (lesson.flag(returns > 0)) {
             returns = lesson.count(returns);

@@ -117,7 +117,7 @@ public final class KeptLoads {
     }
 
     private static boolean isBelieved(TrackedUnit unit) {
-        return unit.delivery.isSure() && unit.unasked.isRead() && unit.meter.health() == Meter.Health.SOUND;
+        return unit.delivery.isSure() && unit.unasked.isRead() && unit.hasSoundMeter();
     }
 
     /** What the log has of a unit. */

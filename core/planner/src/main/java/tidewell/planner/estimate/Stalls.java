@@ -455,6 +455,10 @@ final class Stalls {
         return minimum.touch();
     }
 
+    double touchPauses() {
+        return rest.touch() + wake.touch();
+    }
+
     double touch() {
         return originSeconds + minWatts + readSide;
     }

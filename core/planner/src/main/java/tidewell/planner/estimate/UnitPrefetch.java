@@ -15,6 +15,8 @@ public final class UnitPrefetch {
     /** So many whole units fit the cache of a core with room to spare. */
     public static final int MOST = 256;
 
+    private static final int MOST_WHOLE = 64;
+
     private final List<TrackedUnit> units;
     private final int[] slots = new int[MOST];
     private int count;
@@ -35,6 +37,27 @@ public final class UnitPrefetch {
             }
             links();
             parts();
+            for (int i = 0; i < count; i++) {
+                action.accept(unit(i));
+            }
+        }
+    }
+
+    /** The same for all units, with all that is learned of them. */
+    public void forAll(Consumer<TrackedUnit> action) {
+        for (int from = 0; from < units.size(); from += MOST_WHOLE) {
+            clear();
+            for (int slot = from; slot < Math.min(units.size(), from + MOST_WHOLE); slot++) {
+                add(slot);
+            }
+            links();
+            parts();
+            double sum = 0;
+            for (int i = 0; i < count; i++) {
+                TrackedUnit unit = unit(i);
+                sum += unit.response.touchCovariance() + unit.stalls.touchPauses() + unit.identity.touch();
+            }
+            touched += sum;
             for (int i = 0; i < count; i++) {
                 action.accept(unit(i));
             }

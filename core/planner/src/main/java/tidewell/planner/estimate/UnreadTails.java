@@ -86,7 +86,7 @@ public final class UnreadTails {
     /** The same, when only a command has changed it. */
     public void commanded(TrackedUnit unit) {
         if (unit.isUnchanged()) {
-            rows[unit.slot * COLUMNS + ENDED_SECONDS] = endedSeconds(unit);
+            rows[unit.slot * COLUMNS + ENDED_SECONDS] = endedSeconds(unit, get(unit.slot, COUNTED_WATTS));
         } else {
             write(unit);
         }
@@ -118,16 +118,16 @@ public final class UnreadTails {
                 : 0;
         rows[at + REPORT_SECONDS] = unit.link.reportSeconds();
         rows[at + COUNTED_WATTS] = unit.presumedTripped ? 0 : unit.countedWatts();
-        rows[at + ENDED_SECONDS] = endedSeconds(unit);
+        rows[at + ENDED_SECONDS] = endedSeconds(unit, rows[at + COUNTED_WATTS]);
         rows[at + ENOUGH_UNTIL] = isBounded(unit) && unit.statedDoubt == null
                 ? unit.link.answersUntilSeconds()
                 : Double.NEGATIVE_INFINITY;
     }
 
     /** Orders the other way do not keep a silent unit where it last reported, however long they are renewed. */
-    private static double endedSeconds(TrackedUnit unit) {
+    private static double endedSeconds(TrackedUnit unit, double countedWatts) {
         double turnedSeconds =
-                Math.max(unit.link.answersUntilSeconds(), unit.commands.opposedSeconds(unit.countedWatts()));
+                Math.max(unit.link.answersUntilSeconds(), unit.commands.opposedSeconds(countedWatts));
         return Math.min(unit.commands.allEndedSeconds(0), turnedSeconds);
     }
 

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import tidewell.planner.estimate.Maker;
 import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.estimate.UnitPrefetch;
 import tidewell.planner.model.Figures;
 import tidewell.planner.steer.OverdriveLimit;
 import tidewell.planner.survey.AreaLimiter;
@@ -183,7 +184,7 @@ public final class PoolCensus {
         this.counted = counted;
         up = new Side(1, makers.size(), areas);
         down = new Side(-1, makers.size(), areas);
-        units.forEach(this::add);
+        new UnitPrefetch(units).forAll(this::add);
     }
 
     /** By what share of a target the setpoints may pass what has come by its deadline, if that target is all that is sold. */

@@ -1,7 +1,6 @@
 package tidewell.planner.survey;
 
 import tidewell.planner.estimate.LinkEstimate;
-import tidewell.planner.estimate.Meter;
 import tidewell.planner.estimate.Schedule;
 import tidewell.planner.estimate.Stagger;
 import tidewell.planner.estimate.TrackedUnit;
@@ -220,9 +219,7 @@ final class RowWriter {
     /** Delivery counts from a baseline, which may be at the other limit. */
     private static double readWatts(TrackedUnit unit) {
         boolean possible = Math.abs(unit.meterWatts()) <= 2 * unit.nameplateWatts;
-        return possible && (unit.isUnchanged() || unit.meter.health() == Meter.Health.SOUND)
-                ? unit.meterWatts()
-                : Double.NaN;
+        return possible && unit.hasSoundMeter() ? unit.meterWatts() : Double.NaN;
     }
 
     private void writeLimits(TrackedUnit unit) {

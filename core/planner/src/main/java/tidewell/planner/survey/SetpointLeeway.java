@@ -11,6 +11,8 @@ import static tidewell.planner.tuning.SteeringTuning.WAKING_WATTS;
  * for its maker's limit, do nothing under a minimum power, or take only whole steps.
  */
 public final class SetpointLeeway {
+    /** This much of its usable power is within a unit's rating, so a split need not fetch the unit to see that. */
+    private static final double SURELY_RATED_SHARE = 0.95;
 
     private final UnitTable table;
 
@@ -104,6 +106,9 @@ public final class SetpointLeeway {
      */
     public double onStepWatts(int slot, double goalWatts) {
         int sign = goalWatts > 0 ? 1 : -1;
+        if (!table.is(slot, UnitTable.STEPPED) && sign * goalWatts < SURELY_RATED_SHARE * utmostWatts(slot, sign)) {
+            return goalWatts;
+        }
         double ratedWatts =
                 table.value(slot, UnitTable.GAIN) * table.unit(slot).charge.ratedWatts(sign);
         double stepWatts = table.is(slot, UnitTable.STEPPED) ? table.unit(slot).stepWatts() : 0;
