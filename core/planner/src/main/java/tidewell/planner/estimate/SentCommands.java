@@ -358,28 +358,35 @@ public final class SentCommands {
      * @param renewedAfterSeconds a last hold that ends after this is taken to be renewed for ever
      */
     public void writeFurthest(Schedule schedule, int sign, LinkEstimate link, double renewedAfterSeconds) {
+        double[] fromSeconds = new double[count];
+        double[] untilSeconds = new double[count];
+        double slowestSeconds = link.slowestSeconds();
+        double replacedSeconds = Double.POSITIVE_INFINITY;
+        for (int i = count - 1; i >= 0; i--) {
+            if (i < confirmed || mayStillApply(i, link)) {
+                double startSeconds = get(i, START);
+                fromSeconds[i] = i < confirmed ? startSeconds : Math.max(startSeconds, link.reportSeconds());
+                double lateSeconds =
+                        i < confirmed ? startSeconds : Math.max(fromSeconds[i], get(i, SENT) + slowestSeconds);
+                double endSeconds = get(i, END) + lateSeconds - startSeconds;
+                boolean renewed = replacedSeconds == Double.POSITIVE_INFINITY && endSeconds > renewedAfterSeconds;
+                untilSeconds[i] = renewed ? replacedSeconds : Math.min(endSeconds, replacedSeconds);
+                replacedSeconds = Math.min(replacedSeconds, lateSeconds);
+            } else {
+                fromSeconds[i] = Double.POSITIVE_INFINITY;
+            }
+        }
         schedule.clear();
-        double atSeconds = Double.NEGATIVE_INFINITY;
-        while (atSeconds < Double.POSITIVE_INFINITY) {
+        for (double atSeconds = Double.NEGATIVE_INFINITY; atSeconds < Double.POSITIVE_INFINITY; ) {
             double watts = Double.NaN;
             double nextSeconds = Double.POSITIVE_INFINITY;
-            double replacedSeconds = Double.POSITIVE_INFINITY;
             for (int i = count - 1; i >= 0; i--) {
-                if (i < confirmed || mayStillApply(i, link)) {
-                    double startSeconds = get(i, START);
-                    double fromSeconds = i < confirmed ? startSeconds : Math.max(startSeconds, link.reportSeconds());
-                    double lateSeconds =
-                            i < confirmed ? startSeconds : Math.max(fromSeconds, get(i, SENT) + link.slowestSeconds());
-                    double endSeconds = get(i, END) + lateSeconds - startSeconds;
-                    boolean renewed = replacedSeconds == Double.POSITIVE_INFINITY && endSeconds > renewedAfterSeconds;
-                    double untilSeconds = renewed ? replacedSeconds : Math.min(endSeconds, replacedSeconds);
-                    if (atSeconds < fromSeconds) {
-                        nextSeconds = Math.min(nextSeconds, fromSeconds);
-                    } else if (atSeconds < untilSeconds) {
-                        nextSeconds = Math.min(nextSeconds, untilSeconds);
-                        watts = sign * watts > sign * get(i, WATTS) ? watts : get(i, WATTS);
-                    }
-                    replacedSeconds = Math.min(replacedSeconds, lateSeconds);
+                double edgeSeconds = atSeconds < fromSeconds[i] ? fromSeconds[i] : untilSeconds[i];
+                if (atSeconds < edgeSeconds && edgeSeconds < nextSeconds) {
+                    nextSeconds = edgeSeconds;
+                }
+                if (atSeconds >= fromSeconds[i] && atSeconds < untilSeconds[i]) {
+                    watts = sign * watts > sign * get(i, WATTS) ? watts : get(i, WATTS);
                 }
             }
             schedule.step(atSeconds, Double.isNaN(watts) ? 0 : watts);
