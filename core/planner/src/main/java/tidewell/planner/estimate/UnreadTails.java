@@ -126,8 +126,7 @@ public final class UnreadTails {
 
     /** Orders the other way do not keep a silent unit where it last reported, however long they are renewed. */
     private static double endedSeconds(TrackedUnit unit, double countedWatts) {
-        double turnedSeconds =
-                Math.max(unit.link.answersUntilSeconds(), unit.commands.opposedSeconds(countedWatts));
+        double turnedSeconds = Math.max(unit.link.answersUntilSeconds(), unit.commands.opposedSeconds(countedWatts));
         return Math.min(unit.commands.allEndedSeconds(0), turnedSeconds);
     }
 
