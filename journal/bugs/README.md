@@ -831,6 +831,7 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [M323: Odd cents all went to a row's first quarter-hours](M323-odd-cents-to-first-quarters.md)
 - [M324: An ignored column let a row of revenue count twice](M324-ignored-column-counts-a-row-twice.md)
 - [M325: A stall of seconds lost a minute of availability](M325-stall-loses-a-minute.md)
+- [M400: `offer` passes over a new pool's first seconds](M400-first-seconds-of-a-pool.md)
 - [N300: A split was blind to the houses, and then halved the declared baseline](N300-split-blind-to-houses.md)
 - [N301: Restarts forgot the houses of silent units](N301-restarts-forget-silent-houses.md)
 - [N302: Late readings of the houses counted as current](N302-late-houses-counted-as-current.md)
@@ -884,9 +885,9 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [X308: A warning names one target, and has the size of the next (open)](X308-warning-has-the-next-targets-size.md)
 - [X309: With a guessed baseline, a plain miss has no alarm (open)](X309-guessed-baseline-hides-a-miss.md)
 - [X310: Promised test loads never come in a pool that is small or at rest (open)](X310-test-loads-that-never-come.md)
-- [X311: The drill's checker leaves out the energy of falls (open)](X311-checker-leaves-out-falls.md)
+- [X311: The drill's checker leaves out the energy of falls](X311-checker-leaves-out-falls.md)
 - [X312: The desk can issue owners' statements from an export (open)](X312-desk-issues-statements.md)
-- [X313: The columns that 0.8.0 added to two listings are not last (open)](X313-new-columns-are-not-last.md)
+- [X313: The columns that 0.8.0 added to two listings are not last](X313-new-columns-are-not-last.md)
 - [X314: A group cannot read an export whose folder it may enter (open)](X314-group-cannot-read-an-export.md)
 - [X315: A group's test can empty a pool that is sold](X315-group-test-empties-a-sold-pool.md)
 - [X316: A trade is proposed for a stopped pool](X316-trade-for-a-stopped-pool.md)
@@ -899,6 +900,6 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [X323: The page of an owner in two pools does not match the transfers](X323-page-nets-two-transfers.md)
 - [X324: The worst pool can have no card](X324-worst-pool-has-no-card.md)
 - [X325: The dashboard shows an apostrophe before some notes](X325-note-gets-an-apostrophe.md)
-- [X326: A drill's report blames a miss on the latest fault (open)](X326-report-blames-the-latest-fault.md)
+- [X326: A drill's report blames a miss on the latest fault](X326-report-blames-the-latest-fault.md)
 - [X327: A resume calls a sending operator silent (open)](X327-resume-calls-the-operator-silent.md)
 - [X328: The rest make up for units that leave while as many join (open)](X328-exchanged-units-are-made-up.md)

@@ -1,4 +1,4 @@
-# X311: The drill's checker leaves out the energy of falls (open)
+# X311: The drill's checker leaves out the energy of falls
 
 Found by: the sweep of 0.8.0.
 
@@ -6,6 +6,6 @@ Found by: the sweep of 0.8.0.
 
 **Cause.** When a lease runs out, a battery goes on for about two seconds. That fall is in the next record's counters, and is paid. `HistoryFiles.record` writes no counters, so `UnitCheck.checkRecords` and `PhysicsCheck.checkEnergy` leave it out.
 
-**Not mended yet.** No fix was tried.
+**Fix.** The simulator writes each record's `fall_up_j` and `fall_down_j`, and the checker counts them in the 2 s after the record before it ended. Its allowance is the same, and records that are 15% too short with no fall are still doubted.
 
-**Test.** `CheckerTest.energyThatFlowsAsABatteryFallsIsNoDoubtAboutTheRecords`, marked. It sets a cell `fall_up_j`, for which the history's tables have no column yet.
+**Test.** `CheckerTest.energyThatFlowsAsABatteryFallsIsNoDoubtAboutTheRecords`.

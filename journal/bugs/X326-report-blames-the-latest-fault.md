@@ -1,4 +1,4 @@
-# X326: A drill's report blames a miss on the latest fault (open)
+# X326: A drill's report blames a miss on the latest fault
 
 Found by: the sweep of 0.8.0.
 
@@ -6,6 +6,6 @@ Found by: the sweep of 0.8.0.
 
 **Cause.** `Suspects` sorts by time alone, and `Misses` names the first and only counts the others.
 
-**Not mended yet.** No fix was tried.
+**Fix.** A miss's row names every suspect, the latest first. The sums by fault still count it once, for the latest.
 
-**Test.** `CheckerTest.aMissNamesTheFaultThatItBeganWithAndNotOnlyTheLatest`, marked.
+**Test.** `CheckerTest.aMissNamesTheFaultThatItBeganWithAndNotOnlyTheLatest`.

@@ -84,10 +84,11 @@ final class Misses {
                 miss.offered().accepted() ? Long.toString(miss.offered().epoch()) : "",
                 size(miss),
                 miss.whyMissed(),
-                fault(miss)
-                        + (miss.suspects().size() > 1
-                                ? ", and " + (miss.suspects().size() - 1) + " earlier"
-                                : ""),
+                miss.suspects().isEmpty()
+                        ? fault(miss)
+                        : miss.suspects().stream()
+                                .map(event -> names.computeIfAbsent(event, naming))
+                                .collect(joining("; ")),
                 miss.offered().notices().stream()
                         .map(Journals.Notice::kind)
                         .distinct()

@@ -20,6 +20,7 @@ final class UnitCheck {
 
     private static final double RATE_WINDOW_MICROS = 9.5 * SECOND_MICROS;
     private static final double MAX_IN_FORCE_MILLIS = 10_200;
+    private static final double FALL_MICROS = 2.0 * SECOND_MICROS;
     private static final double MAX_SHARE_OF_SWING = 1.1;
     /** Allows for the drift of the clock by which a unit keeps its gap. */
     private static final double LEAST_SHARE_OF_GAP = 0.99;
@@ -35,6 +36,7 @@ final class UnitCheck {
 
     private @Nullable Revision appliedRevision;
     private double appliedMicros;
+    private double recordEndedMicros = Double.POSITIVE_INFINITY;
     private double appliedWatts;
     private double changedMicros = Double.NEGATIVE_INFINITY;
     private long lastEpoch = Cell.NONE;
@@ -73,6 +75,9 @@ final class UnitCheck {
                 } else if (command.outcome() == Outcome.REFUSED) {
                     noteRefusal(revision, command);
                 }
+            }
+            if (revision.equals(appliedRevision)) {
+                entry.getValue().fallJoules().forEach(this::countFall);
             }
             checkRecords(revision, entry.getValue().recorded());
         }
@@ -189,7 +194,18 @@ final class UnitCheck {
             if (applied && Double.isFinite(trueWatts + delivery.inForceMillis() + appliedMicros)) {
                 intervals.spread(
                         trueWatts / 1000, appliedMicros, delivery.inForceMillis() * 1000, pool.recordedKwSeconds);
+                recordEndedMicros = appliedMicros + delivery.inForceMillis() * 1000;
             }
+        }
+    }
+
+    /** As a statement does. A battery goes on for a moment after its lease, and the next record counts that. */
+    private void countFall(long joules) {
+        double fromMicros = Math.min(recordEndedMicros, appliedMicros);
+        double forMicros = Math.clamp(appliedMicros - fromMicros, 1_000, FALL_MICROS);
+        double kwSeconds = (double) joules / 1000 / history.unit().hardware().meterGain();
+        if (Double.isFinite(fromMicros)) {
+            intervals.spread(kwSeconds * SECOND_MICROS / forMicros, fromMicros, forMicros, pool.recordedKwSeconds);
         }
     }
 

@@ -31,8 +31,17 @@ record UnitHistory(int number, SimUnit unit, SortedMap<Revision, Rows> revisions
 
     record Settled(double setpointWatts, Delivery delivery) {}
 
-    /** A sound history has one of each, apart from copies of the command, and what was reported of a record that a trip lost. */
-    record Rows(List<Command> commands, List<Delivery> recorded, List<Delivery> interrupted, List<Settled> settled) {}
+    /**
+     * A sound history has one of each, apart from copies of the command, and what was reported of a record that a trip lost.
+     *
+     * @param fallJoules what the record says that the unit gave between its last record and this one, if anything
+     */
+    record Rows(
+            List<Command> commands,
+            List<Delivery> recorded,
+            List<Delivery> interrupted,
+            List<Settled> settled,
+            List<Long> fallJoules) {}
 
     UnitHistory(int number, SimUnit unit) {
         this(number, unit, new TreeMap<>());
@@ -41,7 +50,12 @@ record UnitHistory(int number, SimUnit unit, SortedMap<Revision, Rows> revisions
     Rows at(Revision revision) {
         return revisions.computeIfAbsent(
                 revision,
-                _ -> new Rows(new ArrayList<>(2), new ArrayList<>(1), new ArrayList<>(0), new ArrayList<>(1)));
+                _ -> new Rows(
+                        new ArrayList<>(2),
+                        new ArrayList<>(1),
+                        new ArrayList<>(0),
+                        new ArrayList<>(1),
+                        new ArrayList<>(0)));
     }
 
     String name() {

@@ -37,22 +37,25 @@ enum UnitTable {
             into.commands().add(command(packed));
         }
     },
-    REPORTS("reports", "delivered_w in_force_ms", 0) {
+    REPORTS("reports", "delivered_w in_force_ms", 1) {
         @Override
         void packValues(Table row, long[] packed) {
-            packed[3] = fixed(row, "delivered_w", FINE);
-            packed[4] = fixed(row, "in_force_ms", FINE);
+            packDelivery(row, packed);
+            packed[5] = joules(row, "fall_up_j") - joules(row, "fall_down_j");
         }
 
         @Override
         void unpack(long[] packed, UnitHistory.Rows into) {
             into.recorded().add(delivery(packed));
+            if (packed[5] != 0) {
+                into.fallJoules().add(packed[5]);
+            }
         }
     },
     INTERRUPTED("interrupted", "delivered_w in_force_ms", 0) {
         @Override
         void packValues(Table row, long[] packed) {
-            REPORTS.packValues(row, packed);
+            packDelivery(row, packed);
         }
 
         @Override
@@ -63,7 +66,7 @@ enum UnitTable {
     SETTLEMENT("settlement", "delivered_w in_force_ms setpoint_w", 0) {
         @Override
         void packValues(Table row, long[] packed) {
-            REPORTS.packValues(row, packed);
+            packDelivery(row, packed);
             packed[5] = fixed(row, "setpoint_w", FINE);
         }
 
@@ -117,6 +120,15 @@ enum UnitTable {
                 real(packed[5], 1),
                 real(packed[6], 1),
                 OUTCOMES.get((int) packed[7]));
+    }
+
+    private static void packDelivery(Table row, long[] packed) {
+        packed[3] = fixed(row, "delivered_w", FINE);
+        packed[4] = fixed(row, "in_force_ms", FINE);
+    }
+
+    private static long joules(Table row, String column) {
+        return row.has(column) ? row.whole(column, 0, 0xFFFF_FFFFL) : 0;
     }
 
     private static Delivery delivery(long[] packed) {

@@ -27,7 +27,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tidewell.scenario.Scenario;
 import tidewell.scenario.Share;
 import tidewell.scenario.SimulatorRun;
-import tidewell.testkit.ExpectedToFail;
 
 /** Damages a flawless history in one way at a time. Each verdict must be the same whole and in parts. */
 @Tag("slow")
@@ -613,7 +612,6 @@ class CheckerTest {
 
     /** Each setpoint is in force for 1.7 s of 2. The rest of the power is its battery's fall, which is counted and paid. */
     @Test
-    @ExpectedToFail("X311")
     void energyThatFlowsAsABatteryFallsIsNoDoubtAboutTheRecords() throws IOException {
         var history = new ModelHistory(folder);
         for (String table : List.of("reports", "settlement")) {
@@ -627,7 +625,6 @@ class CheckerTest {
 
     /** Power is short from the trip on. The partition that comes 10 s later changes nothing. */
     @Test
-    @ExpectedToFail("X326")
     void aMissNamesTheFaultThatItBeganWithAndNotOnlyTheLatest() throws IOException {
         var history = new ModelHistory(folder);
         history.events.add("{at_s: 11, do: trip, for_s: 19}");

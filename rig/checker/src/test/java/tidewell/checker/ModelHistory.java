@@ -38,7 +38,7 @@ final class ModelHistory {
             Map.entry(
                     "commands",
                     "unit,pool,token,epoch,revision,setpoint_w,arrived_us,handled_us,outcome,simulator,shard,shard_token"),
-            Map.entry("reports", "unit,pool,epoch,revision,delivered_w,in_force_ms,simulator"),
+            Map.entry("reports", "unit,pool,epoch,revision,delivered_w,in_force_ms,simulator,fall_up_j"),
             Map.entry("interrupted", "unit,pool,epoch,revision,delivered_w,in_force_ms,simulator"),
             Map.entry("settlement", "pool,epoch,revision,token,unit,setpoint_w,delivered_w,in_force_ms"));
 

@@ -28,7 +28,8 @@ import tidewell.simulator.History;
 final class HistoryFiles implements History, AutoCloseable {
     private static final int ROWS_PER_BATCH = 4_096;
     private static final int MAX_BATCHES_WAITING = 256;
-    private static final List<String> RECORD_COLUMNS = columns("unit,pool,epoch,revision,delivered_w,in_force_ms");
+    private static final List<String> RECORD_COLUMNS =
+            columns("unit,pool,epoch,revision,delivered_w,in_force_ms,fall_up_j,fall_down_j");
     private static final Map<Outcome, String> WORDS =
             Arrays.stream(Outcome.values()).collect(Collectors.toMap(outcome -> outcome, Words::of));
 
@@ -115,6 +116,8 @@ final class HistoryFiles implements History, AutoCloseable {
                 .whole(record.getRevision())
                 .whole(record.getDeliveredW())
                 .whole(record.getInForceMs())
+                .whole(Integer.toUnsignedLong(record.getCounters().getFallUpJ()))
+                .whole(Integer.toUnsignedLong(record.getCounters().getFallDownJ()))
                 .endRow());
     }
 
