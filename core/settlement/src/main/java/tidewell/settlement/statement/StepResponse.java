@@ -26,6 +26,11 @@ record StepResponse(double gain, double lagMillis, double deadShare, double ramp
 
     double delayMillis(int part, double changeWatts) {
         return (deadShare + (1 - deadShare) * SETTLING[part]) * lagMillis
-                + (2 * part + 1.0) / PARTS * rampMillisPerWatt * Math.abs(changeWatts);
+                + rampShare(part) * rampMillisPerWatt * Math.abs(changeWatts);
+    }
+
+    /** How much of a ramp's mean delay this part has. */
+    static double rampShare(int part) {
+        return (2 * part + 1.0) / PARTS;
     }
 }
