@@ -265,6 +265,9 @@ public final class LedgerTail {
         boolean hidesOwners =
                 names.stream().anyMatch(block -> !block.getLeafSecret().isEmpty());
         var digests = new SegmentHasher(plain.with(plain.contents(), names::get)).digests();
+        List<Hash> roots = IntStream.range(0, plain.blocks())
+                .mapToObj(block -> blockRoot(digests.leaves(), block))
+                .toList();
         List<PagePlace> places = Pages.placesAfter(headSeal.getPagePlacesList(), cut);
         int leastFormat = !places.isEmpty() ? Segment.SERIES_FORMAT : hidesOwners ? Segment.COUNTED_FORMAT : 0;
         Draft draft = cut.getFormat() == 0
@@ -280,11 +283,12 @@ public final class LedgerTail {
                                 .addAllPagePlaces(places)
                                 .build(),
                         block -> names.get(block).toBuilder()
-                                .setRoot(blockRoot(digests.leaves(), block))
+                                .setRoot(roots.get(block).toByteString())
                                 .build());
         var micros = Arrays.stream(draft.revisions().proposedMicros()).summaryStatistics();
         long lastMicros = Math.max(head.lastMicros(), micros.getMax());
-        Hash units = new MerkleTree(digests.leaves()).root();
+        // A block has a power of two of units, so its root is a node of the whole tree.
+        Hash units = new MerkleTree(roots).root();
         var link = new Link(
                 head.pool(),
                 cut.getNumber(),
@@ -319,10 +323,8 @@ public final class LedgerTail {
         return names.build();
     }
 
-    private static ByteString blockRoot(List<Hash> leaves, int block) {
+    private static Hash blockRoot(List<Hash> leaves, int block) {
         int from = block * Block.MAX_UNITS;
-        return new MerkleTree(leaves.subList(from, Math.min(leaves.size(), from + Block.MAX_UNITS)))
-                .root()
-                .toByteString();
+        return new MerkleTree(leaves.subList(from, Math.min(leaves.size(), from + Block.MAX_UNITS))).root();
     }
 }

@@ -28,18 +28,26 @@ public final class BlockCounters {
         return Arrays.equals(values, other.values);
     }
 
+    /** 0 if the row has none. */
+    public int marks(int row) {
+        return isEmpty() ? 0 : values[row * COLUMNS];
+    }
+
     public Counted get(int row) {
+        return marks(row) == 0 ? Counted.NONE : at(row);
+    }
+
+    /** Of a row that has them. The compiler can do without this object, and not without one that may be another. */
+    Counted at(int row) {
         int at = row * COLUMNS;
-        return isEmpty() || values[at] == 0
-                ? Counted.NONE
-                : new Counted(
-                        values[at],
-                        values[at + 1],
-                        values[at + 2],
-                        values[at + 3],
-                        values[at + 4],
-                        values[at + 5],
-                        values[at + 6]);
+        return new Counted(
+                values[at],
+                values[at + 1],
+                values[at + 2],
+                values[at + 3],
+                values[at + 4],
+                values[at + 5],
+                values[at + 6]);
     }
 
     public void set(int row, Counted counted) {

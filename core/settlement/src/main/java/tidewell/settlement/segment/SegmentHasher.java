@@ -16,7 +16,8 @@ import tidewell.settlement.wire.Names;
 /** Hashes what a segment says: a Merkle leaf for each unit, so that one unit's rows can be proved alone. */
 public final class SegmentHasher {
     private static final int BUFFER_BYTES = 16 << 10;
-    private static final int COMMAND_BYTES = 33;
+    /** A command with its record, and that record's counters. */
+    private static final int MOST_ROW_BYTES = 33 + UnitCounters.MOST_ROW_BYTES;
 
     /**
      * @param leaves by slot
@@ -31,7 +32,9 @@ public final class SegmentHasher {
     private final byte[] salt;
     private final MessageDigest digest = Hash.digest();
     private final MessageDigest rowsDigest = Hash.digest();
-    private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+
+    /** What the hash of the rows has yet to take. */
+    private ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
 
     public SegmentHasher(Segment segment) throws IOException {
         this.segment = segment;
@@ -51,6 +54,7 @@ public final class SegmentHasher {
     public Digests digests() throws IOException {
         var leaves = new ArrayList<Hash>();
         var handovers = new ByteArrayOutputStream();
+        buffer.clear();
         rowsDigest.reset();
         for (int index = 0; index < segment.blocks(); index++) {
             Names names = segment.names(index);
@@ -60,6 +64,7 @@ public final class SegmentHasher {
                 names.toBuilder().clearUnits().clearOwners().clearRoot().build().writeDelimitedTo(handovers);
             }
         }
+        drain();
         return new Digests(
                 leaves,
                 ByteString.copyFrom(rowsDigest.digest()),
@@ -85,8 +90,8 @@ public final class SegmentHasher {
         return saltOf(seed, counters.bytes(), Hash.digest());
     }
 
-    private static Hash saltOf(Hash seed, byte[] counters, MessageDigest digest) {
-        if (counters.length == 0) {
+    private static Hash saltOf(Hash seed, ByteBuffer counters, MessageDigest digest) {
+        if (!counters.hasRemaining()) {
             return seed;
         }
         digest.update(seed.bytes());
@@ -102,29 +107,41 @@ public final class SegmentHasher {
         return Hash.finish(digest);
     }
 
+    /** Its parts are written once, as the hash of the rows takes them. The leaf takes the same bytes in its own order. */
     private Hash leaf(int slot, Names names, Block block, int unit) {
         var records = UnitRecords.of(late, slot);
-        var counters = UnitCounters.of(revisions, block, late, slot);
-        byte[] counterBytes = counters.bytes();
-        byte[] unitSalt = saltOf(seedOf(slot, names), counterBytes, digest).bytes();
-        byte[] name = counted(names.getUnits(unit));
+        int commands = block.starts()[unit + 1] - block.starts()[unit];
+        ByteString name = names.getUnitsBytes(unit);
+        makeRoom(name.size() + (commands + records.to() - records.from()) * MOST_ROW_BYTES + 4 * Integer.BYTES);
+        int countAt = buffer.position();
+        int countersAt = countAt + Integer.BYTES;
+        int counters = UnitCounters.put(revisions, block, unit, late, records, buffer.position(countersAt));
+        Hash unitSalt = saltOf(seedOf(slot, names), buffer.slice(countersAt, buffer.position() - countersAt), digest);
+        // No name has a negative length.
+        buffer.putInt(countAt, -counters).position(counters == 0 ? countAt : buffer.position());
+        int nameAt = buffer.position();
+        name.copyTo(buffer.putInt(name.size()));
         digest.update(MerkleTree.LEAF);
-        digest.update(unitSalt);
-        digest.update(name);
+        digest.update(unitSalt.bytes());
+        digest.update(buffer.array(), nameAt, buffer.position() - nameAt);
         digest.update(counted(segment.withholdsOwners() ? "" : names.getOwners(unit)));
-        if (!counters.rows().isEmpty()) {
-            // No name has a negative length.
-            rowsDigest.update(buffer.putInt(-counters.rows().size()).flip());
-            rowsDigest.update(counterBytes);
-            buffer.clear();
+        int rowsAt = buffer.putInt(records.to() - records.from()).position();
+        buffer.putInt(commands);
+        putCommands(block, unit);
+        for (int i = records.from(); i < records.to(); i++) {
+            buffer.putLong(late.getStamps(i))
+                    .put(Block.report(late.getFirstSinceBoot(i)))
+                    .putInt(late.getDeliveredW(i))
+                    .putInt(late.getInForceMs(i));
         }
-        rowsDigest.update(name);
-        rowsDigest.update(buffer.putInt(records.to() - records.from()).flip());
-        buffer.clear();
-        buffer.putInt(block.starts()[unit + 1] - block.starts()[unit]);
+        digest.update(buffer.array(), rowsAt, buffer.position() - rowsAt);
+        return Hash.finish(digest);
+    }
+
+    private void putCommands(Block block, int unit) {
         for (int row = block.starts()[unit]; row < block.starts()[unit + 1]; row++) {
             int revision = block.revision()[row];
-            room().putLong(revisions.stamps()[revision])
+            buffer.putLong(revisions.stamps()[revision])
                     .putLong(revisions.proposedMicros()[revision])
                     .putInt(block.setpointWatts()[row])
                     .putInt(block.holdMillis()[row])
@@ -132,14 +149,6 @@ public final class SegmentHasher {
                     .putInt(block.deliveredWatts()[row])
                     .putInt(block.inForceMillis()[row]);
         }
-        for (int i = records.from(); i < records.to(); i++) {
-            room().putLong(late.getStamps(i))
-                    .put(Block.report(late.getFirstSinceBoot(i)))
-                    .putInt(late.getDeliveredW(i))
-                    .putInt(late.getInForceMs(i));
-        }
-        drain();
-        return Hash.finish(digest);
     }
 
     private static byte[] counted(String text) {
@@ -150,16 +159,15 @@ public final class SegmentHasher {
                 .array();
     }
 
-    private ByteBuffer room() {
-        if (buffer.remaining() < COMMAND_BYTES) {
+    private void makeRoom(int bytes) {
+        if (buffer.remaining() < bytes) {
             drain();
+            buffer = buffer.capacity() < bytes ? ByteBuffer.allocate(bytes) : buffer;
         }
-        return buffer;
     }
 
     private void drain() {
-        digest.update(buffer.flip());
-        rowsDigest.update(buffer.rewind());
+        rowsDigest.update(buffer.flip());
         buffer.clear();
     }
 }
