@@ -1,7 +1,6 @@
 package tidewell.dispatch.records;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
@@ -58,7 +57,6 @@ public final class RecordQueue {
     private final Map<Tenure, Long> queuedOfFormer = new HashMap<>();
     private final Map<FormerMakers.Name, Long> queuedByName = new HashMap<>();
     private final Deque<Queued> entries = new ArrayDeque<>();
-    private long[] queuedThrough = new long[0];
     private long made;
     private long proposed;
     private boolean offered;
@@ -80,10 +78,7 @@ public final class RecordQueue {
         if (!maker.equals(FormerMakers.BY_STAMP)) {
             return Math.max(stored, queuedByName.getOrDefault(new FormerMakers.Name(slot, maker), Stamp.NONE));
         }
-        if (slot >= queuedThrough.length) {
-            queuedThrough = Arrays.copyOf(queuedThrough, state.roster().size());
-        }
-        long newest = Math.max(queuedThrough[slot], state.storedThrough(slot));
+        long newest = Math.max(underWay.queuedThrough(slot), state.storedThrough(slot));
         if (state.formerMakers().of(slot).isEmpty()) {
             return newest;
         }
@@ -103,7 +98,7 @@ public final class RecordQueue {
             if (former.isPresent()) {
                 queuedOfFormer.merge(new Tenure(former.get()), stamp, Math::max);
             }
-            queuedThrough[slot] = Math.max(queuedThrough[slot], stamp);
+            underWay.raiseQueuedThrough(slot, stamp);
         } else {
             queuedByName.merge(new FormerMakers.Name(slot, maker), stamp, Math::max);
         }
@@ -179,7 +174,7 @@ public final class RecordQueue {
                 .addFollowsNewest(!first
                         && source == Source.UNIT
                         && maker.equals(FormerMakers.BY_STAMP)
-                        && stamp > Math.max(queuedThrough[slot], state.storedThrough(slot))
+                        && stamp > Math.max(underWay.queuedThrough(slot), state.storedThrough(slot))
                         && mark > termBeganStamp
                         && boots.noneBetween(slot, mark, stamp));
         Counted.of(record).addTo(entry);
