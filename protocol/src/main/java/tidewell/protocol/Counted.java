@@ -154,6 +154,11 @@ public record Counted(
         return (marks & AS_LAST_HEARD) != 0;
     }
 
+    /** Whether a record with these marks has only as much of its command as was last heard before a reboot. */
+    public static boolean isPartial(int marks) {
+        return (marks & (AS_LAST_HEARD | CUT_SHORT)) == (AS_LAST_HEARD | CUT_SHORT);
+    }
+
     /** Its unit gave this energy so much earlier than its readings showed it. */
     public int lateMillis() {
         return has(Flag.UNDATED) ? 0 : mostLateMillis();

@@ -10,7 +10,10 @@ import tidewell.protocol.log.Order;
 
 /** Keeps a pool's record for good. It is part of the replicated state, and is called on the replica's loop. */
 public interface Ledger {
-    /** Takes each committed entry that is not void, in order. After a restart they come again from the snapshot on. */
+    /**
+     * Takes each committed entry that is not void, in order. After a restart they come again from the snapshot on.
+     * Delivery records are only in {@code encoded}: see {@link LoggedRecords}.
+     */
     void record(Entry entry, ByteString encoded);
 
     /** Asked of the coordinator about once a second. What it gives may come back as an entry's {@code ledger}. */

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.Optional;
 import tidewell.protocol.KeepAlives;
+import tidewell.protocol.LoggedRecords;
 import tidewell.protocol.log.Entry;
 
 /** Parses messages without copying the bytes nested in them. */
@@ -29,8 +30,9 @@ public final class ZeroCopyParser {
         }
     }
 
+    /** It leaves out delivery records, which are read as {@link LoggedRecords}. */
     public static Entry entry(ByteString logged) {
-        return KeepAlives.listed(trusted(Entry.parser(), logged));
+        return LoggedRecords.headOf(logged).orElseGet(() -> KeepAlives.listed(trusted(Entry.parser(), logged)));
     }
 
     private static <T> T read(Parser<T> parser, ByteString bytes) throws InvalidProtocolBufferException {

@@ -18,13 +18,13 @@ import tidewell.dispatch.wire.PoolSnapshot;
 import tidewell.protocol.Clock;
 import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.Ledger;
+import tidewell.protocol.LoggedRecords;
 import tidewell.protocol.Orders;
 import tidewell.protocol.Prequalifications;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.Timeline;
 import tidewell.protocol.log.Allocation;
-import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.Entry;
 import tidewell.protocol.log.Notice;
@@ -80,7 +80,7 @@ public final class PoolState {
         switch (entry.getKindCase()) {
             case ENROLMENT -> enrol.accept(entry.getEnrolment());
             case ALLOCATION -> apply(entry.getAllocation());
-            case DELIVERIES -> apply(entry.getDeliveries());
+            case DELIVERIES -> throw new IllegalArgumentException("records are applied as they are logged");
             case NOTICE -> apply(entry.getNotice());
             case UNREAD -> unread.apply(entry.getUnread());
             case REFUSED_SEQ -> refusedSeq = entry.getRefusedSeq();
@@ -185,25 +185,30 @@ public final class PoolState {
     }
 
     /** A snapshot of 0.6.0 does not say which records are stored. So nor do its entries here, and all replicas agree. */
-    void apply(Deliveries deliveries) {
-        String maker = deliveries.getFormerMaker();
-        for (int i = 0; i < deliveries.getSlotsCount(); i++) {
+    public void apply(LoggedRecords logged) {
+        String maker = logged.formerMaker();
+        int[] slots = logged.slots();
+        long[] stamps = logged.stamps();
+        int[] followsNewest = logged.followsNewest();
+        int[] extents = StoredRecords.extentsOf(logged, followsNewest.length);
+        for (int i = 0; i < slots.length; i++) {
             if (i % RowPrefetch.AT_ONCE == 0) {
-                fetch(ahead.take(deliveries::getSlots, i, deliveries.getSlotsCount()));
+                fetch(ahead.take(slots, i));
             }
-            int slot = deliveries.getSlots(i);
-            if (i < deliveries.getFollowsNewestCount()) {
-                records.add(deliveries, i, storedThrough[slot]);
+            if (i < followsNewest.length) {
+                records.add(slots[i], stamps[i], extents[i], followsNewest[i] != 0, storedThrough[slots[i]]);
             }
-            issued.answered(slot);
-            stored(slot, deliveries.getStamps(i), maker);
+            issued.answered(slots[i]);
+            stored(slots[i], stamps[i], maker);
         }
-        for (int i = 0; i < deliveries.getInheritedSlotsCount(); i++) {
-            int slot = deliveries.getInheritedSlots(i);
-            if (i < deliveries.getInheritedExtentsCount()) {
-                records.addAlone(slot, deliveries.getInheritedStamps(i), deliveries.getInheritedExtents(i));
+        slots = logged.inheritedSlots();
+        stamps = logged.inheritedStamps();
+        extents = logged.inheritedExtents();
+        for (int i = 0; i < slots.length; i++) {
+            if (i < extents.length) {
+                records.addAlone(slots[i], stamps[i], extents[i]);
             }
-            stored(slot, deliveries.getInheritedStamps(i), maker);
+            stored(slots[i], stamps[i], maker);
         }
     }
 

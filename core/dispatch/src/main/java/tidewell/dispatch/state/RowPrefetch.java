@@ -1,7 +1,6 @@
 package tidewell.dispatch.state;
 
 import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,10 +40,10 @@ public final class RowPrefetch {
     }
 
     /** The next few of a list of slots, in place of those that it had. */
-    RowPrefetch take(IntUnaryOperator slotAt, int from, int size) {
+    RowPrefetch take(int[] all, int from) {
         clear();
-        for (int i = from; i < Math.min(size, from + AT_ONCE); i++) {
-            add(slotAt.applyAsInt(i));
+        for (int i = from; i < Math.min(all.length, from + AT_ONCE); i++) {
+            add(all[i]);
         }
         return this;
     }

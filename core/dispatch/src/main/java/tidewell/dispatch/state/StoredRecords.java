@@ -3,9 +3,9 @@ package tidewell.dispatch.state;
 import java.util.Arrays;
 import tidewell.dispatch.wire.StoredRuns;
 import tidewell.protocol.Counted;
+import tidewell.protocol.LoggedRecords;
 import tidewell.protocol.RecordRow;
 import tidewell.protocol.Stamp;
-import tidewell.protocol.log.Deliveries;
 
 /**
  * Which of each slot's records are known to be in the log. One that lies below the newest may well be missing, since a
@@ -45,6 +45,21 @@ public final class StoredRecords {
     /** How much of its command a record that a unit offers has. A reboot may have cut it short. */
     public static int extentOf(RecordRow record) {
         return record.getCutShort() ? record.getInForceMs() : WHOLE;
+    }
+
+    /** The same of so many records of an entry. */
+    static int[] extentsOf(LoggedRecords logged, int count) {
+        int[] marks = logged.counterMarks();
+        int[] inForceMillis = {};
+        int[] extents = new int[count];
+        Arrays.fill(extents, WHOLE);
+        for (int i = 0; i < Math.min(count, marks.length); i++) {
+            if (Counted.isPartial(marks[i])) {
+                inForceMillis = inForceMillis.length == 0 ? logged.inForceMillis() : inForceMillis;
+                extents[i] = inForceMillis[i];
+            }
+        }
+        return extents;
     }
 
     void grow(int slots) {
@@ -90,12 +105,8 @@ public final class StoredRecords {
     }
 
     /** @param newestStamp that of the slot's newest record before this one */
-    void add(Deliveries records, int i, long newestStamp) {
-        int slot = records.getSlots(i);
-        Counted counted = Counted.of(records, i);
-        int extent = counted.isAsLastHeard() && counted.isCutShort() ? records.getInForceMs(i) : WHOLE;
-        long stamp = records.getStamps(i);
-        if (!records.getFollowsNewest(i) || extent != WHOLE || !extend(slot, newestStamp, stamp)) {
+    void add(int slot, long stamp, int extent, boolean followsNewest, long newestStamp) {
+        if (!followsNewest || extent != WHOLE || !extend(slot, newestStamp, stamp)) {
             addAlone(slot, stamp, extent);
         }
     }

@@ -24,7 +24,8 @@ public record CutRule(long lagMillis, long maxAgeMillis, long logBytes) {
 
     /** False only if {@link #throughStamp}, which reads every entry, would find none due. */
     boolean mayBeDue(LedgerBook book, long nowMillis) {
-        return book.unsealedBytes() >= fullBytes(book.roster().size())
+        long fullBytes = fullBytes(book.roster().size());
+        return (book.unsealedBytes() >= fullBytes && book.bytesSeenBy(nowMillis - lagMillis) >= fullBytes)
                 || isOld(book.head().pool(), nowMillis - book.oldestAgeMillis(nowMillis), nowMillis);
     }
 

@@ -115,8 +115,7 @@ final class LedgerBook {
         if (entry.hasAllocation()) {
             place.setProposedUs(entry.getAllocation().getProposedUs());
         }
-        var gist = bytes.size() < Unsealed.SMALL_BYTES ? null : Unsealed.Gist.of(entry);
-        entries.add(new Unsealed(place.build(), bytes, nowMillis, gist));
+        entries.add(Unsealed.of(place.build(), entry, bytes, nowMillis));
         unsealedBytes += bytes.size();
     }
 
@@ -173,7 +172,7 @@ final class LedgerBook {
         return entries.reversed().stream()
                 .filter(Unsealed::isAllocation)
                 .findFirst()
-                .map(entry -> entry.gist().head());
+                .map(entry -> entry.head());
     }
 
     /** For any thread. */
@@ -251,6 +250,15 @@ final class LedgerBook {
 
     long unsealedBytes() {
         return unsealedBytes + margins.bytes();
+    }
+
+    /** Without the entries that this replica got after that time. */
+    long bytesSeenBy(long millis) {
+        long bytes = unsealedBytes();
+        for (int i = entries.size() - 1; i >= 0 && entries.get(i).seenMillis() > millis; i--) {
+            bytes -= entries.get(i).place().getLength();
+        }
+        return bytes;
     }
 
     /** For how long this replica has had its oldest unsealed entry. */

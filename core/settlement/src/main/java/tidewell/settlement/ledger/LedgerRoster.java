@@ -3,6 +3,7 @@ package tidewell.settlement.ledger;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -36,6 +37,7 @@ final class LedgerRoster {
         final List<Unit> units;
         private volatile @Nullable ByteString encoded;
         private volatile int @Nullable [] spanWatts;
+        private volatile int leastSpanWatts;
 
         Page(List<Unit> units) {
             this.units = units;
@@ -49,6 +51,16 @@ final class LedgerRoster {
                 spanWatts = spans;
             }
             return spans;
+        }
+
+        int leastSpanWatts() {
+            if (leastSpanWatts == 0) {
+                leastSpanWatts = Arrays.stream(spanWatts())
+                        .map(watts -> (int) RecordLimits.ratedWatts(watts))
+                        .min()
+                        .orElse(1);
+            }
+            return leastSpanWatts;
         }
 
         ByteString encoded() {
@@ -227,6 +239,15 @@ final class LedgerRoster {
 
     int spanWatts(int slot) {
         return pages.get(slot / Block.MAX_UNITS).spanWatts()[slot % Block.MAX_UNITS];
+    }
+
+    /** Of any unit, with what stands in for one that is not known. */
+    int leastSpanWatts() {
+        int least = Integer.MAX_VALUE;
+        for (Page page : pages) {
+            least = Math.min(least, page.leastSpanWatts());
+        }
+        return least;
     }
 
     Unit unit(int slot) {

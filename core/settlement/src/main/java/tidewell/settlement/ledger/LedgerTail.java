@@ -165,7 +165,7 @@ public final class LedgerTail {
     }
 
     Revision revision(Unsealed allocation) {
-        Entry entry = allocation.gist().head();
+        Entry entry = allocation.head();
         long base = allocation.place().hasTokenBase() ? allocation.place().getTokenBase() : tokenBase;
         return Revision.newBuilder()
                 .setToken(base + entry.getToken())
@@ -175,15 +175,13 @@ public final class LedgerTail {
 
     /** The unsealed notices that are filed in a range. */
     public List<Notice> notices(Range range) {
-        return noticeEntries(range)
-                .map(entry -> entry.gist().head().getNotice())
-                .toList();
+        return noticeEntries(range).map(entry -> entry.head().getNotice()).toList();
     }
 
     /** The unsealed changes that were logged before any revision above this stamp. */
     public List<Change> changes(long throughStamp) {
         return loggedThrough(throughStamp)
-                .flatMap(entry -> entry.gist().head().getEnrolment().getChangesList().stream())
+                .flatMap(entry -> entry.head().getEnrolment().getChangesList().stream())
                 .toList();
     }
 
@@ -225,7 +223,7 @@ public final class LedgerTail {
 
     Stream<Unsealed> noticeEntries(Range range) {
         return entries.stream()
-                .filter(entry -> entry.gist().head().hasNotice())
+                .filter(entry -> entry.head().hasNotice())
                 .filter(entry -> range.contains(entry.noticeFiledAt()) && entry.noticeFiledAt() > takenStamp(entry));
     }
 

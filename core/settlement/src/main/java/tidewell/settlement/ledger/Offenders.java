@@ -7,7 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeSet;
-import tidewell.protocol.log.Deliveries;
+import tidewell.protocol.LoggedRecords;
 import tidewell.settlement.segment.RecordLimits;
 
 /** The units that have lately sent a record which cannot be true. The loop writes, and any thread may read. */
@@ -20,22 +20,26 @@ final class Offenders {
     private final SequencedMap<String, Long> refused = new LinkedHashMap<>();
 
     /** A record's own hold is not at hand here, so it is judged by the longest. */
-    void check(Deliveries records, LedgerRoster roster, long nowMillis) {
-        int units = roster.size();
-        for (int i = 0; i < records.getSlotsCount(); i++) {
-            int slot = records.getSlots(i);
-            if (slot >= 0
-                    && slot < units
-                    && RecordLimits.check(
-                                    roster.spanWatts(slot),
-                                    0,
-                                    LONGEST_HOLD_MILLIS,
-                                    records.getDeliveredW(i),
-                                    records.getInForceMs(i))
-                            .isPresent()) {
-                note(impossible, roster.unit(slot).getName(), nowMillis);
+    void check(LoggedRecords records, LedgerRoster roster, long nowMillis) {
+        int[] watts = records.deliveredWatts();
+        int[] millis = records.inForceMillis();
+        int[] slots = {};
+        // Most are possible for any unit, so theirs need not be looked up.
+        int leastSpanWatts = roster.leastSpanWatts();
+        for (int i = 0; i < watts.length; i++) {
+            if (isImpossible(leastSpanWatts, watts[i], millis[i])) {
+                slots = slots.length == 0 ? records.slots() : slots;
+                int slot = slots[i];
+                if (slot >= 0 && slot < roster.size() && isImpossible(roster.spanWatts(slot), watts[i], millis[i])) {
+                    note(impossible, roster.unit(slot).getName(), nowMillis);
+                }
             }
         }
+    }
+
+    private static boolean isImpossible(int spanWatts, int deliveredWatts, int inForceMillis) {
+        return RecordLimits.check(spanWatts, 0, LONGEST_HOLD_MILLIS, deliveredWatts, inForceMillis)
+                .isPresent();
     }
 
     void refused(String unit, long nowMillis) {

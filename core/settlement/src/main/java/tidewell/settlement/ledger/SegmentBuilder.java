@@ -9,9 +9,10 @@ import java.util.List;
 import java.util.function.IntFunction;
 import tidewell.protocol.Counted;
 import tidewell.protocol.EnergySchedule;
+import tidewell.protocol.LoggedCommands;
+import tidewell.protocol.LoggedRecords;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Deliveries;
-import tidewell.protocol.log.Setpoints;
 import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.Draft;
 import tidewell.settlement.segment.LateBudget;
@@ -42,6 +43,27 @@ final class SegmentBuilder {
     private record Late(
             int slot, long stamp, int deliveredWatts, int inForceMillis, boolean firstSinceBoot, Counted counted) {}
 
+    /** Those of one entry. */
+    private record Records(
+            int[] slots,
+            long[] stamps,
+            int[] deliveredWatts,
+            int[] inForceMillis,
+            int[] firstSinceBoot,
+            LoggedRecords.Counters counters) {
+        static Records of(LoggedRecords logged) {
+            return new Records(
+                    logged.slots(),
+                    logged.stamps(),
+                    logged.deliveredWatts(),
+                    logged.inForceMillis(),
+                    logged.firstSinceBoot(),
+                    logged.counters());
+        }
+    }
+
+    private static final int FETCHED_AT_ONCE = 64;
+
     private final LedgerTail tail;
     private final LedgerTail.Range range;
     private final Purpose purpose;
@@ -64,6 +86,10 @@ final class SegmentBuilder {
     private boolean hasLaterMarks;
     private boolean hasDoubtAlone;
     private boolean hasFlags;
+
+    /** Means nothing. It keeps the compiler from leaving out the reads. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
 
     SegmentBuilder(LedgerTail tail, LedgerTail.Range range, Purpose purpose) {
         this.tail = tail;
@@ -91,7 +117,7 @@ final class SegmentBuilder {
         var revisions = Revisions.of(allocations.stream().map(tail::revision).toList());
         stamps = revisions.stamps();
         sortCommands(allocations.stream()
-                .map(entry -> entry.parse().getAllocation().getSetpoints())
+                .map(entry -> LoggedCommands.in(entry.bytes()))
                 .toList());
         for (int slot = 0; purpose == Purpose.QUERY && slot < units; slot++) {
             boolean open = openSince[slot] != Stamp.NONE && openSince[slot] <= range.throughStamp();
@@ -173,11 +199,11 @@ final class SegmentBuilder {
         return seal;
     }
 
-    private void sortCommands(List<Setpoints> revisions) {
+    private void sortCommands(List<LoggedCommands> revisions) {
         int[] counts = new int[units];
-        for (Setpoints setpoints : revisions) {
-            for (int i = 0; i < setpoints.getSlotsCount(); i++) {
-                counts[setpoints.getSlots(i)]++;
+        for (LoggedCommands commands : revisions) {
+            for (int slot : commands.slots()) {
+                counts[slot]++;
             }
         }
         for (int first = 0; first < units; first += Block.MAX_UNITS) {
@@ -190,32 +216,41 @@ final class SegmentBuilder {
         }
         int[] freeRow = nextRow.clone();
         for (int revision = 0; revision < revisions.size(); revision++) {
-            Setpoints setpoints = revisions.get(revision);
-            for (int i = 0; i < setpoints.getSlotsCount(); i++) {
-                int slot = setpoints.getSlots(i);
-                int row = freeRow[slot]++;
-                Block block = blockOf(slot);
-                block.revision()[row] = revision;
-                block.setpointWatts()[row] = setpoints.getWatts(i);
-                block.holdMillis()[row] = setpoints.getHoldMs(i);
-            }
+            place(revisions.get(revision), revision, freeRow);
+        }
+    }
+
+    private void place(LoggedCommands commands, int revision, int[] freeRow) {
+        for (int i = 0; i < commands.slots().length; i++) {
+            int slot = commands.slots()[i];
+            int row = freeRow[slot]++;
+            Block block = blockOf(slot);
+            block.revision()[row] = revision;
+            block.setpointWatts()[row] = commands.watts()[i];
+            block.holdMillis()[row] = commands.holdMillis()[i];
         }
     }
 
     private boolean concerns(Unsealed entry) {
-        Unsealed.Gist gist = entry.gist();
-        return entry.place().getHorizonStamp() >= range.fromStamp()
-                && !gist.slots().isEmpty()
-                && (entry.filedAt(gist.oldestStamp()) <= range.throughStamp()
-                        || gist.slots().intersects(undecided));
+        if (entry.place().getHorizonStamp() < range.fromStamp() || !entry.head().hasDeliveries()) {
+            return false;
+        }
+        if (entry.place().getHorizonStamp() <= range.throughStamp()) {
+            return true;
+        }
+        Unsealed.Reach reach = entry.reach();
+        return reach.oldestStamp() <= range.throughStamp() || reach.slots().intersects(undecided);
     }
 
     private void take(Unsealed entry) {
-        Deliveries records = entry.parse().getDeliveries();
+        var records = Records.of(LoggedRecords.in(entry.bytes()));
         long takenStamp = tail.takenStamp(entry);
-        for (int i = 0; i < records.getSlotsCount(); i++) {
-            long filedAt = entry.filedAt(records.getStamps(i));
-            int slot = records.getSlots(i);
+        for (int i = 0; i < records.slots.length; i++) {
+            if (i % FETCHED_AT_ONCE == 0) {
+                fetchRows(records.slots, i);
+            }
+            long filedAt = entry.filedAt(records.stamps[i]);
+            int slot = records.slots[i];
             if (filedAt > takenStamp && range.contains(filedAt)) {
                 takeRecord(records, i);
             } else if (filedAt > Math.max(takenStamp, range.throughStamp()) && undecided.get(slot)) {
@@ -225,9 +260,18 @@ final class SegmentBuilder {
         }
     }
 
-    private void takeRecord(Deliveries records, int i) {
-        int slot = records.getSlots(i);
-        long stamp = records.getStamps(i);
+    /** Records come in no order of slots, and this loop is so short that the processor waits for many rows at once. */
+    private void fetchRows(int[] slots, int from) {
+        for (int i = from; i < Math.min(slots.length, from + FETCHED_AT_ONCE); i++) {
+            if (slots[i] < units) {
+                touched += openSince[slots[i]] + blockOf(slots[i]).touch(nextRow[slots[i]]);
+            }
+        }
+    }
+
+    private void takeRecord(Records records, int i) {
+        int slot = records.slots[i];
+        long stamp = records.stamps[i];
         Block block = blockOf(slot);
         int row = nextRow[slot];
         int end = endRow(slot);
@@ -238,7 +282,7 @@ final class SegmentBuilder {
         nextRow[slot] = commandIsHere ? row + 1 : row;
         Counted counted = counters(records, i);
         if (commandIsHere && openSince[slot] == Stamp.NONE && !isSought(records, i, counted)) {
-            block.setRecord(row, records.getFirstSinceBoot(i), records.getDeliveredW(i), records.getInForceMs(i));
+            block.setRecord(row, records.firstSinceBoot[i] != 0, records.deliveredWatts[i], records.inForceMillis[i]);
             block.counters().set(row, counted);
             if (row + 1 == end) {
                 undecided.clear(slot);
@@ -254,28 +298,28 @@ final class SegmentBuilder {
     }
 
     /** Statements of other times look for such a record, and must not have to decode every row for that. */
-    private boolean isSought(Deliveries records, int i, Counted counted) {
+    private boolean isSought(Records records, int i, Counted counted) {
         return counted.hasLaterMarks()
                 && RecordLimits.bearsOnOtherTimes(
-                        tail.roster.spanWatts(records.getSlots(i)), records.getInForceMs(i), counted);
+                        tail.roster.spanWatts(records.slots[i]), records.inForceMillis[i], counted);
     }
 
-    private void keepLate(Deliveries records, int i) {
+    private void keepLate(Records records, int i) {
         if (purpose == Purpose.QUERY) {
             LateBudget.check(late.size());
         }
         late.add(new Late(
-                records.getSlots(i),
-                records.getStamps(i),
-                records.getDeliveredW(i),
-                records.getInForceMs(i),
-                records.getFirstSinceBoot(i),
+                records.slots[i],
+                records.stamps[i],
+                records.deliveredWatts[i],
+                records.inForceMillis[i],
+                records.firstSinceBoot[i] != 0,
                 counters(records, i)));
     }
 
     /** A replica of 0.4.0 passes over them, and all must seal the same. */
-    private Counted counters(Deliveries records, int i) {
-        Counted counted = mayBeNewest || purpose == Purpose.QUERY ? Counted.of(records, i) : Counted.NONE;
+    private Counted counters(Records records, int i) {
+        Counted counted = mayBeNewest || purpose == Purpose.QUERY ? records.counters.of(i) : Counted.NONE;
         hasCounters |= counted.isPresent();
         hasDoubtAlone |= counted.isPresent() && !counted.hasCounters();
         hasFlags |= counted.hasFlags();

@@ -2,10 +2,12 @@ package tidewell.settlement.ledger;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tidewell.protocol.LoggedRecords;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.AlarmEvent;
 import tidewell.protocol.log.Deliveries;
@@ -18,44 +20,32 @@ import tidewell.settlement.wire.UnsealedEntry;
  * free of copying. Any thread may read it.
  */
 final class Unsealed {
-    /** A smaller entry is quickly parsed, so it has no gist until one is needed. */
-    static final int SMALL_BYTES = 8 << 10;
+    /** A smaller revision is quickly parsed, so it has no head until one is needed. */
+    private static final int SMALL_BYTES = 8 << 10;
 
-    /**
-     * What lets a query pass over an entry without parsing it.
-     *
-     * @param head the entry without its setpoints and records
-     * @param oldestStamp of its records
-     * @param slots of its records
-     */
-    record Gist(Entry head, long oldestStamp, BitSet slots) {
-        static Gist of(Entry entry) {
-            var head = entry.toBuilder();
-            if (entry.hasAllocation()) {
-                head.getAllocationBuilder().clearSetpoints().clearEchoes();
-            }
-            Deliveries records = entry.getDeliveries();
-            var slots = new BitSet();
-            long oldestStamp = Long.MAX_VALUE;
-            for (int i = 0; i < records.getSlotsCount(); i++) {
-                slots.set(records.getSlots(i));
-                oldestStamp = Math.min(oldestStamp, records.getStamps(i));
-            }
-            return new Gist(head.clearDeliveries().build(), oldestStamp, slots);
-        }
-    }
+    /** What lets a query pass over an entry's records without decoding them. */
+    record Reach(long oldestStamp, BitSet slots) {}
+
+    private static final Entry OF_RECORDS =
+            Entry.newBuilder().setDeliveries(Deliveries.getDefaultInstance()).build();
 
     private final UnsealedEntry place;
     private final ByteString bytes;
     private final long seenMillis;
-    private volatile @Nullable Gist gist;
+    private volatile @Nullable Entry head;
+    private volatile @Nullable Reach reach;
 
-    /** An entry from a snapshot comes without its gist, since parsing them all would hold up the pool's thread. */
-    Unsealed(UnsealedEntry place, ByteString bytes, long seenMillis, @Nullable Gist gist) {
+    /** An entry from a snapshot comes without its head, since parsing them all would hold up the pool's thread. */
+    Unsealed(UnsealedEntry place, ByteString bytes, long seenMillis, @Nullable Entry head) {
         this.place = place;
         this.bytes = bytes;
         this.seenMillis = seenMillis;
-        this.gist = gist;
+        this.head = head;
+    }
+
+    static Unsealed of(UnsealedEntry place, Entry entry, ByteString bytes, long nowMillis) {
+        return new Unsealed(
+                place, bytes, nowMillis, entry.hasDeliveries() || bytes.size() >= SMALL_BYTES ? headOf(entry) : null);
     }
 
     UnsealedEntry place() {
@@ -73,17 +63,17 @@ final class Unsealed {
 
     Unsealed keepingTokenBase(long base) {
         return isAllocation() && !place.hasTokenBase()
-                ? new Unsealed(place.toBuilder().setTokenBase(base).build(), bytes, seenMillis, gist)
+                ? new Unsealed(place.toBuilder().setTokenBase(base).build(), bytes, seenMillis, head)
                 : this;
     }
 
     /** Empty if it had nothing else. */
     Optional<Unsealed> withoutChanges(List<Long> versions) {
-        if (!gist().head().hasEnrolment()) {
+        if (!head().hasEnrolment()) {
             return Optional.of(this);
         }
         var left = Enrolment.newBuilder();
-        gist().head().getEnrolment().getChangesList().stream()
+        head().getEnrolment().getChangesList().stream()
                 .filter(change -> !versions.contains(change.getVersion()))
                 .forEach(left::addChanges);
         ByteString encoded = Entry.newBuilder().setEnrolment(left).build().toByteString();
@@ -99,14 +89,12 @@ final class Unsealed {
 
     /** Changes and alarms alone begin no record, so that a backup can still be restored into a pool that was only set up. */
     boolean waitsForARevision() {
-        return place.getHorizonStamp() == Stamp.NONE
-                && (gist().head().hasEnrolment() || gist().head().hasLedger());
+        return place.getHorizonStamp() == Stamp.NONE && (head().hasEnrolment() || head().hasLedger());
     }
 
     Optional<AlarmEvent> alarmEvent() {
-        Entry head = gist().head();
         try {
-            return head.hasLedger() ? Optional.of(AlarmEvent.parseFrom(head.getLedger())) : Optional.empty();
+            return head().hasLedger() ? Optional.of(AlarmEvent.parseFrom(head().getLedger())) : Optional.empty();
         } catch (InvalidProtocolBufferException impossible) {
             throw new IllegalStateException("an event that was encoded here does not parse", impossible);
         }
@@ -118,19 +106,42 @@ final class Unsealed {
     }
 
     long noticeFiledAt() {
-        return filedAt(Stamp.of(gist().head().getNotice().getEpoch(), 0));
+        return filedAt(Stamp.of(head().getNotice().getEpoch(), 0));
     }
 
-    Gist gist() {
-        Gist known = gist;
+    /** The entry without its setpoints and records. */
+    Entry head() {
+        Entry known = head;
         if (known == null) {
-            known = Gist.of(parse());
-            gist = known;
+            known = headOf(LoggedRecords.headOf(bytes).orElseGet(this::parse));
+            head = known;
         }
         return known;
     }
 
-    Entry parse() {
+    private static Entry headOf(Entry entry) {
+        if (!entry.hasAllocation()) {
+            return entry.hasDeliveries() ? OF_RECORDS : entry;
+        }
+        return entry.toBuilder()
+                .setAllocation(
+                        entry.getAllocation().toBuilder().clearSetpoints().clearEchoes())
+                .build();
+    }
+
+    Reach reach() {
+        Reach known = reach;
+        if (known == null) {
+            var records = LoggedRecords.in(bytes);
+            var slots = new BitSet();
+            Arrays.stream(records.slots()).forEach(slots::set);
+            known = new Reach(Arrays.stream(records.stamps()).min().orElse(Long.MAX_VALUE), slots);
+            reach = known;
+        }
+        return known;
+    }
+
+    private Entry parse() {
         try {
             return Entry.parseFrom(bytes);
         } catch (InvalidProtocolBufferException impossible) {

@@ -59,6 +59,13 @@ public record Block(
                 && counters.areSameAs(other.counters);
     }
 
+    /** Brings the row's record into the cache, if there is such a row. The result means nothing. */
+    public int touch(int row) {
+        return row < rows()
+                ? revision[row] + report[row] + deliveredWatts[row] + inForceMillis[row] + counters.marks(row)
+                : 0;
+    }
+
     public void setRecord(int row, boolean firstSinceBoot, int watts, int millis) {
         report[row] = report(firstSinceBoot);
         deliveredWatts[row] = watts;
