@@ -117,13 +117,13 @@ class OperatorsEvidenceTest {
                 .contains(
                         "ok settlement.csv",
                         "leave out the owners",
-                        "the rows of 3 of those",
+                        "the rows of 4 of those",
                         "your checkpoint vouches");
         assertThat(run.status()).isZero();
     }
 
     @ParameterizedTest
-    @CsvSource({"1, signed by a key that is in none of the checkpoints", "4, rows do not match their hash"})
+    @CsvSource({"1, signed by a key that is in none of the checkpoints", "5, rows do not match their hash"})
     void aChangedRowIsFoundEvenIfTheForgerSignsIt(long number, String finding) throws IOException {
         SegmentFile file = replicas.folder(0).open(number);
         Block block = file.block(0);
