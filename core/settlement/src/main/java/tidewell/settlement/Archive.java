@@ -23,6 +23,7 @@ import tidewell.settlement.segment.SegmentFolder;
 /** A node's folder of sealed segments, with a ledger for each pool that it replicates and one thread for them all. */
 public final class Archive {
     private static final long DISK_CHECK_MILLIS = 60_000;
+    private static final long ROOM_CHECK_MILLIS = 1_000;
     /** Unsealed entries may take one such part. Queries and snapshots need as much again. */
     private static final int HEAP_PARTS = 4;
 
@@ -32,20 +33,24 @@ public final class Archive {
     private final DiskWatch disk = new DiskWatch();
     private final Map<String, PoolLedger> ledgers = new ConcurrentHashMap<>();
     private final Loop thread;
+    private final Clock clock;
+    private volatile boolean hasRoom;
+    private volatile long roomKnownUntilMillis = Long.MIN_VALUE;
     private volatile BooleanSupplier strained = () -> false;
 
     /** A {@code retention} of zero keeps everything. {@code thread} may be kept busy for long. */
     public Archive(Path folder, int node, Duration retention, Clock clock, Loop thread) {
         this.thread = thread;
+        this.clock = clock;
         this.folder = folder;
         this.node = node;
         this.retention = retention;
         Compression.load(folder);
-        thread.execute(() -> keepWatch(clock));
+        thread.execute(this::keepWatch);
     }
 
-    private void keepWatch(Clock clock) {
-        thread.schedule(() -> keepWatch(clock), DISK_CHECK_MILLIS);
+    private void keepWatch() {
+        thread.schedule(this::keepWatch, DISK_CHECK_MILLIS);
         Background.task("watching the archive's disk", () -> disk.look(folder, clock.nowMillis()))
                 .run();
     }
@@ -93,7 +98,17 @@ public final class Archive {
 
     /** Its work may wait for a while. Not once that could use up the memory, since targets would then be refused. */
     public boolean givesWay() {
-        return strained.getAsBoolean() && unsealedShare() < 0.5;
+        return strained.getAsBoolean() && hasRoomToWait();
+    }
+
+    /** Every ledger asks at each tick, and the answer takes a look at them all. */
+    private boolean hasRoomToWait() {
+        long nowMillis = clock.nowMillis();
+        if (nowMillis >= roomKnownUntilMillis) {
+            hasRoom = unsealedShare() < 0.5;
+            roomKnownUntilMillis = nowMillis + ROOM_CHECK_MILLIS;
+        }
+        return hasRoom;
     }
 
     private boolean memoryIsShort() {

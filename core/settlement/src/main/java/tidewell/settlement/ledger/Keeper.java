@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +27,8 @@ final class Keeper {
     private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
     private static final int MAX_WAITING_ERRANDS = 32;
     private static final long RETRY_MILLIS = 2_000;
+    /** Retention goes by the scrubbing, so that never quite stops. */
+    private static final long STRAINED_SCRUB_WAIT_MILLIS = 30_000;
 
     private interface Job {
         void run() throws Exception;
@@ -119,9 +122,12 @@ final class Keeper {
     }
 
     /** It wakes the archive's thread only if a segment is lacking, or due to be scrubbed. */
-    void tick(Link head, List<Integer> peers) {
+    void tick(Link head, List<Integer> peers, BooleanSupplier givesWay) {
+        long dueForMillis = around.clock().nowMillis() - shelf.nextScrubMillis();
         boolean idle = wholeThrough == head.number()
-                && (head.number() == 0 || around.clock().nowMillis() < shelf.nextScrubMillis());
+                && (head.number() == 0
+                        || dueForMillis < 0
+                        || (dueForMillis < STRAINED_SCRUB_WAIT_MILLIS && givesWay.getAsBoolean()));
         if (!idle && ticking.compareAndSet(false, true)) {
             run(() -> tend(head, peers), () -> ticking.set(false));
         }

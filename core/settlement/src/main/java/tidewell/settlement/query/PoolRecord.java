@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.DamageException;
 import tidewell.settlement.segment.Hash;
+import tidewell.settlement.segment.Link;
+import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.wire.Contents;
 import tidewell.settlement.wire.ShardHead;
 
@@ -25,6 +27,29 @@ public final class PoolRecord implements Scanner {
     /** Finds a shard's chain, up to a head that the pool's has noted. */
     public interface ChainOpener {
         Chain open(ShardHead head) throws IOException;
+    }
+
+    /** Returns once the reading may go on. Threads may call it at once. */
+    public interface Pause {
+        void await() throws IOException;
+    }
+
+    private record PausingChain(Chain chain, Pause pause) implements Chain {
+        @Override
+        public Link head() {
+            return chain.head();
+        }
+
+        @Override
+        public Link link(long number) throws IOException {
+            return chain.link(number);
+        }
+
+        @Override
+        public SegmentFile file(long number) throws IOException {
+            pause.await();
+            return chain.file(number);
+        }
     }
 
     private final LogRecord own;
@@ -64,6 +89,15 @@ public final class PoolRecord implements Scanner {
         return chain.head().number() == 0
                 ? Contents.getDefaultInstance()
                 : chain.open(chain.head().number()).contents();
+    }
+
+    /** The same record, whose reader pauses before each segment. */
+    public PoolRecord pausing(Pause pause) {
+        return new PoolRecord(pausing(own, pause), shards, shard -> pausing(opener.open(shard), pause));
+    }
+
+    private static LogRecord pausing(LogRecord log, Pause pause) {
+        return new LogRecord(new PausingChain(log.chain(), pause), log.tail());
     }
 
     public LogRecord own() {

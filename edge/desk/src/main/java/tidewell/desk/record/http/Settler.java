@@ -1,7 +1,7 @@
 package tidewell.desk.record.http;
 
 import java.io.IOException;
-import java.util.Map;
+import java.io.InterruptedIOException;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,16 +19,11 @@ import tidewell.settlement.ledger.PoolLedger;
 import tidewell.settlement.series.QuarterSettling;
 import tidewell.web.HttpException;
 
-/**
- * Once a quarter-hour, works out the pages of the series for the pools that this node coordinates. Nothing waits for it.
- * A pool has its turn just before its next segment ends, which takes the pages along. So the work is spread as the cuts are.
- */
+/** Once a quarter-hour, works out the pages of the series for the pools that this node coordinates. Nothing waits for it. */
 public final class Settler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Settler.class);
     private static final String TASK = "settling the series";
     private static final long LOOK_MILLIS = 5_000;
-    private static final long BEFORE_MARK_MILLIS = 30_000;
-    private static final long LONGEST_WAIT_SECONDS = 3_600;
 
     private final Archive archive;
     private final Logs logs;
@@ -37,44 +32,50 @@ public final class Settler implements AutoCloseable {
     private final ExecutorService thread = Executors.newFixedThreadPool(
             1, Thread.ofPlatform().name("settler").daemon().factory());
 
-    /** By pool, the end of the newest quarter-hour that has had its turn. */
-    private final Map<String, Long> settledUntil = new ConcurrentHashMap<>();
-
+    private final SettlingTurns turns;
     private final Set<String> queued = ConcurrentHashMap.newKeySet();
-
-    /** A node that has just started has more urgent work than what was ripe before. */
-    private final long ripeAtStart;
 
     public Settler(Archive archive, Logs logs, Clock clock) {
         this.archive = archive;
         this.logs = logs;
         this.clock = clock;
-        ripeAtStart = QuarterSettling.ripeUntil(clock.wallSeconds());
+        turns = new SettlingTurns(clock, archive::givesWay);
     }
 
     public void keepSettling(Loop loop) {
         loop.schedule(() -> keepSettling(loop), LOOK_MILLIS);
         archive.ledSince(clock.wallSeconds() - QuarterSettling.OLDEST_SECONDS).forEach((pool, ledger) -> {
-            if (ledger.millisUntilMark() <= BEFORE_MARK_MILLIS && isDue(pool) && queued.add(pool)) {
+            if (turns.isDue(pool, ledger.millisUntilMark()) && queued.add(pool)) {
                 Background.watch(TASK, CompletableFuture.runAsync(() -> takeTurn(pool, ledger), thread));
             }
         });
     }
 
-    private boolean isDue(String pool) {
-        long behindSeconds =
-                Math.abs(QuarterSettling.ripeUntil(clock.wallSeconds()) - settledUntil.getOrDefault(pool, ripeAtStart));
-        return behindSeconds > 0 && (behindSeconds >= LONGEST_WAIT_SECONDS || !archive.givesWay());
-    }
-
+    /** One that finds the node strained is left to the pool's next mark. */
     private void takeTurn(String pool, PoolLedger ledger) {
+        long nowSecond = clock.wallSeconds();
+        boolean begins = !turns.mustWait(pool);
         try {
-            if (isDue(pool)) {
-                settledUntil.put(pool, QuarterSettling.ripeUntil(clock.wallSeconds()));
-                settle(pool, ledger);
+            if (begins) {
+                settle(pool, ledger, nowSecond);
             }
         } finally {
+            if (begins) {
+                turns.ended(pool, nowSecond);
+            }
             queued.remove(pool);
+        }
+    }
+
+    /** A large pool takes minutes. */
+    private void awaitRelief(String pool) throws InterruptedIOException {
+        try {
+            while (turns.mustWait(pool)) {
+                Thread.sleep(LOOK_MILLIS);
+            }
+        } catch (InterruptedException stopping) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the node is stopping");
         }
     }
 
@@ -83,12 +84,15 @@ public final class Settler implements AutoCloseable {
         thread.shutdownNow();
     }
 
-    private void settle(String pool, PoolLedger ledger) {
+    private void settle(String pool, PoolLedger ledger, long nowSecond) {
         try {
             Readers.read(
                     LedgerCalls.view(ledger),
                     view -> ledger.file(QuarterSettling.pagesDue(
-                            new LiveRecord(logs, view).current(OptionalLong.empty()), clock.wallSeconds())));
+                            new LiveRecord(logs, view)
+                                    .current(OptionalLong.empty())
+                                    .pausing(() -> awaitRelief(pool)),
+                            nowSecond)));
         } catch (IOException | HttpException | InputException notNow) {
             LOG.info("pool {}: its series will be settled later: {}", pool, notNow.getMessage());
         } catch (InterruptedException stopping) {
