@@ -80,7 +80,7 @@ public final class PoolState {
         switch (entry.getKindCase()) {
             case ENROLMENT -> enrol.accept(entry.getEnrolment());
             case ALLOCATION -> apply(entry.getAllocation());
-            case DELIVERIES -> throw new IllegalArgumentException("records are applied as they are logged");
+            case DELIVERIES -> apply(LoggedRecords.in(entry.toByteString()));
             case NOTICE -> apply(entry.getNotice());
             case UNREAD -> unread.apply(entry.getUnread());
             case REFUSED_SEQ -> refusedSeq = entry.getRefusedSeq();
