@@ -20,9 +20,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.catalog.directory.Directory;
 import tidewell.catalog.directory.StoredNodes;
 import tidewell.catalog.wire.NodeRow;
+import tidewell.common.Folders;
+import tidewell.testkit.ExpectedToFail;
 
 @Isolated
 @Tag("slow")
@@ -63,6 +66,30 @@ class WarmUpTest {
             });
             assertThat(said).contains("is done").doesNotContain("greeting");
             assertThat(own).containsExactly(true, true, false);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    @ExpectedToFail("C400")
+    void theFirstNodesOfANewClusterToComeUpEndNoOthersWarmUp(int up) throws Exception {
+        try (var cluster = new TestCluster(folder, 5, null)) {
+            cluster.start(IntStream.range(1, 2 * up).toArray());
+
+            assertThat(warmUp(cluster, ON, INSTANT)).contains("is done");
+        }
+    }
+
+    @Test
+    void aNodeWithAnEmptyDiskStartsAtOnceWhileAClusterWithPoolsLacksAnother() throws Exception {
+        try (var cluster = new TestCluster(folder, 3, null)) {
+            cluster.start(0, 1, 2);
+            createPool(cluster, 3);
+            cluster.stop(0);
+            cluster.stop(2);
+            Folders.delete(NodeConfig.read(cluster.config(0)).data());
+
+            assertThat(warmUp(cluster, ON, INSTANT)).isEmpty();
         }
     }
 
