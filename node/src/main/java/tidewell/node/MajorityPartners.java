@@ -3,16 +3,19 @@ package tidewell.node;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tidewell.catalog.directory.Directory;
-import tidewell.catalog.directory.NodeAddress;
 import tidewell.catalog.wire.PoolRow;
+import tidewell.web.Json;
 import tidewell.web.NodeClient;
+import tools.jackson.databind.JsonNode;
 
 /** The nodes with which one that has not started makes majorities. They are asked as any client would ask them. */
 final class MajorityPartners implements AutoCloseable {
@@ -20,12 +23,6 @@ final class MajorityPartners implements AutoCloseable {
 
     /** With these a pool can lose a second node meanwhile. After one fault, another is likely. */
     private static final int LEAST_REPLICAS = 5;
-
-    private enum Answer {
-        READY,
-        NOT_READY,
-        NONE
-    }
 
     private final boolean knowsNoPool;
     private final List<URI> addresses;
@@ -40,7 +37,7 @@ final class MajorityPartners implements AutoCloseable {
                 .toList();
         addresses = stored.nodes().stream()
                 .filter(node -> node.id() != self && (knowsNoPool || partners.contains(node.id())))
-                .map(node -> readiness(config, node))
+                .map(config::httpAddress)
                 .toList();
         client = NodeClient.httpClient(
                 Node.credentials(config, new RevokedSerials(config.data())).orElse(null));
@@ -55,32 +52,33 @@ final class MajorityPartners implements AutoCloseable {
         return stored.poolRows().stream().filter(pool -> Directory.hosts(pool).contains(self));
     }
 
-    private static URI readiness(NodeConfig config, NodeAddress node) {
-        return config.httpAddress(node).resolve("/v1/ready");
-    }
-
-    /** They can while all of them are ready, and in a new cluster until the first of them is up. */
+    /** They can while all of them are ready, and in a new cluster until one of them holds a pool. */
     boolean canDoWithout() {
-        List<CompletableFuture<Answer>> answers =
-                addresses.stream().map(this::ask).toList();
-        return all(answers, Answer.READY) || (knowsNoPool && all(answers, Answer.NONE));
+        return all("/v1/ready", answer -> answer.statusCode() == 200, false)
+                || (knowsNoPool && all("/v1/status", MajorityPartners::showsNoPool, true));
     }
 
-    /** The first answer to differ settles it. */
-    private static boolean all(List<CompletableFuture<Answer>> answers, Answer wanted) {
+    private static boolean showsNoPool(HttpResponse<byte[]> answer) {
+        if (answer.statusCode() != 200) {
+            return true;
+        }
+        JsonNode status = Json.MAPPER.readTree(answer.body());
+        return status.path("pools").isEmpty() && status.path("shards").isEmpty();
+    }
+
+    /** The first answer to fail the test settles it. */
+    private boolean all(String path, Predicate<HttpResponse<byte[]>> test, boolean silencePasses) {
         var verdict = new CompletableFuture<Boolean>();
-        var judged = answers.stream()
-                .map(answer -> answer.thenApply(given -> given == wanted || verdict.complete(false)))
+        var judged = addresses.stream()
+                .map(address -> HttpRequest.newBuilder(address.resolve(path)).build())
+                .map(request -> client.sendAsync(request, BodyHandlers.ofByteArray())
+                        .thenApply(test::test)
+                        .exceptionally(_ -> silencePasses)
+                        .completeOnTimeout(silencePasses, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                        .thenApply(passed -> passed || verdict.complete(false)))
                 .toArray(CompletableFuture<?>[]::new);
         var _ = CompletableFuture.allOf(judged).thenRun(() -> verdict.complete(true));
         return verdict.join();
-    }
-
-    private CompletableFuture<Answer> ask(URI address) {
-        return client.sendAsync(HttpRequest.newBuilder(address).build(), BodyHandlers.discarding())
-                .thenApply(response -> response.statusCode() == 200 ? Answer.READY : Answer.NOT_READY)
-                .exceptionally(_ -> Answer.NONE)
-                .completeOnTimeout(Answer.NONE, PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     @Override

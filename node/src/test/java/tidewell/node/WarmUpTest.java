@@ -25,7 +25,6 @@ import tidewell.catalog.directory.Directory;
 import tidewell.catalog.directory.StoredNodes;
 import tidewell.catalog.wire.NodeRow;
 import tidewell.common.Folders;
-import tidewell.testkit.ExpectedToFail;
 
 @Isolated
 @Tag("slow")
@@ -71,7 +70,6 @@ class WarmUpTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    @ExpectedToFail("C400")
     void theFirstNodesOfANewClusterToComeUpEndNoOthersWarmUp(int up) throws Exception {
         try (var cluster = new TestCluster(folder, 5, null)) {
             cluster.start(IntStream.range(1, 2 * up).toArray());
