@@ -70,6 +70,12 @@ final class MixedPlanner implements Planner {
     /** The offset under which they last gave up their earlier aims. */
     private long soughtOffsetWatts;
 
+    /** Up to this epoch the quick units may have been aimed at a part only, so their planner's verdicts are of other targets. */
+    private long sharedEpoch = Long.MIN_VALUE;
+
+    /** Until then such a part may be in their planner's corridor. */
+    private long sharedUntilMillis = Long.MIN_VALUE;
+
     private Plan quickPlan = Plan.nothingOf(0);
     private @Nullable Taken<Aggregate> summed;
     private @Nullable Taken<Proof> proved;
@@ -253,6 +259,10 @@ final class MixedPlanner implements Planner {
 
     private void aimQuick(Aimed whole, Aim part) {
         quickAim = part;
+        if (offsetWatts != 0 || !slow.isEmpty()) {
+            sharedEpoch = whole.epoch;
+            sharedUntilMillis = Long.MAX_VALUE;
+        }
         offsetWatts = whole.aim.watts() - part.watts();
         quick.aim(whole.epoch, part, whole.dueMillis);
         if (Math.abs(offsetWatts - soughtOffsetWatts) > whole.aim.bandWatts(settings)) {
@@ -392,25 +402,34 @@ final class MixedPlanner implements Planner {
 
     @Override
     public Proof proof(long nowMillis) {
-        if (slow.isEmpty()) {
+        if (isQuickAlone(nowMillis)) {
             return quick.proof(nowMillis);
         }
         if (proved == null || nowMillis >= proved.atMillis + SUMMED_EVERY_MILLIS) {
-            proved = new Taken<>(slow.sums(nowMillis / 1e3).beside(quick.proof(nowMillis)), nowMillis);
+            Proof ofAll = slow.sums(nowMillis / 1e3).beside(quick.proof(nowMillis));
+            proved = new Taken<>(slow.former.beside(ofAll, nowMillis / 1e3), nowMillis);
         }
         return proved.value;
     }
 
+    /** Whether the quick units' planner has had all units for as long as a proof reaches back. */
+    private boolean isQuickAlone(long nowMillis) {
+        return !slow.former.areInTheProof(nowMillis / 1e3) && slow.isEmpty();
+    }
+
     @Override
     public Outlook outlook(long epoch, long nowMillis, boolean lastCall) {
-        return slow.isEmpty()
+        return isQuickAlone(nowMillis) && epoch > sharedEpoch
                 ? quick.outlook(epoch, nowMillis, lastCall)
                 : verdicts.outlook(epoch, nowMillis, lastCall, proof(nowMillis), aggregate(nowMillis), 0);
     }
 
     @Override
     public CorridorStanding standing(long nowMillis) {
-        return slow.isEmpty()
+        if (sharedUntilMillis == Long.MAX_VALUE && slow.isEmpty()) {
+            sharedUntilMillis = nowMillis + 2L * settings.getDeadlineMs();
+        }
+        return isQuickAlone(nowMillis) && nowMillis > sharedUntilMillis
                 ? quick.standing(nowMillis)
                 : verdicts.standing(settings, nowMillis, proof(nowMillis), aggregate(nowMillis), 0);
     }

@@ -14,7 +14,6 @@ import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 /** A slow unit falls silent under the whole target, beside an idle quick one. A table then makes it quick. */
 class SlowUnitsMadeQuickTest {
@@ -68,7 +67,6 @@ class SlowUnitsMadeQuickTest {
     }
 
     @Test
-    @ExpectedToFail("P400")
     void noOpenTargetIsMetByThePartThatWasLeftToTheQuickUnits() {
         runPastTheChange(300_000);
 
@@ -78,7 +76,6 @@ class SlowUnitsMadeQuickTest {
 
     /** A pool with shards judges by its shards' proofs alone. With no timer, only the slow units' sums knew of this load. */
     @Test
-    @ExpectedToFail("P400")
     void theProofKeepsTheLoadThatItMayHaveHad() {
         runPastTheChange(0);
 

@@ -42,6 +42,8 @@ public final class SlowUnits {
     /** Keeps an entry small enough not to hold up a target. */
     private static final int MOST_CHANGES = 10_000;
 
+    public final FormerSlowUnits former = new FormerSlowUnits();
+
     final LastingAim lasting = new LastingAim();
 
     private final NavigableMap<Integer, SlowUnit> bySlot = new TreeMap<>();
@@ -86,6 +88,7 @@ public final class SlowUnits {
                 its.logged(keptOf(slot));
                 its.steeredElsewhere |= asked && quickSlots.get(slot);
             } else if (has(slot)) {
+                former.add(unit(slot));
                 bySlot.remove(slot);
             }
             slots.set(slot, slow);
