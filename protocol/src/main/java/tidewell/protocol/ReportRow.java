@@ -68,6 +68,15 @@ public final class ReportRow extends Row {
         return getRecords(getRecordsCount() - 1).stamp();
     }
 
+    public boolean hasRecordOf(long stamp) {
+        for (int i = getRecordsCount() - 1; i >= 0; i--) {
+            if (getRecords(i).stamp() == stamp) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public void setSlot(int slot) {
         set(Report.SLOT_FIELD_NUMBER, slot);
     }

@@ -12,7 +12,6 @@ import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Setpoints;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 /** A paced unit gets no command for 2 s, and stays where it was. Its next report confirms only the newest. */
 class UnconfirmedCommandsTest {
@@ -64,8 +63,17 @@ class UnconfirmedCommandsTest {
 
     /** Thirty units report every 8 s. All lose the commands of a rise from 42 s to 46.5 s, and follow the next ones. */
     @Test
-    @ExpectedToFail("X304")
     void norManyUnitsThatAlwaysReportRarelyAndLoseThemTogether() {
+        assertThat(provedOfRareReports(false)).isLessThan(1.1 * BEFORE_WATTS);
+    }
+
+    @Test
+    void butItDoesIfTheyHaveRecordsOfThem() {
+        assertThat(provedOfRareReports(true)).isGreaterThan(0.9 * AFTER_WATTS);
+    }
+
+    /** The most that power is proved to have reached before the last report, for each unit. */
+    private static double provedOfRareReports(boolean recorded) {
         int units = 30;
         Planner planner = Planner.create();
         var unit = Unit.newBuilder()
@@ -84,21 +92,25 @@ class UnconfirmedCommandsTest {
             for (int slot = 0; slot < units; slot++) {
                 if (millis % 8_000 == 0) {
                     int watts = wattsAt.applyAsInt(millis - 500);
-                    Report rare = report(millis).toBuilder()
+                    Report.Builder rare = report(millis).toBuilder()
                             .setSlot(slot)
                             .setPeriodMs(8_000)
                             .setSetpointW(watts)
-                            .setDeliveredW(watts + millis / 8_000 % 2)
-                            .build();
-                    planner.heard(ReportRow.of(rare), millis);
+                            .setDeliveredW(watts + millis / 8_000 % 2);
+                    for (int sent = Math.max(500, millis - 8_500); recorded && sent < millis - 500; sent += 500) {
+                        rare.addRecordsBuilder()
+                                .setEpoch(1)
+                                .setRevision(sent / 500)
+                                .setDeliveredW(wattsAt.applyAsInt(sent))
+                                .setInForceMs(500);
+                    }
+                    planner.heard(ReportRow.of(rare.build()), millis);
                 }
                 setpoints.addSlots(slot).addHoldMs(12_000).addWatts(wattsAt.applyAsInt(millis));
             }
             planner.commanded(Stamp.of(1, millis / 500), setpoints.build(), millis);
         }
 
-        assertThat(planner.proof(48_000).extremes(40_000, 46_000).highWatts())
-                .as("the most that power is proved to have reached")
-                .isLessThan(1.1 * units * BEFORE_WATTS);
+        return planner.proof(48_000).extremes(40_000, 46_000).highWatts() / units;
     }
 }

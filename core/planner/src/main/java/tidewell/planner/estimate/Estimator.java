@@ -1,6 +1,7 @@
 package tidewell.planner.estimate;
 
 import tidewell.planner.estimate.MeterRegister.News;
+import tidewell.planner.estimate.SentCommands.Unrecorded;
 import tidewell.protocol.MeterError;
 import tidewell.protocol.ReportRow;
 
@@ -11,6 +12,9 @@ import tidewell.protocol.ReportRow;
 public final class Estimator {
     /** A limit that tapers, or a baseline that wanders, takes less than this share of nameplate between two reports. */
     private static final double SUDDEN_SHARE = 0.04;
+
+    /** Reports that are further apart can hide the loss of all commands of a target. */
+    private static final double UNCONFIRMED_SECONDS = 1.75;
 
     private final Evidence evidence;
     private final SuddenLoss suddenLoss;
@@ -57,16 +61,32 @@ public final class Estimator {
             unit.delivery.allowReading(report);
             evidence.unseen(unit, commandsKnown, unit.register.readingSeconds());
         }
+        Unrecorded unrecorded = unbroken && unit.link.reportSeconds() - fromSeconds > UNCONFIRMED_SECONDS
+                ? unit.commands.unrecorded(report, unit.link)
+                : Unrecorded.NONE;
         takeState(unit, report, rebooted);
         if (unbroken) {
             suddenLoss.reported(unit.link.reportSeconds());
         }
         unit.unchanged = proves && unit.settledPeriod.isBorneOutBy(report, news, unit);
+        double surprisedWatts = 0;
         if (unit.unchanged) {
             goShortWay(unit, report, news);
-            return 0;
+        } else {
+            surprisedWatts = goLongWay(unit, report, news);
         }
-        return goLongWay(unit, report, news);
+        if (unrecorded.fromSeconds() < unit.link.reportSeconds()) {
+            allow(unit, unrecorded);
+        }
+        return surprisedWatts;
+    }
+
+    /** Many units may lose their commands together, so these doubts add up. Beside an unsure reading all setpoints count already. */
+    private void allow(TrackedUnit unit, Unrecorded lost) {
+        boolean sure = !Double.isNaN(vouchedSeconds) && unit.delivery.isSure();
+        double sinceSeconds = sure ? lost.fromSeconds() : Math.max(lost.fromSeconds(), unit.delivery.seconds());
+        evidence.bounded(-lost.belowWatts(), lost.aboveWatts(), sinceSeconds, unit.link.reportSeconds());
+        evidence.unsure(lost.aboveWatts(), lost.belowWatts(), sinceSeconds, unit.link.reportSeconds());
     }
 
     private static boolean isStray(TrackedUnit unit, ReportRow report, double heardSeconds) {

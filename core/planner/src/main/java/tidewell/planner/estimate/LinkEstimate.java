@@ -304,10 +304,6 @@ public final class LinkEstimate {
         return periodSeconds;
     }
 
-    boolean canReportQuickly() {
-        return statedQuickest;
-    }
-
     /** It has reported at the quickest pace before, and now is paced. */
     boolean isSlowedDown() {
         return statedQuickest && periodSeconds > REPORT_PERIOD_SECONDS;

@@ -181,6 +181,45 @@ public final class SentCommands {
         forgotten(loadedUntilSeconds);
     }
 
+    /** From a time until the newest report, the setpoint may have been so far above and below the one that is expected. */
+    record Unrecorded(double aboveWatts, double belowWatts, double fromSeconds) {
+        static final Unrecorded NONE = new Unrecorded(0, 0, Double.POSITIVE_INFINITY);
+    }
+
+    /**
+     * A report confirms its newest command, and those that it has records of. The estimate has the unit follow all between, so the
+     * proof needs what it may have had instead. Comes before {@link #reported}.
+     */
+    Unrecorded unrecorded(ReportRow report, LinkEstimate link) {
+        double expectedWatts = watts(confirmed - 1);
+        double leastWatts = expectedWatts;
+        double mostWatts = expectedWatts;
+        double heldUntilSeconds = endSeconds(confirmed - 1);
+        double aboveWatts = 0;
+        double belowWatts = 0;
+        double fromSeconds = Double.POSITIVE_INFINITY;
+        for (int i = confirmed; i < count && stamp(i) < report.stamp(); i++) {
+            double watts = get(i, WATTS);
+            expectedWatts = isExpected(i) ? watts : expectedWatts;
+            if (report.hasRecordOf(stamp(i))) {
+                leastWatts = mostWatts = watts;
+                heldUntilSeconds = get(i, END);
+            } else if (report.getTakesKeepAlives() && leastWatts == watts && mostWatts == watts) {
+                // A keep-alive leaves no record.
+                heldUntilSeconds = get(i, END);
+            } else if (!isTooSoon(i)) {
+                double nextSeconds = i + 1 < count ? get(i + 1, START) : link.appliedSeconds(report);
+                double lapsedWatts = heldUntilSeconds < nextSeconds ? 0 : watts;
+                leastWatts = Math.min(leastWatts, Math.min(watts, lapsedWatts));
+                mostWatts = Math.max(mostWatts, Math.max(watts, lapsedWatts));
+            }
+            aboveWatts = Math.max(aboveWatts, mostWatts - expectedWatts);
+            belowWatts = Math.max(belowWatts, expectedWatts - leastWatts);
+            fromSeconds = aboveWatts + belowWatts > 0 ? Math.min(fromSeconds, get(i, START)) : fromSeconds;
+        }
+        return aboveWatts + belowWatts > 0 ? new Unrecorded(aboveWatts, belowWatts, fromSeconds) : Unrecorded.NONE;
+    }
+
     /** Takes in what a report says of its last command, and tells the link how commands are getting through. */
     void reported(ReportRow report, LinkEstimate link) {
         long stamp = Stamp.of(report.getEpoch(), report.getRevision());
