@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import tidewell.planner.estimate.Kind;
 import tidewell.planner.model.Aggregate;
 import tidewell.planner.model.CorridorStanding;
 import tidewell.planner.model.Outlook;
@@ -39,6 +40,12 @@ public final class Verdicts {
 
     /** The middle of a small pool's bounds can be over half a band from its power, so from here on a plain miss is possible. */
     private static final double LIKELY_MISS_BANDS = 0.9;
+
+    /** Weak units pass for meters that read low. That widens only the far bound, and moves the middle past a target by up to this share. */
+    private static final double LOW_METERS_SHARE = (1 / Kind.LEAST_METER_GAIN - 1) / 2;
+
+    /** Such a pool's power may itself be this many bands past the target. */
+    private static final double LEAST_BEYOND_BANDS = 0.4;
 
     /** With more nameplate silent than so many bands, the middle of the bounds says nothing. */
     private static final double MOST_UNHEARD_BANDS = 10;
@@ -291,10 +298,9 @@ public final class Verdicts {
                     && Double.isFinite(countedWatts)
                     && Math.signum(watts) * countedWatts > PLAIN_MISS_BANDS * target.bandWatts;
             boolean read = proof.readMillis() >= deadlineMillis - Proof.TICK_MILLIS && unheardBands < FEW_UNHEARD_BANDS;
-            // Weak units pass for meters that read low. That widens only the far bound, and moves the middle past the
-            // target.
-            boolean fallsShort = watts * target.watts > 0;
-            return countedOff ? countedWatts : read && fallsShort ? watts : 0;
+            double excusedWatts = watts * target.watts < 0 ? LOW_METERS_SHARE * Math.abs(target.watts) : 0;
+            boolean off = Math.abs(watts) - excusedWatts > LEAST_BEYOND_BANDS * target.bandWatts;
+            return countedOff ? countedWatts : read && off ? watts : 0;
         }
 
         /** A small pool's estimate can be sure for a moment, and be refuted by the next reports. */

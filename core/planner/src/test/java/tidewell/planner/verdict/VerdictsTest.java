@@ -17,7 +17,6 @@ import tidewell.planner.model.StrayPower;
 import tidewell.protocol.Aim;
 import tidewell.protocol.Pools;
 import tidewell.protocol.log.PoolSettings;
-import tidewell.testkit.ExpectedToFail;
 
 class VerdictsTest {
     private static final PoolSettings POOL = Pools.defaults("north", 100_000);
@@ -353,7 +352,6 @@ class VerdictsTest {
     }
 
     @Test
-    @ExpectedToFail("X307")
     void andSoDoThoseWhoseMiddleIsAsFarPastIt() {
         assertThat(outlookOfReadingsThatAreOff(1)).matches(outlook -> !isOnTrack(outlook), "is an alarm");
     }
