@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.model.Outlook;
 import tidewell.protocol.log.Notice;
-import tidewell.testkit.ExpectedToFail;
 
 class BoundsOfTheNamedTargetTest {
     private static final long FIRST_WATTS = 80_000;
@@ -13,7 +12,6 @@ class BoundsOfTheNamedTargetTest {
 
     /** Power stands on the first target, unproved, when the next one comes. A planner sizes its doubt against the newest. */
     @Test
-    @ExpectedToFail("X308")
     void aWarningHasNotTheSizeOfTheTargetAfterIt() {
         var bench = new Bench();
         bench.nodes.forEach(node -> node.planner.outlook = new Outlook.Open());

@@ -16,7 +16,9 @@ import tidewell.dispatch.verdict.PoolJudge.Sitting;
 import tidewell.dispatch.wire.Alarm;
 import tidewell.planner.model.CorridorStanding;
 import tidewell.planner.model.Outlook;
+import tidewell.planner.model.ShortfallSize;
 import tidewell.protocol.Aim;
+import tidewell.protocol.Timeline;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Notice;
 
@@ -127,7 +129,7 @@ final class PowerVerdict {
             alarm(whole, nowMillis, leadMillis);
         }
         if (nowMillis + leadMillis >= assuredUntilMillis()) {
-            notices.raiseLater(notices.warning(named(whole), whole));
+            notices.raiseLater(warning(whole));
         } else if (onTrack
                 && isSteadySince(provedMillis, nowMillis)
                 && restoration.isOwedByProof(provedMillis, deadlineMillis, nowMillis)) {
@@ -159,13 +161,13 @@ final class PowerVerdict {
 
     /** It is told unless as much has been said within a deadline. */
     private void alarm(Outlook outlook, long nowMillis, long leadMillis) {
-        Notice.Builder notice = notices.warning(named(outlook), outlook);
+        Notice.Builder notice = warning(outlook);
         if (nowMillis + leadMillis >= notices.toldMillis(notice.getKind()) + open.deadlineMillis()) {
             notices.raiseLater(notice);
         }
         lookMillis = Math.min(lookMillis, notices.toldMillis(notice.getKind()) + open.deadlineMillis() - leadMillis);
-        notices.alarm(
-                dark ? causeOfDarkness() : Notices.causeOf(notice.getKind()), notice.getWatts(), notice.getCause());
+        long lackingWatts = outlook instanceof Outlook.Unconfirmed doubt ? doubt.doubtfulWatts() : notice.getWatts();
+        notices.alarm(dark ? causeOfDarkness() : Notices.causeOf(notice.getKind()), lackingWatts, notice.getCause());
     }
 
     /** A sound pool cannot give half of what is far beyond all that it has sold. */
@@ -180,6 +182,20 @@ final class PowerVerdict {
         return UnfollowedPart.at(
                         state.settings(), state.last(), environment.clock().wallMicros())
                 .filter(_ -> target.dueMillis().isPresent() && !target.hasRunOut(nowMillis));
+    }
+
+    /** An outlook is sized against the newest target, and a notice against the one that it names. */
+    private Notice.Builder warning(Outlook outlook) {
+        Allocation named = named(outlook);
+        Allocation last = state.last();
+        if (named.getEpoch() == last.getEpoch()
+                || !(outlook instanceof Outlook.Unconfirmed(ShortfallSize size, String cause, boolean awaited))
+                || size.equals(ShortfallSize.unbounded(0))) {
+            return notices.warning(named, outlook);
+        }
+        Aim newest = unfollowed(environment.nowMillis()).isPresent() ? Aim.of(last) : Timeline.aim(last);
+        return notices.warning(
+                named, new Outlook.Unconfirmed(size.plus(named.getTargetW() - newest.targetWatts()), cause, awaited));
     }
 
     /** A doubt is about the time that has passed, and the newest target may yet be proved. */
