@@ -65,11 +65,6 @@ public record Seeds(List<Run> failures, Map<String, Long> counts) {
                 .isEmpty();
     }
 
-    /** For a check that one seed is known to break, which a marked test must hold. */
-    public Seeds besides(long seed) {
-        return new Seeds(failures.stream().filter(run -> run.seed() != seed).toList(), counts);
-    }
-
     /** A single replayed seed need not meet every case. */
     public void assertSaw(String what) {
         if (System.getProperty("seed") == null) {

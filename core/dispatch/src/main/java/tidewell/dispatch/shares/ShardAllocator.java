@@ -34,6 +34,10 @@ final class ShardAllocator {
     private static final int SHIFT_STEP_MILLIS = 650;
 
     private final ShardTable table;
+
+    /** What the own log's units may deliver beyond its sums. A coordinator that has just started may have heard none of them. */
+    private double ownUnknownWatts = Double.POSITIVE_INFINITY;
+
     private long drawnMillis;
     private boolean shiftFound;
     private Map<Integer, Long> wattsByShard = Map.of();
@@ -109,6 +113,11 @@ final class ShardAllocator {
         shiftFound = !heirs.isEmpty();
     }
 
+    /** The pool's own log has planned, and so much of its units' nameplate may be under commands that it does not know. */
+    void ownLogPlanned(long unknownWatts) {
+        ownUnknownWatts = (double) unknownWatts;
+    }
+
     /** Says whether the shares have changed. */
     boolean review(long epoch, long targetWatts, double bandWatts, long nowMillis) {
         var shares = new HashMap<>(runningDown(epoch, targetWatts, nowMillis));
@@ -177,6 +186,7 @@ final class ShardAllocator {
         }
         double unshedWatts = Math.clamp(2 * ((double) beyondWatts - SHED_BANDS * bandWatts), 0, (double) beyondWatts);
         roomWatts -= Math.max(unshedWatts, (double) laggingWatts - LAGGING_BANDS * slackWatts);
+        roomWatts -= table.ownLog().isPresent() ? ownUnknownWatts : 0;
         if (roomWatts < 0) {
             // A shard that was lost still names its old share, which the others may have taken over.
             grantedByShard.forEach(

@@ -30,6 +30,23 @@ class FirstHeirTest {
                         .addShards(shard.setNumber(1).setResidue(1).setStage(Shard.Stage.WAITING))
                         .build(),
                 0);
+        allocator.ownLogPlanned(0);
+    }
+
+    /** Its sums have no power and no offer, though its units still carry what the heir does not. */
+    @Test
+    void theHeirGetsNoMoreWhileARestartedParentHasNotHeardItsUnits() {
+        var successor = new ShardAllocator(table);
+        var steering = Steering.newBuilder().setLowestW(20_000).setHighestW(20_000);
+        table.heard(0, news(0, 100_000).setSteering(steering).build(), 0);
+        table.ownLog().orElseThrow().heard(0, news(0, 0).build(), 1, 0);
+        successor.drawUp(1, TARGET_WATTS, 0);
+
+        assertThat(successor.grantable(TARGET_WATTS, BAND_WATTS, 0)).containsEntry(0, 20_000L);
+        successor.ownLogPlanned(100_000);
+        assertThat(successor.grantable(TARGET_WATTS, BAND_WATTS, 0)).containsEntry(0, 20_000L);
+        successor.ownLogPlanned(0);
+        assertThat(successor.grantable(TARGET_WATTS, BAND_WATTS, 0)).containsEntry(0, TARGET_WATTS);
     }
 
     @Test

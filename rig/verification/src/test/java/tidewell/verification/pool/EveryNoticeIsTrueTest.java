@@ -4,7 +4,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.verification.Seeds;
 import tidewell.verification.world.Check;
 
@@ -14,21 +13,9 @@ class EveryNoticeIsTrueTest {
     private static final Seeds RUNS = Seeds.run("market", MarketWorld::run, 60);
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "STAYS_OUT")
+    @EnumSource
     void noSeedBreaks(Check check) {
         RUNS.assertKept(check);
-    }
-
-    /** In seed 1, all nodes restart during a split, and power then passes the schedule by more than the old target. */
-    @Test
-    @ExpectedToFail("K323")
-    void thePowerOfATargetThatHasRunOutStaysOut() {
-        RUNS.assertKept(Check.STAYS_OUT);
-    }
-
-    @Test
-    void soItDoesInEveryOtherSeed() {
-        RUNS.besides(1).assertKept(Check.STAYS_OUT);
     }
 
     @Test
