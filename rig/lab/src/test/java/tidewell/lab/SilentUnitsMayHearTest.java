@@ -6,9 +6,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.Planner;
 import tidewell.scenario.Recipe;
-import tidewell.testkit.ExpectedToFail;
 import tidewell.testkit.ManySeeds;
 
 /** Reports are late or lost, while commands come as promptly as ever. */
@@ -26,20 +27,29 @@ class SilentUnitsMayHearTest {
     }
 
     @Test
-    @ExpectedToFail("P309")
-    void poolsThatAreJustTooLargeForTheHardBoundKeepItToo() {
-        ManySeeds.upTo(30).allPass(seed -> {
-            String delays = IntStream.iterate(20, second -> second < 65, second -> second + 11)
-                    .mapToObj(second -> "{at_s: " + (second + seed % 20 * 0.1)
-                            + ", do: delay, direction: up, delay_s: 3.6, for_s: " + (2 + seed % 7)
-                            + ", units: {share: 0.7}}")
-                    .collect(Collectors.joining(", "));
+    void largerPoolsWithLateMetersKeepTheBoundToo() {
+        ManySeeds.upTo(30).allPass(seed -> runWithReportsLateAgainAndAgain(420, seed));
+    }
 
-            Hearing.of(
-                            "units: 420, hardware: real, duration_s: 70, seed: " + seed + ", events: [" + delays + "]",
-                            _ -> 0.85)
-                    .runWithNoUnaskedPower();
-        });
+    /** These seeds gave 3.8 and 3.3%. */
+    @ParameterizedTest
+    @ValueSource(ints = {22, 29})
+    void howeverManyUnitsTheyHave(int seed) {
+        runWithReportsLateAgainAndAgain(1_200, seed);
+    }
+
+    private static void runWithReportsLateAgainAndAgain(int units, int seed) {
+        String delays = IntStream.iterate(20, second -> second < 65, second -> second + 11)
+                .mapToObj(second -> "{at_s: " + (second + seed % 20 * 0.1)
+                        + ", do: delay, direction: up, delay_s: 3.6, for_s: " + (2 + seed % 7)
+                        + ", units: {share: 0.7}}")
+                .collect(Collectors.joining(", "));
+
+        Hearing.of(
+                        "units: %d, hardware: real, duration_s: 70, seed: %d, events: [%s]"
+                                .formatted(units, seed, delays),
+                        _ -> 0.85)
+                .runWithNoUnaskedPower();
     }
 
     /** Too few are silent for their number to count, but each has a large part of the load. */

@@ -2,6 +2,7 @@ package tidewell.planner.control;
 
 import static tidewell.planner.tuning.BoundTuning.HARMLESS_SHARE;
 import static tidewell.planner.tuning.BoundTuning.SMALL_TARGET_SHARE;
+import static tidewell.planner.tuning.SteeringTuning.WELL_HEARD_SHARE;
 
 import tidewell.planner.estimate.SentCommands;
 import tidewell.planner.steer.LoadBounds;
@@ -10,8 +11,9 @@ import tidewell.planner.survey.UnitTable;
 import tidewell.planner.tuning.PoolSizes;
 
 /**
- * Whether a small pool's forecast is too unsure to bound its power. That is so while many of its units are out of reach or
- * on probation, and just after holds have run out for want of a revision. A tiny pool is unsure of any large load that is out of reach. See journal/decisions/power-if-heard.md.
+ * Whether a pool's forecast is too unsure to bound its power. That is so while many of its units are out of reach or on
+ * probation, unless it is large and its meters soon show each error. A small pool is also unsure just after holds have run out for
+ * want of a revision, and a tiny one of any large load that is out of reach. See journal/decisions/power-if-heard.md.
  */
 final class UnsettledPool {
     /** Late meters show within this time what became of a load that ran out. */
@@ -41,7 +43,13 @@ final class UnsettledPool {
         // Under a small target the loads only cancel tails, and taking those off would bring the very power that is
         // feared.
         boolean loaded = Math.abs(targetWatts) > SMALL_TARGET_SHARE * survey.soldWatts;
-        holds = small && loaded && (bounds.isUnsure() || survey.nowSeconds() < lapsedSeconds + UNSEEN_SECONDS);
+        boolean unsure = bounds.isUnsure() && (small || movesLoadUnseen());
+        holds = loaded && (unsure || (small && survey.nowSeconds() < lapsedSeconds + UNSEEN_SECONDS));
+    }
+
+    /** A kind's errors add up, however many units it has. A pool that is steered blind moves no load between its units. */
+    private boolean movesLoadUnseen() {
+        return !survey.unreachable.isBlind() && survey.promptShare() < WELL_HEARD_SHARE;
     }
 
     boolean holds() {

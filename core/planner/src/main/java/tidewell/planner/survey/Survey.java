@@ -242,6 +242,18 @@ public final class Survey {
         return units;
     }
 
+    /** The share of all units' nameplate that soon shows a change of power, within reach or not. It reads every row. */
+    public double promptShare() {
+        double promptWatts = 0;
+        double allWatts = 0;
+        for (int slot = 0; slot < table.rows(); slot++) {
+            double watts = table.is(slot, UnitTable.RETIRED) ? 0 : table.value(slot, UnitTable.NAMEPLATE_WATTS);
+            promptWatts += table.is(slot, UnitTable.SELDOM_HEARD) ? 0 : watts;
+            allWatts += watts;
+        }
+        return promptWatts / Math.max(1, allWatts);
+    }
+
     /** Whether a few of them make the moves for a small log of mostly slower ones. */
     public boolean hasFewQuickUnits() {
         return table.rows() <= PoolSizes.RESTS_ON_QUICK_UNITS
