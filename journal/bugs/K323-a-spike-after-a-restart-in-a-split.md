@@ -1,11 +1,14 @@
-# K323: Power passes its schedule by half, after all nodes restart during a split (open)
+# K323: Power passed its schedule by half, after all nodes restarted during a split
 
-Found by: `EveryNoticeIsTrueTest`, seed 1, check `STAYS_OUT`. Replay it with `-Dseeds=1 -Dseed=1`.
+Found by: `EveryNoticeIsTrueTest`, seed 1, check `STAYS_OUT`.
 
-A pool follows a schedule of -23.6 kW alone, and is being split. All nodes restart at 43.9 s. From 45.5 s the pool takes up to 36 kW, for about a second.
-That is more than the schedule and the target that had run out, so the checker says that this target is back. No revision follows that target again.
+**Showed.** A pool followed a schedule of -23.6 kW, and was being split. The replicas of its own log restarted at 43.9 s. From 45.5 s it took up to 36 kW, for half a second.
 
-**Cause.** It is not traced. The seed first fails with 4a570f92a, which tells shards that a schedule stands alone ([S311](S311-shards-left-slow-units-idle.md)). That also gives a shard the band of its schedule.
-Whether that commit made the spike or only moved the run onto it is not known, and so it may be a regression.
+**Cause.** The new coordinator made its first plan 8 ms before it heard its own units. Their sums had no power and no offer, so the heir's share rose from 8 kW to all of it, while those units still held 15 kW.
+The plan itself said that 60 kW of nameplate were under unknown commands, but `ShardAllocator` never saw that. None of this is in 4a570f92a, which only moved the seed onto it.
 
-**Test.** `thePowerOfATargetThatHasRunOutStaysOut` is marked. The other 59 seeds must still keep that check, and this seed every other check.
+**Fix.** That nameplate is no room to raise a share into. Before its first plan of a term a coordinator does not know it, and raises none.
+
+**Tests.** `FirstHeirTest.theHeirGetsNoMoreWhileARestartedParentHasNotHeardItsUnits`. `EveryNoticeIsTrueTest` holds every check on every seed again.
+
+**Cost.** At a takeover during a split, a rise of the heirs' shares comes one revision later, or once the parent's units are heard.

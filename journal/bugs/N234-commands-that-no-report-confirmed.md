@@ -14,3 +14,5 @@ That was doubted only after over 3 s, on a link that was known to be held up.
 **Left.** An agent that only ever reports every few seconds can hide lost commands in the same way, and many units that lose them together can pass the sum of squares.
 
 **Test.** `UnconfirmedCommandsTest`.
+
+**Replaced.** The rule of [X304](X304-rare-reports-hide-lost-commands.md) covers both cases.

@@ -1,11 +1,13 @@
-# X307: A plain overshoot behind late meters has no alarm of its own (open)
+# X307: A plain overshoot behind late meters had no alarm of its own
 
 Found by: the sweep of 0.8.0.
 
-**Shows.** Behind late meters and beside a few silent units, a target that power passes by over one and a half bands often has no alarm that names it. That was so for 44 of 58 overshoots, against 3 of 47 shortfalls.
+**Showed.** Behind late meters and beside a few silent units, a target that power passed by over one and a half bands often had no alarm that named it. That was so for 44 of 58 overshoots, against 3 of 47 shortfalls.
 
-**Cause.** `Verdicts.likelyGapWatts` lets the middle of the readings count only for a shortfall. That was meant for weak units, and is wider than its reason, as [N220](N220-a-path-that-seemed-to-reach.md) says.
+**Cause.** `Verdicts.likelyGapWatts` let the middle of the readings count only for a shortfall. That was meant for weak units, and was wider than its reason, as [N220](N220-a-path-that-seemed-to-reach.md) says.
 
-**Not mended yet.** No fix was tried.
+**Fix.** Meters that may read 6% low move the middle by 3.2% of the target at most. So an overshoot counts once the middle is 0.4 bands beyond that, which is 1.46 bands at the usual band. A target of zero needs 0.9 bands, as a shortfall does.
 
-**Test.** `VerdictsTest.andSoDoThoseWhoseMiddleIsAsFarPastIt`, marked.
+**Test.** `VerdictsTest.andSoDoThoseWhoseMiddleIsAsFarPastIt`.
+
+**Cost.** The gate's `weak` and `each-meter-gain` have no more false alarms than before.
