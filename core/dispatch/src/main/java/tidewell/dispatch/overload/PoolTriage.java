@@ -37,6 +37,7 @@ public final class PoolTriage {
     private static final double MOST_GROWTH = 2;
 
     private final CpuStrain strain;
+    private final ColdCode coldCode = new ColdCode();
     private final ServedPools served = new ServedPools();
     private final Set<String> setAside = ConcurrentHashMap.newKeySet();
     private final Set<String> dispensable = ConcurrentHashMap.newKeySet();
@@ -55,6 +56,10 @@ public final class PoolTriage {
 
     PoolTriage(CpuStrain strain) {
         this.strain = strain;
+    }
+
+    public ColdCode coldCode() {
+        return coldCode;
     }
 
     /** Whether the pool's coordinator, on this node or another, has set it aside, or is about to. */

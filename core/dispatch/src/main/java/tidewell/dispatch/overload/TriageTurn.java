@@ -82,6 +82,7 @@ public final class TriageTurn {
     }
 
     void offered(long seq, long nowMillis) {
+        triage.get().coldCode().offered(nowMillis);
         if (takesNoTarget(nowMillis)) {
             awaitedSeq = NO_SEQ;
         } else if (seq > Math.max(takenSeq, awaitedSeq)) {

@@ -3,7 +3,10 @@ package tidewell.dispatch.overload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.dispatch.Bench;
+import tidewell.testkit.ExpectedToFail;
 
 /** After a restart of all nodes, ticks are late and targets are lost while the logs are read back. */
 class StartIsNoOverloadTest {
@@ -59,5 +62,18 @@ class StartIsNoOverloadTest {
         turn.taken(++seq, 0, nowMillis);
 
         assertThat(millisUntilTheCut()).isGreaterThan(12_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 600_000})
+    @ExpectedToFail("C401")
+    void coldCodeHasHalfAMinuteFromItsFirstTargetThoughSomeAreTaken(long idleMillis) {
+        tickLength.triage().coldCode().expect();
+        tick();
+        nowMillis += idleMillis;
+        turn.offered(++seq, nowMillis);
+        turn.taken(seq, 0, nowMillis);
+
+        assertThat(millisUntilTheCut()).isBetween(30_000L, 35_000L);
     }
 }
