@@ -79,6 +79,10 @@ public final class Node implements AutoCloseable {
         }
     }
 
+    void expectColdCode() {
+        machine.tickLength().triage().coldCode().expect();
+    }
+
     HostedPools pools() {
         return core().pools();
     }

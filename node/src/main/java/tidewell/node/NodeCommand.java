@@ -25,9 +25,12 @@ public final class NodeCommand implements Subcommand, Callable<Integer> {
         }
         NativeLibraries.load(config.data());
         FirstStart.awaitOtherNodes(config, LoggerFactory.getLogger(Node.class)::warn);
-        WarmUp.before(config);
+        boolean warm = WarmUp.before(config);
         try (var _ = StartWatch.ofThisProcess()) {
             node = Node.start(config);
+        }
+        if (!warm) {
+            node.expectColdCode();
         }
         var stopped = new CountDownLatch(1);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {

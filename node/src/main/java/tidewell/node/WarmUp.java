@@ -25,37 +25,42 @@ final class WarmUp {
     private static final Duration LONGEST = Duration.ofSeconds(60);
     private static final Duration LONGEST_CLEARING = Duration.ofSeconds(2);
     private static final Duration ASKING_GAP = Duration.ofMillis(200);
+    private static final String DONE = "is done";
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
     private WarmUp() {}
 
-    static void before(NodeConfig config) throws InterruptedException {
-        before(config, () -> ServiceLoader.load(Rehearsal.class).findFirst());
+    /** Says whether a rehearsal was played to its end. */
+    static boolean before(NodeConfig config) throws InterruptedException {
+        return before(config, () -> ServiceLoader.load(Rehearsal.class).findFirst());
     }
 
-    static void before(NodeConfig config, Supplier<Optional<Rehearsal>> source) throws InterruptedException {
+    static boolean before(NodeConfig config, Supplier<Optional<Rehearsal>> source) throws InterruptedException {
         Directory stored = StoredNodes.directoryIn(config.data().resolve("catalog"), config.founders());
         if (!config.warmUp().orElse(units(stored) >= WORTHWHILE_UNITS)
                 || !MajorityPartners.areEnough(config.self().id(), stored)) {
-            return;
+            return false;
         }
         // A node that has run may hold pools that its copy of the directory lacks.
         if (stored.poolRows().isEmpty() && DataFolder.isClaimed(config)) {
-            return;
+            return false;
         }
         // A start that will be refused its folder is refused now.
         try (var _ = DataFolder.hold(config);
                 var partners = new MajorityPartners(config, stored)) {
             Optional<Rehearsal> rehearsal = source.get();
-            if (rehearsal.isPresent() && partners.canDoWithout()) {
-                LOG.info(
-                        "node {} warms up for {} s at most, unless it is needed",
-                        config.self().id(),
-                        LONGEST.toSeconds());
-                LOG.info("the warm-up {}", play(rehearsal.get(), config, stored, partners));
-                // Its remains would otherwise count as live, and the heap would grow past them.
-                System.gc();
+            if (rehearsal.isEmpty() || !partners.canDoWithout()) {
+                return false;
             }
+            LOG.info(
+                    "node {} warms up for {} s at most, unless it is needed",
+                    config.self().id(),
+                    LONGEST.toSeconds());
+            String how = play(rehearsal.get(), config, stored, partners);
+            LOG.info("the warm-up {}", how);
+            // Its remains would otherwise count as live, and the heap would grow past them.
+            System.gc();
+            return how.startsWith(DONE);
         } catch (IOException stuck) {
             throw TextFiles.unwritable(config.data(), stuck);
         }
@@ -80,7 +85,7 @@ final class WarmUp {
         Thread stage = Thread.ofPlatform().name("rehearsal").daemon().start(() -> {
             try {
                 rehearsal.play(config.tls().isPresent(), port -> isInUse(port, config, stored), end);
-                end.complete("is done");
+                end.complete(DONE);
             } catch (IOException | InterruptedException | RuntimeException | LinkageError failure) {
                 end.complete("failed, so the first targets may be slow: " + failure);
             }

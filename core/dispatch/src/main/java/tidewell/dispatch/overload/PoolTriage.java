@@ -149,7 +149,8 @@ public final class PoolTriage {
         }
         slowUntilMillis = slowestMillis > PROMPT_MILLIS / 2 ? nowMillis + 3L * ROUND_MILLIS : slowUntilMillis;
         // A node that is prompt has lost them for another cause.
-        badRounds = starved && 2 * lost > taken && nowMillis < slowUntilMillis ? badRounds + 1 : 0;
+        boolean bad = starved && 2 * lost > taken && nowMillis < slowUntilMillis;
+        badRounds = bad && !coldCode.lasts(nowMillis) ? badRounds + 1 : 0;
         roundEndsMillis = nowMillis + ROUND_MILLIS;
         settling = false;
         if (badRounds >= BAD_ROUNDS) {

@@ -6,7 +6,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.dispatch.Bench;
-import tidewell.testkit.ExpectedToFail;
 
 /** After a restart of all nodes, ticks are late and targets are lost while the logs are read back. */
 class StartIsNoOverloadTest {
@@ -66,7 +65,6 @@ class StartIsNoOverloadTest {
 
     @ParameterizedTest
     @ValueSource(longs = {0, 600_000})
-    @ExpectedToFail("C401")
     void coldCodeHasHalfAMinuteFromItsFirstTargetThoughSomeAreTaken(long idleMillis) {
         tickLength.triage().coldCode().expect();
         tick();
