@@ -26,6 +26,7 @@ import tidewell.protocol.Shards;
 import tidewell.protocol.Stamp;
 import tidewell.protocol.log.Allocation;
 import tidewell.protocol.log.Setpoints;
+import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Admission;
 import tidewell.protocol.unit.Commands;
@@ -88,20 +89,28 @@ public final class LinkedClients {
 
     /** One revision on its way out, and the clients for which a message of it has been begun. */
     private record Sending(
-            long stamp, ByteString header, long echoMillis, int windowMillis, long byMillis, List<Client> unfinished) {}
+            long stamp,
+            ByteString header,
+            Shard slots,
+            long echoMillis,
+            int windowMillis,
+            long byMillis,
+            List<Client> unfinished) {}
 
     private final PoolState state;
     private final Ledger ledger;
     private final ClockPairs clocks = new ClockPairs();
     private final DueReceipts due;
     private final RowPrefetch ahead = new RowPrefetch();
-    private final int[] fetched = new int[FETCHED_AT_ONCE];
     private final CommandWriter forSingleUnits = new CommandWriter();
     private final RetiredSlots retired = new RetiredSlots();
     private final Map<UnitLink, Client> clients = new LinkedHashMap<>();
     private @Nullable Client[] clientBySlot = new Client[0];
     /** For each unit, the lowest stamp that is still worth sending: none that it has, or that a later one replaces. */
     private long[] wantedFrom = {};
+
+    /** Places in a revision's commands. */
+    private int[] wanted = {};
 
     private Layout layout = new Layout(0, List.of());
     private long announcedBase;
@@ -399,49 +408,56 @@ public final class LinkedClients {
         var sending = new Sending(
                 Stamp.of(allocation.getEpoch(), allocation.getRevision()),
                 header(token, allocation).build().toByteString(),
+                Shards.slotsOf(state.settings()),
                 echoMillis,
                 windowMillis,
                 sendByMillis,
                 new ArrayList<>());
         // A cloud's thousands of commands must not wait behind a system call for each single unit.
-        write(sending, commands, false);
-        write(sending, commands.getKeepAlives(), false);
+        int[] singleCommands = writeToClouds(sending, commands);
+        int[] singleKeepAlives = writeToClouds(sending, commands.getKeepAlives());
         for (Client client : sending.unfinished()) {
             flush(client.link, client.writer(), sendByMillis);
             client.link.affords(client.keptBytes());
         }
-        write(sending, commands, true);
-        write(sending, commands.getKeepAlives(), true);
+        write(sending, commands, singleCommands, singleCommands.length, true);
+        write(sending, commands.getKeepAlives(), singleKeepAlives, singleKeepAlives.length, true);
     }
 
-    /** @param single to the clients of one unit, or else to all others */
-    private void write(Sending sending, Setpoints setpoints, boolean single) {
-        for (int from = 0; from < setpoints.getSlotsCount(); from += FETCHED_AT_ONCE) {
-            int count = fetchWanted(sending.stamp(), setpoints, from, single);
-            for (int i = 0; i < count; i++) {
-                writeOne(sending, setpoints, fetched[i], single);
-            }
-        }
-    }
-
-    /** Notes which of the next few commands are to be sent, fetches their units' rows, and says how many they are. */
-    private int fetchWanted(long stamp, Setpoints setpoints, int from, boolean single) {
-        ahead.clear();
-        int count = 0;
-        for (int index = from, end = Math.min(from + FETCHED_AT_ONCE, setpoints.getSlotsCount());
-                index < end;
-                index++) {
+    /** Gives the places of those that are still to be sent, to clients of one unit. */
+    private int[] writeToClouds(Sending sending, Setpoints setpoints) {
+        int count = setpoints.getSlotsCount();
+        // Those for clouds from its start, and the others from its end.
+        wanted = wanted.length < count ? new int[2 * count] : wanted;
+        int forClouds = 0;
+        int singles = 0;
+        for (int index = 0; index < count; index++) {
             int slot = setpoints.getSlots(index);
             Client client = clientBySlot[slot];
-            wantedFrom[slot] = Math.max(wantedFrom[slot], stamp);
-            if (client != null && (client.lowestSlot == client.highestSlot) == single && wantedFrom[slot] == stamp) {
-                ahead.add(slot);
-                fetched[count++] = index;
+            wantedFrom[slot] = Math.max(wantedFrom[slot], sending.stamp());
+            if (client != null && wantedFrom[slot] == sending.stamp()) {
+                wanted[client.lowestSlot == client.highestSlot ? count - ++singles : forClouds++] = index;
             }
         }
-        clocks.fetch(ahead);
-        due.fetchForCommands(ahead);
-        return count;
+        int[] left = new int[singles];
+        Arrays.setAll(left, i -> wanted[count - 1 - i]);
+        write(sending, setpoints, wanted, forClouds, false);
+        return left;
+    }
+
+    private void write(Sending sending, Setpoints setpoints, int[] indexes, int count, boolean single) {
+        for (int from = 0; from < count; from += FETCHED_AT_ONCE) {
+            int end = Math.min(from + FETCHED_AT_ONCE, count);
+            ahead.clear();
+            for (int i = from; i < end; i++) {
+                ahead.add(setpoints.getSlots(indexes[i]));
+            }
+            clocks.fetch(ahead);
+            due.fetchForCommands(ahead);
+            for (int i = from; i < end; i++) {
+                writeOne(sending, setpoints, indexes[i], single);
+            }
+        }
     }
 
     private void writeOne(Sending sending, Setpoints setpoints, int index, boolean single) {
@@ -458,7 +474,8 @@ public final class LinkedClients {
         long stored = client.slotTrust.mayGetPlainReceipt(slot, state.roster(), ledger, sending.echoMillis())
                 ? due.takeForCommand(slot)
                 : Stamp.NONE;
-        writer.add(setpoints, index, poolSlot(slot), clocks.bootId(slot), applyByMillis, stored);
+        writer.add(
+                setpoints, index, Shards.poolSlot(sending.slots(), slot), clocks.bootId(slot), applyByMillis, stored);
         if (single || writer.count() == MAX_COMMANDS_PER_MESSAGE) {
             flush(client.link, writer, sending.byMillis());
         } else if (writer.count() == 1) {
