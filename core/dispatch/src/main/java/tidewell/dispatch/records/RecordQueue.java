@@ -109,6 +109,15 @@ public final class RecordQueue {
         return !state.records().has(slot, record) && !underWay.has(slot, record.stamp());
     }
 
+    boolean hasNew(ReportRow report) {
+        for (int i = report.getRecordsCount() - 1; i >= 0; i--) {
+            if (isNew(report.getSlot(), report.getRecords(i))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** The record is stored in the log that this shard was split from, or under its unit's former slot. */
     void inherit(int slot, long stamp, int extent, String maker) {
         boolean isNew = state.records().receipt(slot, stamp, extent) == Stamp.NONE && !underWay.has(slot, stamp);

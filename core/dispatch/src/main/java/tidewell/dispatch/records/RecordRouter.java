@@ -81,6 +81,11 @@ public final class RecordRouter {
 
     /** @param maker a former one, whose mark by name these records move, or {@link FormerMakers#BY_STAMP} */
     public void take(ReportRow report, String maker) {
+        // A unit repeats each record until its receipt. A log with no revision yet must still learn that it was offered
+        // some.
+        if (state.lastStamp() != Stamp.NONE && !queue.hasNew(report)) {
+            return;
+        }
         Unit unit = state.roster().unit(report.getSlot());
         RecordDoubt.putInRecords(unit, report);
         int permille = (int) Math.round(MeterError.share(unit, report) * 1_000);
