@@ -43,6 +43,9 @@ public final class RemotePoolWatchdog {
     /** They are asked at each look from two round trips before the last such round. This is enough on the slowest links. */
     private static final int MOST_NEAR_LOOKS = 20;
 
+    /** In the first so many of those, each is asked once. */
+    private static final int LOOKS_IN_TURN = 3;
+
     /** A replica that has been heard within so many looks will give its own warning. */
     private static final int UNHEARD_LOOKS = 2;
 
@@ -93,6 +96,7 @@ public final class RemotePoolWatchdog {
         long sinceAssured;
         long silent;
         long untilRepeat;
+        int turn;
 
         /** A node may answer long before its replica speaks, so the first word is owed like any other. */
         Post(int deadlineLooks) {
@@ -191,7 +195,7 @@ public final class RemotePoolWatchdog {
             if (post.silent >= SILENT_LOOKS || (post.isOverdue() && looks - wokeAtLook >= SILENT_LOOKS)) {
                 warnIfDue(pool, pool.own() ? "this node has no running replica" : "this node hears no replica");
             }
-            for (int node : isAsked.test(pool) ? pool.others() : List.<Integer>of()) {
+            for (int node : isAsked.test(pool) ? whomToAsk(pool, nearLooks) : List.<Integer>of()) {
                 questions.computeIfAbsent(node, _ -> new ArrayList<>()).add(pool.pool());
             }
         }
@@ -199,6 +203,15 @@ public final class RemotePoolWatchdog {
         for (int node : relied) {
             var _ = view.ping().apply(node).thenRun(() -> answered.add(node));
         }
+    }
+
+    /** While they answer and there is time, they take turns. Fewer answers can only bring a warning forward. */
+    private static List<Integer> whomToAsk(Watched pool, long nearLooks) {
+        Post post = pool.post();
+        List<Integer> others = pool.others();
+        boolean inTurn =
+                !others.isEmpty() && post.sinceAssured < ASKED_EVERY_LOOKS && post.left > nearLooks - LOOKS_IN_TURN;
+        return inTurn ? List.of(others.get(Math.floorMod(post.turn++, others.size()))) : others;
     }
 
     /** The catalog gives the same list until it changes. */

@@ -41,6 +41,7 @@ class RemotePoolWatchdogTest {
     private boolean runsHere;
     private boolean atWork;
     private int wayMillis = 1;
+    private final List<Integer> asked = new ArrayList<>();
     private long assuredHereUntilMillis;
 
     @Test
@@ -72,6 +73,22 @@ class RemotePoolWatchdogTest {
 
         runsHere = false;
         assertThatItWarnsInEachDeadline();
+    }
+
+    @Test
+    void replicasThatAnswerAreAskedInTurnWhileThereIsTime() {
+        atWork = true;
+        lookFrom(4);
+        time.pass(10 * REPEAT_MILLIS + 900);
+        asked.clear();
+        time.pass(1_500);
+        assertThat(asked).containsExactlyInAnyOrderElementsOf(REPLICAS);
+
+        up.clear();
+        time.pass(500);
+        asked.clear();
+        time.pass(500);
+        assertThat(asked).containsAll(REPLICAS);
     }
 
     @Test
@@ -208,6 +225,7 @@ class RemotePoolWatchdogTest {
     }
 
     private CompletableFuture<Map<String, Long>> assured(int node, List<String> pools) {
+        asked.add(node);
         var answer = new CompletableFuture<Map<String, Long>>();
         if (up.contains(node)) {
             time.schedule(
