@@ -31,4 +31,9 @@ public interface Loop extends Executor {
     default void executeRoutine(Runnable task) {
         execute(task);
     }
+
+    /** Routine work that takes less time than a turn of its own would. With processor to spare, it goes with the present one. */
+    default void executeBrief(Runnable task) {
+        executeRoutine(task);
+    }
 }

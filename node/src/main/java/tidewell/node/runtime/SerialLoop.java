@@ -136,6 +136,15 @@ public final class SerialLoop implements OwnedLoop {
         THREADS.scheduleOverdue(new Later(this, task, nowNanos - owedNanos), owedNanos);
     }
 
+    @Override
+    public void executeBrief(Runnable task) {
+        if (THREADS.isStarved()) {
+            executeRoutine(task);
+        } else {
+            execute(task);
+        }
+    }
+
     private void addAndRun(Runnable task) {
         if (add(task)) {
             takeTurn();

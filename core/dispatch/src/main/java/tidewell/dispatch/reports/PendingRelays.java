@@ -15,6 +15,9 @@ final class PendingRelays {
     /** Several seconds of the largest pool's relays. Past it a summary loses its reports. */
     private static final int MAX_WAITING_BYTES = 32 << 20;
 
+    /** Reading so little takes less time than a turn of its own would. */
+    private static final int SMALL_BYTES = 4 << 10;
+
     private record Waiting(Summary summary, long cameMillis) {}
 
     private final ReplicaEnvironment environment;
@@ -37,7 +40,9 @@ final class PendingRelays {
         Summary kept = waitingBytes < MAX_WAITING_BYTES ? summary : withoutReports(summary);
         waitingBytes += kept.getSerializedSize();
         queue.addLast(new Waiting(kept, environment.nowMillis()));
-        if (queue.size() == 1) {
+        if (queue.size() == 1 && waitingBytes <= SMALL_BYTES) {
+            environment.loop().executeBrief(this::readNext);
+        } else if (queue.size() == 1) {
             environment.loop().executeRoutine(this::readNext);
         }
     }
