@@ -47,6 +47,9 @@ public final class NoticeRoute {
     /** A write costs as much as many notices, so those that are no alarm share one. The latest of them has 270 ms to spare. */
     private static final Duration REST = Duration.ofMillis(20);
 
+    /** The alarms of an overloaded node come by the hundred, and each would have a write of its own. */
+    private static final Duration LEAST_REST = Duration.ofMillis(3);
+
     private record Event(
             String pool,
             long epoch,
@@ -122,7 +125,8 @@ public final class NoticeRoute {
     private long writeAfter(long seen, Source source, Predicate<Posted> wanted, OutputStream out)
             throws IOException, InterruptedException {
         out.flush();
-        source.bulletin().rest(seen, REST);
+        Thread.sleep(LEAST_REST);
+        source.bulletin().rest(seen, REST.minus(LEAST_REST));
         List<Posted> news = source.bulletin().after(seen, HEARTBEAT.minus(REST));
         write(out, ":\n\n");
         if (news.isEmpty()) {
