@@ -1,8 +1,8 @@
 package tidewell.protocol;
 
-import java.util.stream.Stream;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Schedule;
+import tidewell.protocol.log.Steps;
 
 /** The power that a pool has sold for some time, each way. Both are positive or zero. */
 public record Award(long upWatts, long downWatts) {
@@ -30,8 +30,12 @@ public record Award(long upWatts, long downWatts) {
     }
 
     public static boolean haveBegun(PoolSettings pool, long second) {
-        return Stream.of(pool.getSchedule().getUp(), pool.getSchedule().getDown())
-                .anyMatch(steps -> steps.getFromSCount() > 0 && steps.getFromS(0) <= second);
+        return hasBegun(pool.getSchedule().getUp(), second)
+                || hasBegun(pool.getSchedule().getDown(), second);
+    }
+
+    private static boolean hasBegun(Steps steps, long second) {
+        return steps.getFromSCount() > 0 && steps.getFromS(0) <= second;
     }
 
     /** The most each way from one moment to a later one. Ahead of now, awards change only on the quarter-hour. */

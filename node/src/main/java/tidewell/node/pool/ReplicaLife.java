@@ -39,6 +39,9 @@ final class ReplicaLife {
     private volatile @Nullable ReplicaSighting sighting;
     private volatile @Nullable PoolReplica dispatch;
 
+    /** Other threads look for it many times a second, and each step of the way is a wait for memory. */
+    private volatile @Nullable NoticeWatchdog watchdog;
+
     /** {@code onFailure} is called once the replica has been stopped, and its folder is free. */
     ReplicaLife(
             String pool, Machine machine, Clock clock, Function<Loop, Replica> start, Consumer<Throwable> onFailure) {
@@ -52,6 +55,7 @@ final class ReplicaLife {
             inbox.dropReportsWhile(this::isSetAside);
             replica.dispatch().tickBy(tickLength);
             dispatch = replica.dispatch();
+            watchdog = replica.dispatch().watchdog();
             keepSighting();
         });
     }
@@ -93,7 +97,7 @@ final class ReplicaLife {
     }
 
     Optional<NoticeWatchdog> watchdog() {
-        return Optional.ofNullable(dispatch).map(PoolReplica::watchdog);
+        return Optional.ofNullable(watchdog);
     }
 
     boolean isSetAside() {

@@ -170,6 +170,9 @@ public final class ShardTable {
 
     /** When units were last between two logs, or their leader may not have heard them. No sum counts such units. */
     public long unaccountedMillis(long nowMillis) {
+        if (settings.getShardsCount() == 0 && steering.isEmpty()) {
+            return Long.MIN_VALUE;
+        }
         boolean moving = settings.getShardsList().stream()
                 .anyMatch(shard -> shard.getStage() != Shard.Stage.WAITING && shard.getStage() != Shard.Stage.OWNING);
         return moving

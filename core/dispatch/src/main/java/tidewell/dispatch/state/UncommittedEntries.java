@@ -25,13 +25,16 @@ public final class UncommittedEntries {
 
     /** Empty for an entry that was read back from disk. Any that came before this one were overwritten. */
     public Optional<Arrival> take(ByteString bytes) {
-        if (arrivals.stream().noneMatch(arrival -> arrival.bytes().equals(bytes))) {
-            return Optional.empty();
+        int overwritten = 0;
+        for (Arrival arrival : arrivals) {
+            if (arrival.bytes().equals(bytes)) {
+                for (int i = 0; i <= overwritten; i++) {
+                    arrivals.removeFirst();
+                }
+                return Optional.of(arrival);
+            }
+            overwritten++;
         }
-        Arrival arrival;
-        do {
-            arrival = arrivals.removeFirst();
-        } while (!arrival.bytes().equals(bytes));
-        return Optional.of(arrival);
+        return Optional.empty();
     }
 }

@@ -1,9 +1,10 @@
 package tidewell.dispatch.verdict;
 
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import tidewell.dispatch.host.ReplicaEnvironment;
 import tidewell.dispatch.notices.NoticeOutlet;
@@ -40,7 +41,7 @@ final class TargetVerdicts {
     private final NoticeOutlet outlet;
     private final OpenTargets open;
     private final PowerVerdict power;
-    private final Map<Long, Progress> progressByEpoch = new HashMap<>();
+    private final Map<Long, Progress> progressByEpoch = new TreeMap<>();
     /** An earlier coordinator may have spoken of the epochs up to this, unheard. */
     private final long inheritedEpoch;
     /** When that one last spoke. It knew more of the time before. */
@@ -86,11 +87,13 @@ final class TargetVerdicts {
 
     /** The open targets that the estimate has reaching their bands in time. A timer lets no other's mark stand. */
     List<Long> onTrackEpochs() {
-        return progressByEpoch.entrySet().stream()
-                .filter(each -> each.getValue().onTrack)
-                .map(Map.Entry::getKey)
-                .sorted()
-                .toList();
+        var epochs = new ArrayList<Long>(progressByEpoch.size());
+        progressByEpoch.forEach((epoch, progress) -> {
+            if (progress.onTrack) {
+                epochs.add(epoch);
+            }
+        });
+        return epochs;
     }
 
     private boolean isFinal(Open target, Progress progress, boolean looks, Sitting sitting) {

@@ -18,6 +18,7 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
+import java.util.ArrayList;
 import java.util.List;
 import tidewell.replication.format.Envelope;
 import tidewell.replication.format.LogItem;
@@ -110,9 +111,7 @@ public final class RaftMessages {
                         .setPreviousLogTerm(e.getLogTerm())
                         .setPreviousLogIndex(e.getLogIndex())
                         .setCommitIndex(e.getAppendWithCommitIndex())
-                        .setLogEntries(e.getEntriesList().stream()
-                                .map(RaftCodec::entry)
-                                .toList())
+                        .setLogEntries(entries(e))
                         .setFlowControlSequenceNumber(e.getFlow())
                         .setQuerySequenceNumber(e.getQuery())
                         .build();
@@ -147,6 +146,14 @@ public final class RaftMessages {
                         .build();
             default -> unwrapElection(group, sender, e);
         };
+    }
+
+    private static List<LogEntry> entries(Envelope e) {
+        var entries = new ArrayList<LogEntry>(e.getEntriesCount());
+        for (LogItem item : e.getEntriesList()) {
+            entries.add(RaftCodec.entry(item));
+        }
+        return entries;
     }
 
     private static RaftMessage unwrapSnapshot(String group, Peer sender, Envelope e) {

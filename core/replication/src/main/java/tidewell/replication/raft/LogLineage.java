@@ -38,7 +38,7 @@ public final class LogLineage {
 
     private record Line(long mark, List<Ancestor> ancestors) {
         boolean descendsFrom(long older) {
-            return ancestors.stream().anyMatch(ancestor -> ancestor.getLineage() == older);
+            return !ancestors.isEmpty() && ancestors.stream().anyMatch(ancestor -> ancestor.getLineage() == older);
         }
 
         /** The step at which the line parted from a log that the node wrote under an earlier mark. */
@@ -178,10 +178,12 @@ public final class LogLineage {
 
     /** A node that no longer belongs to the group may keep whatever log it has. */
     public Optional<String> conflict(Predicate<Integer> belongs) {
-        return conflicts.keySet().stream()
-                .filter(belongs.or(supersededBy::contains))
-                .findFirst()
-                .map(conflicts::get);
+        return conflicts.isEmpty()
+                ? Optional.empty()
+                : conflicts.keySet().stream()
+                        .filter(belongs.or(supersededBy::contains))
+                        .findFirst()
+                        .map(conflicts::get);
     }
 
     /** Nobody hears of a mark before it is durable. After a crash it would look like that of a fork. */

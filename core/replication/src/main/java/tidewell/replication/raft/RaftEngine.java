@@ -296,9 +296,11 @@ public final class RaftEngine implements RaftNodeExecutor, Transport {
     }
 
     private long uncommittedBytes() {
-        return LongStream.rangeClosed(state.commitIndex() + 1, last().index())
-                .map(index -> RaftCodec.bytes(state.log().getLogEntry(index)))
-                .sum();
+        long bytes = 0;
+        for (long index = state.log().lastLogOrSnapshotIndex(); index > state.commitIndex(); index--) {
+            bytes += RaftCodec.bytes(state.log().getLogEntry(index));
+        }
+        return bytes;
     }
 
     /** Gives the commit index once a majority has confirmed that this replica still leads; else nothing. */

@@ -37,8 +37,10 @@ public final class SettledRoster {
 
     /** Those of both. */
     public List<Integer> voters(Roster latest) {
-        return latest.getVotersList().stream()
-                .filter(durable.getVotersList()::contains)
-                .toList();
+        return latest.getVotersList().equals(durable.getVotersList())
+                ? latest.getVotersList()
+                : latest.getVotersList().stream()
+                        .filter(durable.getVotersList()::contains)
+                        .toList();
     }
 }
