@@ -25,6 +25,15 @@ final class QuickLoads {
                         silent,
                         false);
             }
+            if (unit.unasked.outlastsItsSlot()) {
+                into.add(
+                        unit.slot,
+                        unit.unasked.doubtfulWatts(1),
+                        unit.unasked.doubtfulWatts(-1),
+                        Long.MAX_VALUE,
+                        true,
+                        false);
+            }
             KeptLoad kept = unit.kept;
             if (kept != null && kept.isCounted()) {
                 boolean lasts = nowSeconds < kept.forgottenSeconds();

@@ -13,7 +13,7 @@ import tidewell.protocol.log.LastingLoads;
 /** Says which changes of the fleet wait for a log's loads to end. */
 final class LoadFindings {
     private static final String ENDS = "It goes on once they are read with no load, or their revert_ms has passed."
-            + " `tidewell troubles` lists those that are silent. If revert_ms is never, start the agent again for this pool, or release"
+            + " `tidewell troubles` lists those that are silent. If no timer ends it, start the agent again for this pool, or release"
             + " the inverter by hand and retire the unit.";
 
     private LoadFindings() {}

@@ -6,6 +6,8 @@ import static tidewell.planner.tuning.EstimateTuning.WILD_SHARE;
 
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.ReportRow;
+import tidewell.protocol.Reverts;
+import tidewell.protocol.Slowness;
 import tidewell.protocol.log.UnreadUnit;
 
 /**
@@ -42,6 +44,10 @@ public final class UnaskedPower {
 
     private boolean everRead;
     private boolean unread;
+
+    /** This planner has sent it a load since its last reading. */
+    private boolean sentUnseen;
+
     private double setAsideSeconds = Double.NEGATIVE_INFINITY;
 
     // Since when its orders have not explained its readings, and where those have come no nearer to zero than.
@@ -73,9 +79,12 @@ public final class UnaskedPower {
         double atSeconds = unit.link.reportSeconds();
         if (!(unit.kept == null ? report.getEndsHolds() : unit.kept.hasTimer(report.getEndsHolds()))) {
             double sinceSeconds = unit.delivery.seconds() - unit.response.deadSeconds();
+            double upWatts = unit.commands.furthestWatts(1, sinceSeconds);
+            double downWatts = unit.commands.furthestWatts(-1, sinceSeconds);
+            sentUnseen |= upWatts + downWatts > 0;
             allow(unit.delivery.watts());
-            allow(unit.commands.furthestWatts(1, sinceSeconds));
-            allow(-unit.commands.furthestWatts(-1, sinceSeconds));
+            allow(upWatts);
+            allow(-downWatts);
             if (ordersUnknown && logged != null && logged.getNoReading()) {
                 allow(logged.getLeastW());
                 allow(logged.getMostW());
@@ -208,6 +217,7 @@ public final class UnaskedPower {
     }
 
     private void mayKeep(int watts) {
+        sentUnseen = false;
         leastWatts = Math.min(0, watts);
         mostWatts = Math.max(0, watts);
     }
@@ -289,8 +299,19 @@ public final class UnaskedPower {
     /** Of those that leave, a suspended unit differs from a retired one only by what the log has kept of it. */
     private boolean isCounted() {
         return !unit.isRetired()
+                || outlastsItsSlot()
                 || custody == SplitCustody.ARRIVING
                 || (custody == SplitCustody.LEAVING && isInDoubt() && (unit.isHandedOver() || logged != null));
+    }
+
+    /** A move is no word of the desk's that a load has ended. Nothing is presumed of a slot that its unit left unloaded. */
+    public boolean outlastsItsSlot() {
+        return mayGoOnUnread()
+                && custody == SplitCustody.SETTLED
+                && (sentUnseen || (logged != null && logged.getNoReading() && logged.getLeastW() < logged.getMostW()))
+                && Reverts.hasLeft(unit.enrolled())
+                && !Reverts.isReleased(unit.enrolled())
+                && !Slowness.isSlow(unit.enrolled());
     }
 
     boolean isInDoubt() {

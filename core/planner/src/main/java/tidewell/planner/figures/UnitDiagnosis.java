@@ -32,7 +32,10 @@ public final class UnitDiagnosis {
     }
 
     private boolean keepsALoad(TrackedUnit unit) {
-        return unit.kept != null && unit.kept.outlastsItsSlot() && unit.kept.mayGoOn(listenedSeconds, listenedSeconds);
+        return unit.unasked.outlastsItsSlot()
+                || (unit.kept != null
+                        && unit.kept.outlastsItsSlot()
+                        && unit.kept.mayGoOn(listenedSeconds, listenedSeconds));
     }
 
     private @Nullable Trouble troubleOf(TrackedUnit unit) {
