@@ -138,6 +138,20 @@ class WaitsForLoadTest {
     }
 
     @Test
+    void norBeforeTheHeirHasLoggedWhatItInherits() {
+        split();
+        cluster.await(() -> stages().contains(Shard.Stage.RELEASED), LONG_MILLIS);
+        cluster.loads.put("p0", LastingLoads.newBuilder().setAwaitsHeir(true).build());
+
+        cluster.run(LONG_MILLIS);
+        assertThat(stages()).containsExactly(Shard.Stage.RELEASED, Shard.Stage.WAITING);
+
+        cluster.loads.clear();
+        cluster.run(LONG_MILLIS);
+        assertThat(stages()).containsExactly(Shard.Stage.OWNING, Shard.Stage.OWNING);
+    }
+
+    @Test
     void norDoesItsNextHandover() {
         cluster.epoch = 1;
         split();

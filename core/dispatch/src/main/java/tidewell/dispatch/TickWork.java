@@ -148,7 +148,7 @@ final class TickWork {
         }
         if (leading) {
             lead(now, wanted.get(), nowMillis, stretchMillis > 0);
-            inheritance.ask(nowMillis);
+            inheritance.ask(now.log().term(), now.leadership().rowsLoggedMillis(), nowMillis);
         }
         keepUpWithLeader(now, leading, nowMillis);
     }

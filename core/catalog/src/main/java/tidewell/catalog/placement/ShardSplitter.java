@@ -92,14 +92,15 @@ public final class ShardSplitter {
 
     /**
      * A handover neither begins nor ends while an heir would inherit more load than its share of a limit. By its end every agent
-     * that died under the parent's commands has been missed.
+     * that died under the parent's commands has been missed. Nor does it end before the heir has logged what it inherits.
      *
      * @param parents what the shard's parent says, if it is known
      */
     public static boolean mayReach(Shard next, ShardTree tree, Optional<LastingLoads> parents) {
         boolean begins = tree.shards().get(next.getNumber()).getStage() == Shard.Stage.WAITING;
         return !(begins || next.getStage() == Shard.Stage.CLOSED)
-                || parents.filter(loads -> !loads.getUnevenSplitsList().contains(heirsAwaited(tree, next.getParent())))
+                || parents.filter(loads -> begins || !loads.getAwaitsHeir())
+                        .filter(loads -> !loads.getUnevenSplitsList().contains(heirsAwaited(tree, next.getParent())))
                         .isPresent();
     }
 

@@ -171,6 +171,11 @@ public final class Leadership {
         }
     }
 
+    /** The log has the rows of unread and kept loads that this leader's planner wanted at this time. */
+    public long rowsLoggedMillis() {
+        return term == null ? Long.MIN_VALUE : term.routine().rowsLoggedMillis();
+    }
+
     public void tick(Enrolment wanted, long nowMillis) {
         Term leading = term;
         if (leading == null) {

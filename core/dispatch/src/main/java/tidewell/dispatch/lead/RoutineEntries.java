@@ -24,6 +24,9 @@ public final class RoutineEntries {
     private static final int UNREAD_EVERY_MILLIS = 500;
     private static final int LEDGER_EVERY_MILLIS = 1_000;
 
+    /** A planner that has more rows than fit one entry gives far more than this. */
+    private static final int FEW_ROWS = 2_000;
+
     private final PoolState state;
     private final Ledger ledger;
     private final PoolPlanner planner;
@@ -37,6 +40,8 @@ public final class RoutineEntries {
     private long recordsDueMillis;
     private long unreadDueMillis;
     private long ledgerDueMillis;
+    private long rowsProposedMillis = Long.MIN_VALUE;
+    private long rowsLoggedMillis = Long.MIN_VALUE;
 
     public RoutineEntries(
             ReplicaEnvironment environment,
@@ -99,14 +104,28 @@ public final class RoutineEntries {
                 && plannerStarter.isReady()
                 && state.roster().defined()) {
             unreadDueMillis = nowMillis + UNREAD_EVERY_MILLIS;
-            planner.unreadChanges(nowMillis)
-                    .ifPresent(changes -> proposer.propose(Entry.newBuilder().setUnread(changes)));
+            proposeRows(nowMillis);
         }
         if (proposer.idle(Entry.KindCase.LEDGER) && nowMillis >= ledgerDueMillis) {
             ledgerDueMillis = nowMillis + LEDGER_EVERY_MILLIS;
             ledger.proposal()
                     .ifPresent(bytes -> proposer.propose(Entry.newBuilder().setLedger(bytes)));
         }
+    }
+
+    private void proposeRows(long nowMillis) {
+        rowsLoggedMillis = rowsProposedMillis;
+        boolean all = planner.unreadChanges(nowMillis)
+                .map(changes -> proposer.propose(Entry.newBuilder().setUnread(changes))
+                        && changes.getUnitsCount() + changes.getEndedSlotsCount() <= FEW_ROWS)
+                .orElse(true);
+        if (all) {
+            rowsProposedMillis = nowMillis;
+        }
+    }
+
+    long rowsLoggedMillis() {
+        return rowsLoggedMillis;
     }
 
     private Enrolment marked(Enrolment step) {

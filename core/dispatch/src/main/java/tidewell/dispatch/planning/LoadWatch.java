@@ -14,12 +14,14 @@ public final class LoadWatch {
 
     private final PoolState state;
     private final Planner planner;
+    private final ShardInheritance inheritance;
     private final Clock clock;
     private LastingLoads loads = LastingLoads.getDefaultInstance();
     private long version;
     private long dueMillis = Long.MIN_VALUE;
 
-    public LoadWatch(PoolState state, Planner planner, Clock clock) {
+    public LoadWatch(PoolState state, Planner planner, ShardInheritance inheritance, Clock clock) {
+        this.inheritance = inheritance;
         this.state = state;
         this.planner = planner;
         this.clock = clock;
@@ -51,6 +53,7 @@ public final class LoadWatch {
             planner.addInForce(inForce, nowMillis);
             loads = LoadAudit.of(state.roster(), inForce, clock.wallSeconds(), nowMillis);
         }
-        return Optional.of(loads);
+        return Optional.of(
+                inheritance.awaitsHeir() ? loads.toBuilder().setAwaitsHeir(true).build() : loads);
     }
 }

@@ -13,7 +13,7 @@ import tidewell.protocol.log.Shard;
 
 /**
  * Hands a new shard's leader what its parent has learned of the units, while their last commands run out. Its followers
- * have it from their {@link CheckpointKeeper}.
+ * have it from their {@link CheckpointKeeper}. A parent that has rows of those units keeps them until the heir has logged its own.
  */
 public final class ShardInheritance {
     private final ReplicaEnvironment environment;
@@ -23,6 +23,11 @@ public final class ShardInheritance {
     private final ShardTable shards;
     private int nextSlot;
     private long askMillis;
+    private long token;
+    private long taughtMillis;
+
+    /** On a parent's leader: the last heir that has said so. */
+    private int loggedHeir = Shards.NONE;
 
     public ShardInheritance(
             ReplicaEnvironment environment, PoolState state, SiblingGroups groups, Planner planner, ShardTable shards) {
@@ -34,19 +39,30 @@ public final class ShardInheritance {
         askMillis = environment.nowMillis();
     }
 
-    /** On a leader: asks for the next units, if it is time to. */
-    public void ask(long nowMillis) {
+    /**
+     * On a leader: asks for the next units, or says that it has them all, if it is time to.
+     *
+     * @param rowsMillis the log has the rows that its planner wanted at this time
+     */
+    public void ask(long leadersToken, long rowsMillis, long nowMillis) {
+        if (leadersToken != token) {
+            // Its planner may have been rebuilt without them.
+            token = leadersToken;
+            nextSlot = 0;
+        }
         Shard own = state.settings().getShard();
         int slots = own.getStage() == Shard.Stage.RELEASED
                 ? Math.min(state.roster().size(), Shards.slotsAmong(own, own.getInheritedSlots()))
                 : 0;
-        if (nextSlot < slots && nowMillis >= askMillis) {
+        boolean logged = nextSlot >= slots;
+        if (slots > 0 && nowMillis >= askMillis && (!logged || rowsMillis > taughtMillis)) {
             askMillis = nowMillis + CheckpointKeeper.ASK_AGAIN_MILLIS;
             var query = GroupMessage.newBuilder()
                     .setHeritageQuery(HeritageQuery.newBuilder()
                             .setHeir(own)
                             .setLeaderNode(environment.node())
-                            .setFromSlot(nextSlot)
+                            .setLogged(logged)
+                            .setFromSlot(logged ? slots - 1 : nextSlot)
                             .setToSlot(Math.min(slots, nextSlot + CheckpointKeeper.UNITS_AT_ONCE)));
             groups.poolReplicas().forEach(replica -> groups.send(replica.node(), Shards.NONE, query));
         }
@@ -59,6 +75,10 @@ public final class ShardInheritance {
             shards.leaderOf(heir.getParent())
                     .ifPresent(node -> groups.send(
                             node, heir.getParent(), GroupMessage.newBuilder().setHeritageQuery(query)));
+            return;
+        }
+        if (query.getLogged()) {
+            loggedHeir = heir.getNumber();
             return;
         }
         Shard own = Shards.slotsOf(state.settings());
@@ -81,7 +101,17 @@ public final class ShardInheritance {
                 && heritage.getToSlot() <= state.roster().size()) {
             planner.learn(nextSlot, heritage.getToSlot(), heritage.getLessons(), environment.nowMillis());
             nextSlot = heritage.getToSlot();
-            askMillis = environment.nowMillis();
+            askMillis = taughtMillis = environment.nowMillis();
         }
+    }
+
+    /** On a parent's leader: whether closing the heir that is taking over would lose what only this log's rows say. */
+    boolean awaitsHeir() {
+        Shard own = Shards.slotsOf(state.settings());
+        return Shards.heirsOf(state.settings()).stream()
+                .filter(heir -> heir.getStage() == Shard.Stage.RELEASED && heir.getNumber() != loggedHeir)
+                .anyMatch(heir -> state.unread().keySet().stream()
+                        .map(slot -> Shards.poolSlot(own, slot))
+                        .anyMatch(slot -> slot < heir.getInheritedSlots() && Shards.owns(heir, slot)));
     }
 }
