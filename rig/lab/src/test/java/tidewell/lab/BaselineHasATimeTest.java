@@ -20,7 +20,6 @@ import tidewell.protocol.log.Steps;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
-import tidewell.testkit.ExpectedToFail;
 
 /** Under a declared baseline, a house that is unknown, or was read before the judged instant, is in doubt. */
 @Tag("slow")
@@ -271,7 +270,6 @@ class BaselineHasATimeTest {
     }
 
     @Test
-    @ExpectedToFail("N308")
     void norAfterARestartWithinTheLead() {
         Hearing run = led("events: [{at_s: 16, do: kill, node: [0, 1, 2], for_s: 1}]");
         stand(run, Unit.Standing.SUSPENDED);

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tidewell.planner.Planner;
 import tidewell.protocol.log.Unit;
-import tidewell.testkit.ExpectedToFail;
 
 /** Under a declared baseline, units whose houses take 2 kW each are retired. The rest must not make those up. */
 @Tag("slow")
@@ -21,9 +20,13 @@ class ExchangedUnitsTest {
     }
 
     @Test
-    @ExpectedToFail("X328")
     void norIfAsManyWithIdleHousesJoinAtOnce() {
         assertUnitsGiveOnlyTheTarget(UNITS);
+    }
+
+    @Test
+    void norIfFewerJoin() {
+        assertUnitsGiveOnlyTheTarget(UNITS * 3 / 4);
     }
 
     private static void assertUnitsGiveOnlyTheTarget(int joining) {

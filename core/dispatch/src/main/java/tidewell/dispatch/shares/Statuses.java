@@ -51,6 +51,7 @@ public final class Statuses {
                 .addAllLateDoubtW(unheard.late().doubtWattsByAge())
                 .setLeavingUnits(unheard.leaving().units())
                 .setLeavingW(unheard.leaving().watts())
+                .setMembers(unheard.members())
                 .build();
     }
 
@@ -61,7 +62,8 @@ public final class Statuses {
                 unheard.getUnknownUnits(),
                 unheard.getSpreadW(),
                 new LateBaselines(unheard.getLateDoubtWList()),
-                new UnheardBaseline.Leaving(unheard.getLeavingUnits(), unheard.getLeavingW()));
+                new UnheardBaseline.Leaving(unheard.getLeavingUnits(), unheard.getLeavingW()),
+                unheard.getMembers());
     }
 
     private static Optional<UnheardBaseline> unheardBaseline(List<ShardStatus> shards) {

@@ -1,6 +1,7 @@
 package tidewell.dispatch.state;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import tidewell.protocol.Baselines;
@@ -12,6 +13,12 @@ public final class DeclaredBaselines {
     private static final int MOST_KEPT = 2 * Baselines.LONGEST_LEAD_SECONDS;
 
     private final SequencedMap<Long, Long> wattsBySecond = new LinkedHashMap<>();
+    private List<Declarations.Joined> joined = List.of();
+
+    /** As they were last logged. Some may have passed. */
+    public List<Declarations.Joined> joined() {
+        return joined;
+    }
 
     public OptionalLong wattsAt(long second) {
         Long watts = wattsBySecond.get(second);
@@ -28,6 +35,9 @@ public final class DeclaredBaselines {
     }
 
     void apply(Declarations declared) {
+        if (declared.getJoinedCount() > 0) {
+            joined = declared.getJoinedList();
+        }
         for (int i = 0; i < declared.getAtSCount(); i++) {
             wattsBySecond.putIfAbsent(declared.getAtS(i), declared.getWatts(i));
         }
@@ -40,11 +50,13 @@ public final class DeclaredBaselines {
         return Declarations.newBuilder()
                 .addAllAtS(wattsBySecond.keySet())
                 .addAllWatts(wattsBySecond.values())
+                .addAllJoined(joined)
                 .build();
     }
 
     void restore(Declarations snapshot) {
         wattsBySecond.clear();
+        joined = List.of();
         apply(snapshot);
     }
 }

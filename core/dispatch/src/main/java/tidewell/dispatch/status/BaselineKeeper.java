@@ -1,5 +1,6 @@
 package tidewell.dispatch.status;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
@@ -7,6 +8,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.host.ReplicaEnvironment;
 import tidewell.dispatch.state.PoolState;
+import tidewell.dispatch.status.HouseForecast.Membership;
 import tidewell.planner.figures.BesideSchedule;
 import tidewell.planner.model.AnnouncedBaseline;
 import tidewell.planner.model.Figures;
@@ -15,6 +17,7 @@ import tidewell.planner.verdict.BaselineDrift;
 import tidewell.protocol.Baselines;
 import tidewell.protocol.EnergySchedule;
 import tidewell.protocol.Pools;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.Declarations;
 
 /**
@@ -37,6 +40,9 @@ public final class BaselineKeeper {
 
     private @Nullable HouseForecast houses;
     private long wholeFromMillis = Long.MIN_VALUE;
+    private long splitUntilMillis = Long.MIN_VALUE;
+    private long changingUntilMillis = Long.MIN_VALUE;
+    private long version = -1;
 
     public BaselineKeeper(ReplicaEnvironment environment, PoolState state, BaselineDrift drift) {
         this.environment = environment;
@@ -52,6 +58,7 @@ public final class BaselineKeeper {
     /** @param settled their leader has had the time to hear its units, and this replica has what the log has declared */
     void read(Figures figures, boolean settled, long summedMillis, long nowMillis) {
         drift.advanceTo(nowMillis, state.settings().getDeadlineMs());
+        followEnrolment(nowMillis);
         if (state.settings().hasShard()
                 || (leadSeconds() == 0 && state.declared().newestSecond() < second())) {
             houses = null;
@@ -85,12 +92,32 @@ public final class BaselineKeeper {
                                 houses.late()));
     }
 
+    private void followEnrolment(long nowMillis) {
+        if (Shards.isBeingSplit(state.settings())) {
+            splitUntilMillis = nowMillis + SHARDS_SUMMED_MILLIS;
+        }
+        if (version != state.roster().version()) {
+            version = state.roster().version();
+            changingUntilMillis = nowMillis + SHARDS_SUMMED_MILLIS;
+        }
+    }
+
+    private Membership membership(long summedMillis) {
+        if (summedMillis >= wholeFromMillis) {
+            return Membership.WHOLE;
+        }
+        return summedMillis >= splitUntilMillis && summedMillis < changingUntilMillis
+                ? Membership.CHANGING
+                : Membership.UNSETTLED;
+    }
+
     private void count(HouseCount.Sums sums, long summedMillis) {
-        boolean whole = summedMillis >= wholeFromMillis;
+        Membership membership = membership(summedMillis);
         if (houses != null) {
-            houses.read(sums, whole, state.declared().newestSecond(), horizonMillis(), summedMillis);
-        } else if (whole) {
+            houses.read(sums, membership, state.declared().newestSecond(), horizonMillis(), summedMillis);
+        } else if (membership == Membership.WHOLE) {
             houses = new HouseForecast(sums, latelyDeclaredHouseWatts(), summedMillis);
+            houses.resume(state.declared().joined());
         }
     }
 
@@ -157,6 +184,10 @@ public final class BaselineKeeper {
         LongStream.range(firstSecond, firstSecond + Baselines.LOGGED_EARLY_SECONDS)
                 .filter(second -> state.declared().wattsAt(second).isEmpty())
                 .forEach(second -> due.addAtS(second).addWatts(housesWatts + scheduledWatts(second)));
+        List<Declarations.Joined> joined = houses.joined();
+        if (!state.declared().joined().containsAll(joined)) {
+            due.addAllJoined(joined);
+        }
         return due.build();
     }
 

@@ -98,6 +98,23 @@ final class HouseCount {
         return joinedWatts - missing.take(left, nowMillis).watts();
     }
 
+    /** Whether these count other units than the last reading did, however many. */
+    boolean hasOtherUnits(Sums next) {
+        return sums.unheard.members() != next.unheard.members()
+                && sums.unheard.members() != 0
+                && next.unheard.members() != 0;
+    }
+
+    /** As {@link #read}, where the pool's units have changed. All of the difference is theirs, and none has gone missing. */
+    double readOtherUnits(Sums next, long nowMillis) {
+        readMillis = nowMillis;
+        double formerWatts = watts();
+        sums = next;
+        missing.take(missing.units() - next.unheard.unknownUnits(), nowMillis);
+        doubtStrangers();
+        return watts() - formerWatts;
+    }
+
     private MissingHouses.Group lost(int units, Sums next, long nowMillis) {
         double fallWatts = sums.watts() - next.watts();
         if (next.units != sums.units || units > sums.silent()) {

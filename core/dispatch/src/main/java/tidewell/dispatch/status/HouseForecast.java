@@ -2,8 +2,10 @@ package tidewell.dispatch.status;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.OptionalDouble;
 import tidewell.planner.model.LateBaselines;
+import tidewell.protocol.log.Declarations;
 
 /**
  * What all of a pool's batteries do for their houses, what they will do, and how wrong that forecast has been. Every replica
@@ -24,6 +26,16 @@ final class HouseForecast {
     /** Houses that joined the pool when its baselines were declared up to this second. Those that left are negative. */
     private record Joined(long declaredSecond, double watts) {}
 
+    /** Why a set of figures may count other units than the one before. */
+    enum Membership {
+        /** A split moves units between logs, or some log's figures may be lacking. */
+        UNSETTLED,
+        /** The pool's units have just been changed, and not all of its logs may have that yet. */
+        CHANGING,
+        /** Each unit is in the figures of one log. */
+        WHOLE
+    }
+
     private final HouseCount count;
     private final Deque<Made> made = new ArrayDeque<>();
     private final Deque<Joined> joined = new ArrayDeque<>();
@@ -40,16 +52,17 @@ final class HouseForecast {
     }
 
     /**
-     * @param whole no unit is between two logs
      * @param declaredSecond the last that has a declared baseline
      * @param horizonMillis how far ahead the forecast is declared
      */
-    void read(HouseCount.Sums sums, boolean whole, long declaredSecond, long horizonMillis, long nowMillis) {
+    void read(HouseCount.Sums sums, Membership membership, long declaredSecond, long horizonMillis, long nowMillis) {
         if (count.mayCountTwice(sums)) {
             return;
         }
         double seconds = Math.max(0, nowMillis - count.readMillis()) / 1e3;
-        double joinedWatts = count.read(sums, whole, nowMillis);
+        double joinedWatts = membership != Membership.UNSETTLED && count.hasOtherUnits(sums)
+                ? count.readOtherUnits(sums, nowMillis)
+                : count.read(sums, membership == Membership.WHOLE, nowMillis);
         if (joinedWatts != 0) {
             joined.add(new Joined(declaredSecond, joinedWatts));
         }
@@ -65,6 +78,21 @@ final class HouseForecast {
             squaredError +=
                     (errorWatts * errorWatts - squaredError) * Math.min(1, seconds / Math.max(1, checkedSeconds));
         }
+    }
+
+    /** Before the first {@link #read}: takes over what an earlier process has logged of its {@link #joined}. */
+    void resume(List<Declarations.Joined> logged) {
+        logged.forEach(each -> joined.add(new Joined(each.getThroughS(), (double) each.getWatts())));
+    }
+
+    /** The houses that some baselines which are still to come lack. */
+    List<Declarations.Joined> joined() {
+        return joined.stream()
+                .map(each -> Declarations.Joined.newBuilder()
+                        .setThroughS(each.declaredSecond)
+                        .setWatts(Math.round(each.watts))
+                        .build())
+                .toList();
     }
 
     /** No earlier second is asked about from now on. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tidewell.dispatch.status.HouseForecast.Membership;
 import tidewell.planner.model.HouseTally;
 
 /** Each of 1,000 houses takes 1 kW. */
@@ -31,7 +32,7 @@ class HouseForecastTest {
 
     private void read(HouseCount.Sums sums, boolean whole) {
         nowMillis += 1_000;
-        houses.read(sums, whole, declaredSecond(), HORIZON_MILLIS, nowMillis);
+        houses.read(sums, whole ? Membership.WHOLE : Membership.UNSETTLED, declaredSecond(), HORIZON_MILLIS, nowMillis);
         houses.advanceTo(nowMillis / 1_000);
     }
 

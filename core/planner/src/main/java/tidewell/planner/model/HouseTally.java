@@ -23,6 +23,13 @@ public final class HouseTally {
     private int unknownUnits;
     private int leavingUnits;
     private double leavingWatts;
+    private long members;
+
+    /** Comes with each unit that answers or is silent. */
+    public void member(int slot) {
+        long spread = (slot + 1L) * 0x9E3779B97F4A7C15L;
+        members += spread ^ (spread >>> 32);
+    }
 
     /** @param ageSeconds of the oldest power that its baseline may describe, or NaN if it has never stated one */
     public void answering(double watts, double ageSeconds, double nameplateWatts) {
@@ -68,7 +75,8 @@ public final class HouseTally {
                 unknownUnits,
                 Math.round(Math.sqrt(allSquares)),
                 new LateBaselines(late),
-                new UnheardBaseline.Leaving(leavingUnits, Math.round(leavingWatts)));
+                new UnheardBaseline.Leaving(leavingUnits, Math.round(leavingWatts)),
+                members);
     }
 
     private long doubtWatts(int fromAge, int belowAge) {

@@ -9,12 +9,20 @@ package tidewell.planner.model;
  * @param spreadWatts what all houses change by together, if each changes by its own size and none like another
  * @param late the doubt of the houses that later readings will show
  * @param leaving those that a log still counts while it hands their units over. They are in no other figure but the doubts
+ * @param members a checksum of the slots that are counted, by which other units can be told from other power. 0 if unknown
  */
 public record UnheardBaseline(
-        long watts, long doubtWatts, int unknownUnits, long spreadWatts, LateBaselines late, Leaving leaving) {
+        long watts,
+        long doubtWatts,
+        int unknownUnits,
+        long spreadWatts,
+        LateBaselines late,
+        Leaving leaving,
+        long members) {
     public record Leaving(int units, long watts) {}
 
-    public static final UnheardBaseline NONE = new UnheardBaseline(0, 0, 0, 0, LateBaselines.NONE, new Leaving(0, 0));
+    public static final UnheardBaseline NONE =
+            new UnheardBaseline(0, 0, 0, 0, LateBaselines.NONE, new Leaving(0, 0), 0);
 
     private static final double FADING_SECONDS = 3_600;
 
@@ -30,11 +38,13 @@ public record UnheardBaseline(
                 unknownUnits + other.unknownUnits,
                 Math.round(Math.hypot((double) spreadWatts, (double) other.spreadWatts)),
                 late.plus(other.late),
-                new Leaving(leaving.units + other.leaving.units, leaving.watts + other.leaving.watts));
+                new Leaving(leaving.units + other.leaving.units, leaving.watts + other.leaving.watts),
+                members + other.members);
     }
 
     public UnheardBaseline olderBy(long millis) {
-        return new UnheardBaseline(watts, doubtWatts, unknownUnits, spreadWatts, late.olderBy(millis), leaving);
+        return new UnheardBaseline(
+                watts, doubtWatts, unknownUnits, spreadWatts, late.olderBy(millis), leaving, members);
     }
 
     /** Once the answering units, whose baselines sum to this, have fallen silent too. */
@@ -45,6 +55,7 @@ public record UnheardBaseline(
                 unknownUnits,
                 spreadWatts,
                 LateBaselines.NONE,
-                leaving);
+                leaving,
+                members);
     }
 }

@@ -86,6 +86,7 @@ final class SlowCensus {
         for (SlowUnit unit : units) {
             double watts = unit.charge.baselineWatts();
             double ageSeconds = listenedSeconds - unit.charge.baselineSeconds();
+            houses.member(unit.slot());
             if (unit.isAnswering(listenedSeconds)) {
                 houses.answering(watts, ageSeconds, unit.nameplateWatts());
             } else {

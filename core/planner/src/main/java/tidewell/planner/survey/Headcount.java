@@ -83,6 +83,7 @@ public final class Headcount {
         double ageSeconds = table.value(slot, UnitTable.BASELINE_AGE_SECONDS);
         double nameplateWatts = table.value(slot, UnitTable.NAMEPLATE_WATTS);
         double sinceSeconds = listenedSeconds - table.seconds(slot, UnitTable.REPORTED);
+        houses.member(slot);
         if (answers) {
             houses.answering(watts, ageSeconds + sinceSeconds, nameplateWatts);
         } else {

@@ -2,6 +2,7 @@ package tidewell.settlement.query;
 
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -26,6 +27,7 @@ public final class ChainEnd {
         long lastSecond = chain.head().lastMicros() / 1_000_000;
         long fromSecond = lastSecond - Baselines.LONGEST_LEAD_SECONDS - Baselines.LOGGED_EARLY_SECONDS;
         var wattsBySecond = new TreeMap<Long, Long>();
+        List<Declarations.Joined> joined = List.of();
         for (long number = chain.head().number();
                 number > 0
                         && chain.link(number).lastMicros() / 1_000_000 >= fromSecond
@@ -34,6 +36,7 @@ public final class ChainEnd {
             // Backward, so that the first for a second stands.
             for (Revision revision : chain.open(number).revisions().all().reversed()) {
                 Declarations declared = revision.getAllocation().getDeclared();
+                joined = joined.isEmpty() ? declared.getJoinedList() : joined;
                 for (int i = 0; i < declared.getAtSCount(); i++) {
                     wattsBySecond.put(declared.getAtS(i), declared.getWatts(i));
                 }
@@ -42,6 +45,7 @@ public final class ChainEnd {
         return Declarations.newBuilder()
                 .addAllAtS(wattsBySecond.tailMap(lastSecond).keySet())
                 .addAllWatts(wattsBySecond.tailMap(lastSecond).values())
+                .addAllJoined(joined)
                 .build();
     }
 
