@@ -13,10 +13,17 @@ import java.util.concurrent.TimeUnit;
 final class Arrivals extends SimpleChannelInboundHandler<ByteBuf> {
     /** It is final once its request has been read whole. */
     static final class Arrival implements Connection.Arrival {
+        private final long presumedNanos;
         private long nanos;
 
-        private Arrival(long nanos) {
-            this.nanos = nanos;
+        private Arrival(long nanos, long presumedNanos) {
+            this.nanos = nanos - presumedNanos;
+            this.presumedNanos = presumedNanos;
+        }
+
+        @Override
+        public long presumedMillis() {
+            return TimeUnit.NANOSECONDS.toMillis(presumedNanos);
         }
 
         @Override
@@ -31,7 +38,7 @@ final class Arrivals extends SimpleChannelInboundHandler<ByteBuf> {
     /** A first request that comes this soon after the answer to a hello of TLS may have been waiting for that. */
     private static final long AFTER_HELLO_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private Arrival newest = new Arrival(System.nanoTime());
+    private Arrival newest = new Arrival(System.nanoTime(), 0);
     /** What the newest counts from if it turns out to have bytes behind it. */
     private long ifFollowedNanos;
 
@@ -57,7 +64,7 @@ final class Arrivals extends SimpleChannelInboundHandler<ByteBuf> {
         ifFollowedNanos = mayHaveLain ? Math.min(newest.nanos, lastBytesNanos) : lastBytesNanos;
         long heldNanos = lastBytesNanos - helloAnsweredNanos < AFTER_HELLO_NANOS ? helloWaitedNanos : 0;
         helloWaitedNanos = 0;
-        newest = new Arrival(lastBytesNanos - heldNanos);
+        newest = new Arrival(lastBytesNanos, heldNanos);
         ifFollowedNanos = Math.min(ifFollowedNanos, newest.nanos);
         return newest;
     }

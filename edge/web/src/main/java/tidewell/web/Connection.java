@@ -21,6 +21,11 @@ interface Connection extends Places.Tenant {
     /** When a request reached this machine, at the earliest. */
     interface Arrival {
         long millisAgo();
+
+        /** The part of that in which its connection's handshake waited. The request may have been made only afterwards. */
+        default long presumedMillis() {
+            return 0;
+        }
     }
 
     /** Closes the connection, and throws, if nothing comes before the deadline. */

@@ -64,7 +64,9 @@ public final class TargetRoute {
             return unavailable(PoolFinder.UNINFORMED);
         }
         long watts = OperatorSign.of(placement.settings()).toWatts(target.targetKw());
-        var offer = new Offer(target.seq(), watts, Math.round(ageMillis), Offer.OWN_SEQ).readBy(placement.settings());
+        var offer = new Offer(target.seq(), watts, Math.round(ageMillis), Offer.OWN_SEQ)
+                .readBy(placement.settings())
+                .likelyLaterBy(request.presumedWaitMillis());
         return Reply.response(targets.offerAtAPace(placement, offer, request.waitedMillis()));
     }
 }

@@ -232,7 +232,7 @@ public final class Targets {
                                 offer.targetWatts(),
                                 offer.setpointId(),
                                 due,
-                                offer.ageMillis() + waitedMillis,
+                                offer.ageMillis() + waitedMillis - offer.slackMillis(),
                                 clock.wallMicros(),
                                 offer.reading(),
                                 offer.lifeMillis()),

@@ -77,6 +77,11 @@ public record Offer(
     /** It has come from another node, whose wall clock is believed only within the longest that the way can have taken. */
     public Offer afterWayOfAtMost(long mostMillis, long sentMicros, long nowMicros) {
         long doubtMillis = Math.clamp(mostMillis - (nowMicros - sentMicros) / 1_000, 0, Math.max(0, mostMillis));
-        return new Offer(seq, targetWatts, ageMillis, setpointId, slackMillis + doubtMillis, reading, lifeMillis);
+        return likelyLaterBy(doubtMillis);
+    }
+
+    /** So much of the age that its deadline goes by is only presumed. */
+    public Offer likelyLaterBy(long millis) {
+        return new Offer(seq, targetWatts, ageMillis, setpointId, slackMillis + millis, reading, lifeMillis);
     }
 }
