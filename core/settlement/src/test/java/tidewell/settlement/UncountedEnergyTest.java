@@ -24,7 +24,6 @@ import tidewell.protocol.log.Unit;
 import tidewell.protocol.log.UnreadChanges;
 import tidewell.protocol.log.UnreadUnit;
 import tidewell.protocol.unit.Counters.Flag;
-import tidewell.testkit.ExpectedToFail;
 
 /** Energy that no counter dates is in the bounds of each period that it may touch, and of no other. Ash is told to give 8 kW. */
 @Tag("slow")
@@ -33,6 +32,10 @@ class UncountedEnergyTest {
     private static final int CUT_SHORT = 5;
     private static final int WATTS = 8_000;
     private static final double QUARTER_KWH = 2;
+
+    /** From full charge to full discharge. */
+    private static final double SPAN_QUARTER_KWH = 5;
+
     private static final int DAY_MILLIS = 96 * QUARTER_MILLIS;
 
     @TempDir
@@ -79,7 +82,7 @@ class UncountedEnergyTest {
     }
 
     private static void expectLoad(Books books, int quarter) {
-        expectHigh(books, quarter, QUARTER_KWH, 1.11 * QUARTER_KWH);
+        expectHigh(books, quarter, SPAN_QUARTER_KWH, 1.01 * SPAN_QUARTER_KWH);
     }
 
     private static double figure(Map<String, String> row, String column) {
@@ -176,7 +179,8 @@ class UncountedEnergyTest {
         zero(books, 2, 4 * QUARTER_MILLIS, true, 0);
 
         expectLoad(books, 1);
-        expectHigh(books, 2, 0, 0.03);
+        // The span, for the hold and the 6.5 s of a command's way and a fall.
+        expectHigh(books, 2, 0, 0.06);
         expectHigh(books, 3, 0, 0);
     }
 
@@ -218,6 +222,17 @@ class UncountedEnergyTest {
         books.command(2, DAY_MILLIS, 2_000, 0);
 
         expectLoad(books, 97);
+    }
+
+    @Test
+    void alsoInAPeriodThatBeginsWithItsFirstSegment() {
+        var books = new Books(root, Books.POOL, "Ash");
+        logKept(books, WATTS);
+        books.command(1, 2_000, 2_000, 0);
+        books.replicas.sealAll();
+        books.command(2, DAY_MILLIS, 2_000, 0);
+
+        expectLoad(books, 1);
     }
 
     @Test
@@ -269,7 +284,6 @@ class UncountedEnergyTest {
     /** The inverter keeps the baseline and 1 kW together for 40 s. For 36 s of them its house takes 2.7 kW less, or more. */
     @ParameterizedTest
     @CsvSource({"delivered_up_kwh_high, 3.7", "delivered_down_kwh_high, 1.7"})
-    @ExpectedToFail("X300")
     void aKeptSetpointDeliversWhatItsHouseLeaves(String bound, double trueKw) {
         var books = new Books(root, Books.POOL, "Ash");
         books.enrol(
@@ -283,7 +297,6 @@ class UncountedEnergyTest {
 
     /** As it reverts, it overshoots by 15% of its load for half a second, and no agent counts that. */
     @Test
-    @ExpectedToFail("X303")
     void anInverterThatOutlivesItsAgentMaySwingPastZero() {
         Books books = loaded(2_000);
         books.report(0, 1, WATTS, 2_000, true, load(CUT_SHORT));

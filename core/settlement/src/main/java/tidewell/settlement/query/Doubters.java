@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Counted;
 import tidewell.protocol.log.Deliveries;
 import tidewell.protocol.unit.Counters.Flag;
 import tidewell.settlement.segment.Block;
+import tidewell.settlement.segment.OpenLoads;
 import tidewell.settlement.segment.RecordLimits;
+import tidewell.settlement.segment.Revisions;
 import tidewell.settlement.segment.Segment;
 import tidewell.settlement.segment.Spans;
 import tidewell.settlement.wire.Contents;
@@ -31,7 +34,7 @@ final class Doubters implements Scan.PartReader {
     /** Of the part that was begun last. */
     private BitSet wanted = new BitSet();
 
-    private boolean begun;
+    private @Nullable Revisions previous;
 
     Doubters(long endMicros, Scan.LoadVisitor carried, Slice.RowVisitor visitor) {
         this.endMicros = endMicros;
@@ -87,12 +90,15 @@ final class Doubters implements Scan.PartReader {
         }
         slots.and(unfinished);
         wanted = slots;
-        boolean isFirst = !begun;
-        begun = true;
+        Revisions before = previous;
+        if (before != null) {
+            loads.values().removeIf(load -> !OpenLoads.isOfARow(load, before));
+        }
+        previous = part.segment().revisions();
         boolean[] selected = part.selected();
         return slice -> {
             for (int unit = 0; unit < slice.block().units(); unit++) {
-                OpenLoad load = isFirst ? loads.get(slice.slot(unit)) : null;
+                OpenLoad load = loads.get(slice.slot(unit));
                 if (load != null) {
                     carried.visit(slice, unit, load);
                 }

@@ -52,6 +52,16 @@ public final class OpenLoads {
                 .build());
     }
 
+    /**
+     * Whether the seal after these revisions took it from the log's row. No command of theirs shows such a load, which a parent
+     * or a lost log may have sent.
+     */
+    public static boolean isOfARow(OpenLoad load, Revisions sealed) {
+        return sealed.size() > 0
+                && load.getStamp() == sealed.stamps()[sealed.size() - 1]
+                && load.getFromMs() <= sealed.proposedMicros()[0] / 1_000;
+    }
+
     /** An inverter that was to need no timer, and was not released, has none. */
     public static long untilMillis(long holdEndsMillis, long outlastMillis) {
         return outlastMillis == 0 ? FOR_EVER_MILLIS : holdEndsMillis + outlastMillis + MARGIN_MILLIS;

@@ -25,6 +25,7 @@ final class Gaps {
     private @Nullable Command last;
 
     private @Nullable OpenLoad open;
+    private int spanWatts;
 
     /** @param begunMillis no gap reaches back beyond this */
     Gaps(long begunMillis, BiConsumer<String, Uncounted> taker, Consumer<Uncounted> once) {
@@ -55,8 +56,13 @@ final class Gaps {
         accounts.removeIf(former -> !former.equals(account));
     }
 
-    /** After its command is added. */
-    void open(OpenLoad load, String account) {
+    /**
+     * After its command is added.
+     *
+     * @param span the unit's nameplate from full charge to full discharge
+     */
+    void open(OpenLoad load, int span, String account) {
+        spanWatts = Math.max(spanWatts, span);
         accounts.add(account);
         if (open != null && open.getUntilMs() < load.getFromMs()) {
             passOpenUntil(load.getFromMs());
@@ -85,14 +91,20 @@ final class Gaps {
         return last != null && command.gapAfter(last).orElse(1) == 0;
     }
 
+    /**
+     * An inverter keeps the baseline and the load as one power, so what it delivers moves with its house, and may pass zero. No
+     * record has that baseline.
+     */
     private void passOpenUntil(long millis) {
         if (open == null) {
             return;
         }
         long untilMillis = Math.min(millis, open.getUntilMs());
-        for (int watts : new int[] {open.getLeastW(), open.getMostW()}) {
+        long leastWatts = Math.min(-spanWatts, Math.round(OVER_SETPOINT * open.getLeastW()));
+        long mostWatts = Math.max(spanWatts, Math.round(OVER_SETPOINT * open.getMostW()));
+        for (long watts : new long[] {leastWatts, mostWatts}) {
             if (watts != 0 && untilMillis > open.getFromMs()) {
-                pass(new Uncounted(open.getFromMs(), untilMillis, Math.round(OVER_SETPOINT * watts), Long.MAX_VALUE));
+                pass(new Uncounted(open.getFromMs(), untilMillis, watts, Long.MAX_VALUE));
             }
         }
     }
