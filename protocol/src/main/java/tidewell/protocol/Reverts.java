@@ -40,6 +40,17 @@ public final class Reverts {
         return hasLeft(unit) && !unit.getMoving() && unit.getTransfer().isEmpty();
     }
 
+    /** Its slot is retired, and only its inverter's timer ends a load that it had. */
+    public static boolean mayOutlastRetirement(Unit unit) {
+        long millis = outlastMillis(withStated(unit, unit.getStated()));
+        return unit.getStanding() == Unit.Standing.RETIRED && millis > 0 && millis < Long.MAX_VALUE;
+    }
+
+    /** Each new planner presumes a load on this retired slot, unless a row says otherwise. So its row stays once that has ended. */
+    public static boolean isPresumedUntilLogged(Unit unit) {
+        return hasLeft(unit) && unit.getMoving();
+    }
+
     /** Its slot is retired for good, and not just to one log or planner. */
     public static boolean hasLeft(Unit unit) {
         return unit.getStanding() == Unit.Standing.RETIRED && !unit.getHandedOver() && !unit.getUnderTest();

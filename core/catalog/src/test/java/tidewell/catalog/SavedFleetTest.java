@@ -239,6 +239,24 @@ class SavedFleetTest {
         assertThat(firstAsLogged(save(() -> {})).getMoving()).isTrue();
     }
 
+    @Test
+    void soMayASlotWithATimerThatWasRetiredSinceTheBackup() throws InterruptedException {
+        SavedFleet.Builder fleet = save(() -> {}).toBuilder();
+        SavedSlot.Builder slot = SavedSlot.newBuilder(slots(fleet.build()).getFirst());
+        slot.getUnitBuilder().getStatedBuilder().setRevertMs(300_000);
+        fleet.getPoolsBuilder(0)
+                .setSlots(0, slot.build().toByteString())
+                .getSettingsBuilder()
+                .setLeap(1_000)
+                .addRecordedLogs(Shards.NONE);
+        cluster.insist(
+                0, Edits.units(Stream.of(UnitEdit.newBuilder().setName("u0").setStanding(Unit.Standing.RETIRED))));
+
+        cluster.insist(0, CatalogRequest.newBuilder().setRestore(fleet));
+
+        assertThat(firstAsLogged(save(() -> {})).getMoving()).isTrue();
+    }
+
     private static Unit firstAsLogged(SavedFleet fleet) {
         return UnitRows.logged(
                 CatalogCodec.decode(UnitRow.parser(), fleet.getPools(0).getSlots(0)));

@@ -86,6 +86,31 @@ class LoadOfALostLogTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    void noSuccessorPresumesThatAgainOnceItHasEnded(boolean slow) {
+        List<Unit> units = List.of(left(slow).clearTransfer().setMoving(true).build());
+        planner.enrol(RESTORED, units);
+        Map<Integer, UnreadUnit> rows = new HashMap<>();
+        for (long nowMillis = 0; nowMillis < 2 * TIMER_MILLIS; nowMillis += 10_000) {
+            planner.proof(nowMillis);
+            planner.unreadChanges(nowMillis).ifPresent(changes -> {
+                changes.getEndedSlotsList().forEach(rows::remove);
+                changes.getUnitsList().forEach(row -> rows.put(row.getSlot(), row));
+                planner.loggedUnread(Map.copyOf(rows));
+            });
+        }
+
+        Planner successor = Planner.create();
+        successor.enrol(RESTORED, units);
+        successor.loggedUnread(rows);
+        successor.proof(0);
+        var inForce = new InForce(1);
+        successor.addInForce(inForce, 0);
+
+        assertThat(inForce.watts(0, 1)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     void butNotOneThatItHadLeft(boolean slow) {
         planner.enrol(RESTORED, List.of(left(slow).build()));
 

@@ -84,6 +84,27 @@ class EndOfARestoredChainTest {
     }
 
     @Test
+    void aLoadWithATimerMayOutlastItUntilALaterSegmentIsPastThat() throws IOException {
+        before.enrol(
+                Books.POOL,
+                Books.unit(0, "Ash").toBuilder().setRevertMs(300_000).build());
+        before.command(1, 2_000, 2_000, 8_000);
+        assertThat(mayBeLoaded()).as("by its command").isTrue();
+        before.command(2, 100_000, 2_000, 0);
+        assertThat(mayBeLoaded()).as("by its open load").isTrue();
+        before.command(3, 400_000, 2_000, 0);
+        before.replicas.sealAll();
+        before.command(4, 402_000, 2_000, 0);
+        assertThat(mayBeLoaded()).isFalse();
+    }
+
+    private boolean mayBeLoaded() throws IOException {
+        before.replicas.sealAll();
+        var chain = before.replicas.view(0);
+        return ChainEnd.possiblyLoaded(chain.open(chain.head().number())).get(0);
+    }
+
+    @Test
     void theBaselinesThatWereDeclaredAheadStand() throws IOException {
         long second = Books.micros(0) / 1_000_000;
         for (long epoch = 1; epoch <= 3; epoch++) {

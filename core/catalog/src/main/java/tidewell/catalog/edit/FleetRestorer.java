@@ -2,6 +2,7 @@ package tidewell.catalog.edit;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,6 +32,7 @@ import tidewell.common.Names;
 import tidewell.common.Replicas;
 import tidewell.protocol.AddedRatings;
 import tidewell.protocol.BackupMarks;
+import tidewell.protocol.Reverts;
 import tidewell.protocol.Shards;
 import tidewell.protocol.log.Change;
 import tidewell.protocol.log.PoolSettings;
@@ -114,7 +116,7 @@ final class FleetRestorer {
                             draft.markFormerSlot(name(pool), found.getRow().getUnit()));
             if (!filled.contains(pool) && saved.getRecordedLogsCount() > 0) {
                 takeStatedTimes(pool);
-                markMoves(name(pool));
+                markLoadsLeft(pool);
             }
             if (!filled.contains(pool) && saved.getRecordedLogsList().contains(Shards.NONE)) {
                 noteLeavers(pool, fleet.getSavedUs());
@@ -129,16 +131,27 @@ final class FleetRestorer {
         }
     }
 
-    /** The lost logs may have been waiting for the loads of these slots to end. */
-    private void markMoves(String pool) {
-        draft.units(before.poolRow(pool).orElseThrow())
-                .filter(UnitRow::hasTransfer)
-                .toList()
-                .forEach(row -> {
-                    UnitRow.Builder marked = row.toBuilder();
-                    marked.getUnitBuilder().setMoving(true);
-                    draft.rewrite(pool, marked.build());
-                });
+    /** The lost logs may have been waiting for the loads of the slots that are being left, or were retired since the backup. */
+    private void markLoadsLeft(SavedPool saved) {
+        var idle = new BitSet();
+        rows(saved)
+                .filter(row -> CatalogDraft.retired(row) && !row.hasTransfer())
+                .map(UnitRow::getUnit)
+                .filter(unit -> !unit.getMoving())
+                .forEach(unit -> idle.set(unit.getSlot()));
+        for (UnitRow row :
+                draft.units(before.poolRow(name(saved)).orElseThrow()).toList()) {
+            Unit unit = row.getUnit();
+            boolean left = row.hasTransfer()
+                    || (!idle.get(unit.getSlot()) && !row.getSuperseded() && Reverts.mayOutlastRetirement(unit));
+            if (left != unit.getMoving()) {
+                draft.rewrite(
+                        name(saved),
+                        row.toBuilder()
+                                .setUnit(unit.toBuilder().setMoving(left))
+                                .build());
+            }
+        }
     }
 
     /** The lost logs had these from the agents, which may have died since. */

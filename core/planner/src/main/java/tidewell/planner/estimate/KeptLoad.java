@@ -318,6 +318,12 @@ public final class KeptLoad {
     }
 
     private @Nullable KeptSetpoint wanted(double listenedSeconds) {
+        if (!isCounted()
+                && logged != null
+                && Reverts.isPresumedUntilLogged(unit.enrolled())
+                && unit.unasked.custody() == SplitCustody.SETTLED) {
+            return logged.toBuilder().clearLoadable().clearLeastW().clearMostW().build();
+        }
         if (!isCounted() || (untaught && unit.unasked.custody() == SplitCustody.ARRIVING)) {
             return null;
         }

@@ -97,6 +97,9 @@ final class SlowUnit {
     /** Its load is this log's to count: no heir has it, and the desk has not released it. */
     private boolean isOwn = true;
 
+    /** No split has taken its slot, or is about to. */
+    private boolean isOwnSlot;
+
     private boolean silent;
 
     /** A lesson has just said that it has no load. An heir goes by that, and logs it. */
@@ -413,6 +416,7 @@ final class SlowUnit {
         }
         possible.expire(outlastSeconds(), nowSeconds);
         isOwn = custody != SplitCustody.LEFT && !released;
+        isOwnSlot = custody == SplitCustody.SETTLED;
         silent = !isAnswering(listenedSeconds);
         if (silent && !isPresumed()) {
             nextWatts = null;
@@ -623,7 +627,9 @@ final class SlowUnit {
     @Nullable
     KeptSetpoint toLog(boolean tested) {
         boolean loaded = possible.watts(1) + possible.watts(-1) > 0;
-        return loaded || (!isRetired() && (wasEverHeard() || inheritedUnloaded))
+        return loaded
+                        || (!isRetired() && (wasEverHeard() || inheritedUnloaded))
+                        || (isOwnSlot && possible.isLogged() && Reverts.isPresumedUntilLogged(enrolled))
                 ? possible.propose(wantedWatts(), revertMillis, commandDelayMillis, tested && loaded && silent)
                 : null;
     }

@@ -1,15 +1,20 @@
 package tidewell.settlement.query;
 
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import tidewell.protocol.Baselines;
+import tidewell.protocol.Shards;
 import tidewell.protocol.log.AlarmEvent;
 import tidewell.protocol.log.Declarations;
 import tidewell.protocol.log.LoggedAlarm;
+import tidewell.protocol.log.Shard;
+import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.Chain;
 import tidewell.settlement.segment.SegmentFile;
 import tidewell.settlement.wire.Changes;
@@ -47,6 +52,26 @@ public final class ChainEnd {
                 .addAllWatts(wattsBySecond.tailMap(lastSecond).values())
                 .addAllJoined(joined)
                 .build();
+    }
+
+    /** The pool's slots whose loads may have outlasted a chain's newest segment, if their setpoints outlive their agents. */
+    public static BitSet possiblyLoaded(SegmentFile newest) throws IOException {
+        var slots = new BitSet();
+        if (newest.isStub() || newest.contents().getOutlastMsCount() == 0) {
+            return slots;
+        }
+        Shard own = Shards.slotsOf(newest.contents().getSettings());
+        newest.contents().getOpenLoadsList().forEach(load -> slots.set(Shards.poolSlot(own, load.getSlot())));
+        for (int index = 0; index < newest.blocks(); index++) {
+            Block block = newest.block(index);
+            for (int unit = 0; unit < block.units(); unit++) {
+                if (IntStream.range(block.starts()[unit], block.starts()[unit + 1])
+                        .anyMatch(row -> block.setpointWatts()[row] != 0)) {
+                    slots.set(Shards.poolSlot(own, index * Block.MAX_UNITS + unit));
+                }
+            }
+        }
+        return slots;
     }
 
     /** A pool has one alarm at a time, so only the last that was raised can stand. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -19,6 +20,7 @@ import tidewell.settlement.proof.ChainAudit;
 import tidewell.settlement.proof.Checkpoint;
 import tidewell.settlement.proof.Extent;
 import tidewell.settlement.proof.PoolAudit;
+import tidewell.settlement.query.ChainEnd;
 import tidewell.settlement.query.PoolRecord;
 import tidewell.settlement.segment.Block;
 import tidewell.settlement.segment.Chain;
@@ -144,6 +146,34 @@ record Backup(SegmentFolder folder, BackupList.Entry entry) {
                     stated.setRevertMs(Reverts.longer(stated.getRevertMs(), contents.getOutlastMs(own)));
                     pool.setSlots(slot, saved.build().toByteString());
                 }
+            }
+        }
+        return pool.build();
+    }
+
+    /**
+     * Marks the retired slots whose timers may still be running, since a restored log presumes nothing of the others. It comes
+     * after {@link #withStatedTimers}.
+     */
+    SavedPool withLoadsLeft(SavedPool fleet) throws IOException {
+        var loaded = new BitSet();
+        for (var log : entry.logs().entrySet()) {
+            try {
+                if (log.getValue().segments() > 0) {
+                    loaded.or(ChainEnd.possiblyLoaded(
+                            folderOf(log.getKey()).open(log.getValue().segments())));
+                }
+            } catch (DamageException _) {
+                // The check of the record names it.
+            }
+        }
+        var pool = fleet.toBuilder();
+        for (int slot = 0; slot < pool.getSlotsCount(); slot++) {
+            var saved = SavedSlot.parseFrom(pool.getSlots(slot)).toBuilder();
+            boolean left = loaded.get(slot) && !saved.getSuperseded() && Reverts.mayOutlastRetirement(saved.getUnit());
+            if (left != saved.getUnit().getMoving()) {
+                saved.getUnitBuilder().setMoving(left);
+                pool.setSlots(slot, saved.build().toByteString());
             }
         }
         return pool.build();

@@ -95,7 +95,7 @@ final class PoolRestore {
         for (Leap.Reached each : reached) {
             leap = Math.max(leap, Leap.after(each, now));
         }
-        return backup.withStatedTimers(fleet).toBuilder()
+        return backup.withLoadsLeft(backup.withStatedTimers(fleet)).toBuilder()
                 .setOrigin(backup.mark(fleet))
                 .setSettings(fleet.getSettings().toBuilder()
                         .setLeap(leap)

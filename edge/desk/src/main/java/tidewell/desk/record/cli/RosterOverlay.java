@@ -7,6 +7,7 @@ import java.util.List;
 import tidewell.catalog.wire.DatedChange;
 import tidewell.protocol.Makers;
 import tidewell.protocol.log.FormerOwner;
+import tidewell.protocol.log.KeptSetpoint;
 import tidewell.protocol.log.PoolSettings;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.saved.SavedPool;
@@ -46,7 +47,7 @@ final class RosterOverlay {
         return pool.build();
     }
 
-    /** @param moves the log's units that have moved, are moving or have had another maker. Any that are newer than the roster are passed over */
+    /** @param moves the log's units that have moved, are moving, have had another maker or state longer times than are enrolled. Any that are newer than the roster are passed over */
     static SavedPool withMoves(SavedPool saved, InputStream moves) throws IOException {
         var pool = saved.toBuilder();
         for (Unit moved = Unit.parseDelimitedFrom(moves);
@@ -54,6 +55,15 @@ final class RosterOverlay {
                 moved = Unit.parseDelimitedFrom(moves)) {
             var slot = SavedSlot.parseFrom(saved.getSlots(moved.getSlot())).toBuilder();
             slot.getUnitBuilder().setMoves(moved.getMoves());
+            if (moved.hasStated()) {
+                // A roster lists the longer of each time.
+                slot.getUnitBuilder()
+                        .setRevertMs(moved.getRevertMs())
+                        .setCommandDelayMs(moved.getCommandDelayMs())
+                        .setStated(KeptSetpoint.newBuilder()
+                                .setRevertMs(moved.getStated().getRevertMs())
+                                .setCommandDelayMs(moved.getStated().getCommandDelayMs()));
+            }
             if (moved.getFormerMakersCount() > 0
                     && moved.getMaker().equals(slot.getUnit().getMaker())) {
                 slot.getUnitBuilder().clearFormerMakers().addAllFormerMakers(moved.getFormerMakersList());

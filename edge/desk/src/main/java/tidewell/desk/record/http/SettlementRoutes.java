@@ -126,7 +126,10 @@ public final class SettlementRoutes {
                 (asked, out) -> asked.record().settings().writeTo(out));
         routes.get("moves.bin", Access.COPY, "application/octet-stream", "", (asked, out) -> {
             for (Unit unit : asked.record().units()) {
-                if (unit.getMoves() > 0 || !unit.getTransfer().isEmpty() || unit.getFormerMakersCount() > 0) {
+                if (unit.getMoves() > 0
+                        || !unit.getTransfer().isEmpty()
+                        || unit.getFormerMakersCount() > 0
+                        || !Reverts.withStated(unit, unit.getStated()).equals(unit)) {
                     unit.writeDelimitedTo(out);
                 }
             }

@@ -2,6 +2,7 @@ package tidewell.desk.record.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import tidewell.catalog.wire.DatedChange;
@@ -66,6 +67,20 @@ class RosterOverlayTest {
         assertThat(RosterOverlay.of(roster, earlier))
                 .isEqualTo(
                         pool(SavedSlot.newBuilder().setUnit(left.setMaker("m2").addFormerMakers("m1"))));
+    }
+
+    @Test
+    void aTimeThatOnlyItsAgentStatedIsNotSavedAsTheEnrolledOne() throws IOException {
+        var logged = Unit.newBuilder().setName("a").setRevertMs(1_000);
+        logged.getStatedBuilder().setRevertMs(60_000).setCommandDelayMs(500);
+        var moves = ByteString.newOutput();
+        logged.build().writeDelimitedTo(moves);
+        var listed = Unit.newBuilder().setName("a").setRevertMs(60_000).setCommandDelayMs(500);
+
+        assertThat(RosterOverlay.withMoves(
+                        pool(SavedSlot.newBuilder().setUnit(listed)),
+                        moves.toByteString().newInput()))
+                .isEqualTo(pool(SavedSlot.newBuilder().setUnit(logged)));
     }
 
     private static SavedSlot.Builder soldAt(long micros) {
