@@ -14,7 +14,6 @@ import tidewell.testkit.ExpectedToFail;
 class GuessedBaselineTest {
     /** The grid gets half of the target throughout, which no reading shows. */
     @Test
-    @ExpectedToFail("X309")
     void aMissThatIsWithinTheStatedDoubtHasAnAlarm() {
         Hearing run = Agents.WITH_NOTHING_BUT_READINGS.of(
                 "units: 100, duration_s: 60, drops_per_h: 0, columns: {sim_gain: 0.5}", _ -> 0.3);

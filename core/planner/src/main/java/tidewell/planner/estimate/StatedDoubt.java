@@ -34,6 +34,7 @@ public final class StatedDoubt {
     private final Deque<Span> spans = new ArrayDeque<>(2);
     private double anyWatts;
     private double lastWatts;
+    private double guessedWatts;
     private double reportSeconds = Double.NEGATIVE_INFINITY;
     private double loadedUntilSeconds = Double.NEGATIVE_INFINITY;
     private double largeUntilSeconds = Double.NEGATIVE_INFINITY;
@@ -61,6 +62,7 @@ public final class StatedDoubt {
         double fromSeconds = Math.min(reportSeconds, Math.max(readingSeconds, atSeconds - FADING_SECONDS));
         add(new Span(fromSeconds, atSeconds, Math.max(watts, lastWatts)));
         lastWatts = watts;
+        guessedWatts = reportedALoad && report.hasDoubtW() && watts > LARGE_SHARE * nameplateWatts ? watts : 0;
         reportSeconds = atSeconds;
     }
 
@@ -95,6 +97,11 @@ public final class StatedDoubt {
     /** Whether a load on the unit would take much of the band that a proof needs. */
     public boolean isLargeUnderLoad() {
         return reportSeconds < largeUntilSeconds;
+    }
+
+    /** The doubt of a load whose baseline its agent says that it has only guessed. Its readings then show nothing of a miss. */
+    public double guessedWatts(double nowSeconds) {
+        return nowSeconds < loadedUntilSeconds ? guessedWatts : 0;
     }
 
     public void forEach(Taker taker) {

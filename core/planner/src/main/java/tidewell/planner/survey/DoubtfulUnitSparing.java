@@ -1,5 +1,6 @@
 package tidewell.planner.survey;
 
+import tidewell.planner.estimate.StatedDoubt;
 import java.util.BitSet;
 import tidewell.planner.tuning.SteeringTuning;
 
@@ -28,6 +29,17 @@ final class DoubtfulUnitSparing {
         for (int slot = changed.nextSetBit(0); slot >= 0; slot = changed.nextSetBit(slot + 1)) {
             table.reflag(slot, UnitTable.SPARED, ~table.flags(slot) & UnitTable.SPARED);
         }
+    }
+
+    /** How far those that have a load all the same may be from their readings. Houses change together, so it adds up in full. */
+    static double guessedWatts(UnitTable table, double nowSeconds) {
+        BitSet unprovable = table.with(UnitTable.UNPROVABLE);
+        double watts = 0;
+        for (int slot = unprovable.nextSetBit(0); slot >= 0; slot = unprovable.nextSetBit(slot + 1)) {
+            StatedDoubt doubt = table.unit(slot).statedDoubt;
+            watts += doubt == null ? 0 : doubt.guessedWatts(nowSeconds);
+        }
+        return watts;
     }
 
     private static double othersWatts(UnitTable table, boolean up) {

@@ -128,9 +128,10 @@ public final class Survey {
         doubtfulWatts = doubtful.watts();
         certainWatts = certain.watts();
         rest.take(totals, nowSeconds);
+        double guessedWatts = DoubtfulUnitSparing.guessedWatts(table, nowSeconds);
         stray = new StrayPower(
-                Math.round(totals.watts(Totals.UP_STRAY) + kept.strayWatts(1)),
-                Math.round(totals.watts(Totals.DOWN_STRAY) + kept.strayWatts(-1)),
+                Math.round(totals.watts(Totals.UP_STRAY) + kept.strayWatts(1) + guessedWatts),
+                Math.round(totals.watts(Totals.DOWN_STRAY) + kept.strayWatts(-1) + guessedWatts),
                 Math.round(Math.max(0, -rest.watts())),
                 Math.round(totals.watts(Totals.OWN)),
                 kept.sums());
