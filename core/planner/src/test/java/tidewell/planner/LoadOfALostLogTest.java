@@ -3,6 +3,7 @@ package tidewell.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidewell.planner.model.InForce;
+import tidewell.protocol.Leaps;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Reverts;
 import tidewell.protocol.log.KeptSetpoint;
@@ -19,7 +21,6 @@ import tidewell.protocol.log.Shard;
 import tidewell.protocol.log.Unit;
 import tidewell.protocol.log.UnreadUnit;
 import tidewell.protocol.unit.Report;
-import tidewell.testkit.ExpectedToFail;
 
 /** What a planner presumes of a unit's load after a restore, and what its log keeps of the unit's times. */
 class LoadOfALostLogTest {
@@ -192,11 +193,46 @@ class LoadOfALostLogTest {
     }
 
     /** Its agent stated a timer only to the lost log, and died under load. The backup has nothing that tells it from others. */
-    @Test
-    @ExpectedToFail("X305")
-    void soDoesATimeThatWasFirstStatedAfterTheBackup() {
-        planner.enrol(RESTORED, List.of(unit(false).build()));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesATimeThatWasFirstStatedAfterTheBackup(boolean slow) {
+        restoreAgo(0, slow);
 
         assertThat(wattsAt(0)).as("the load that an unheard unit may have").isEqualTo(RATED_WATTS);
+        assertThat(wattsAt(290_000)).isEqualTo(RATED_WATTS);
+        assertThat(wattsAt(400_000)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butNotAgainForALaterPlanner(boolean slow) {
+        restoreAgo(400, slow);
+        wattsAt(0);
+
+        assertThat(wattsAt(70_000)).isZero();
+    }
+
+    @Test
+    void norOnceItsAgentHasStatedNone() {
+        restoreAgo(0, false);
+        planner.proof(0);
+        planner.heard(
+                ReportRow.of(Report.newBuilder()
+                        .setBootId(1)
+                        .setClockMs(1)
+                        .setDeliveredW(0)
+                        .build()),
+                0);
+
+        assertThat(wattsAt(20_000)).isZero();
+        assertThat(planner.unreadChanges(20_000)).isEmpty();
+    }
+
+    private void restoreAgo(int seconds, boolean slow) {
+        var now = Instant.parse("2027-01-15T08:00:00Z");
+        planner.enrol(
+                LOST.toBuilder().setLeap(Leaps.at(now.minusSeconds(seconds))).build(),
+                List.of(unit(slow).build()));
+        planner.dated(now.toEpochMilli(), 0);
     }
 }

@@ -3,6 +3,7 @@ package tidewell.settlement;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import tidewell.protocol.Leaps;
 import tidewell.protocol.Stamp;
 import tidewell.settlement.query.Times;
 import tidewell.settlement.segment.Chain;
@@ -12,11 +13,6 @@ import tidewell.settlement.segment.Chain;
  * further than they can have counted.
  */
 public final class Leap {
-    /** No pool takes a target, or elects a coordinator, more often than this. */
-    private static final Duration FASTEST_STEP = Duration.ofMillis(10);
-
-    /** How far the clocks of the old cluster and the new one may disagree. */
-    private static final Duration CLOCK_DOUBT = Duration.ofDays(1);
 
     /** Where the clocks cannot tell how long a pool has run on. Its steps last a week at a target every 2 s. */
     private static final Duration UNKNOWN_WHILE = Duration.ofHours(1);
@@ -36,7 +32,7 @@ public final class Leap {
 
     /** For a pool of which nothing is known. */
     public static long until(Instant now) {
-        return Duration.between(Instant.EPOCH, now).plus(CLOCK_DOUBT).dividedBy(FASTEST_STEP);
+        return Leaps.at(now);
     }
 
     /**
@@ -45,11 +41,11 @@ public final class Leap {
      */
     public static long after(Reached reached, Instant now) {
         Duration since = now.isBefore(reached.at()) ? UNKNOWN_WHILE : Duration.between(reached.at(), now);
-        return Math.max(until(now), reached.count() + 1 + since.dividedBy(FASTEST_STEP));
+        return Math.max(until(now), reached.count() + 1 + since.dividedBy(Leaps.FASTEST_STEP));
     }
 
     /** Beyond a leap that was made at an unknown time. Only releases up to 0.4.0 made any that is ahead of the clock's. */
     public static long beyond(long leap, Instant now) {
-        return leap < until(now) ? until(now) : leap + UNKNOWN_WHILE.dividedBy(FASTEST_STEP);
+        return leap < until(now) ? until(now) : leap + UNKNOWN_WHILE.dividedBy(Leaps.FASTEST_STEP);
     }
 }

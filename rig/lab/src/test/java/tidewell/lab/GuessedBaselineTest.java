@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import tidewell.protocol.NoticeKinds;
 import tidewell.protocol.unit.Report;
 import tidewell.protocol.unit.Reports;
-import tidewell.testkit.ExpectedToFail;
 
 /** A gateway that cannot read the houses shows each setpoint as delivered, and states the unit's whole rating as its doubt. */
 @Tag("slow")

@@ -163,6 +163,18 @@ public final class KeptLoad {
         restored = true;
     }
 
+    /** It has no known time, and may have any load until then. */
+    void presumeUntil(double seconds) {
+        upWatts = (float) unit.ratingWatts(1);
+        downWatts = (float) unit.ratingWatts(-1);
+        holdsEndSeconds = seconds;
+    }
+
+    /** No row says so, since each planner can tell that from the leap. */
+    boolean isOnlyPresumed() {
+        return outlastSeconds() == 0;
+    }
+
     /** An enrolment has no time, so what it brought is dated by the next question. */
     void date(double nowSeconds) {
         unlistedSeconds = Math.min(unlistedSeconds, nowSeconds);
@@ -324,7 +336,7 @@ public final class KeptLoad {
                 && unit.unasked.custody() == SplitCustody.SETTLED) {
             return logged.toBuilder().clearLoadable().clearLeastW().clearMostW().build();
         }
-        if (!isCounted() || (untaught && unit.unasked.custody() == SplitCustody.ARRIVING)) {
+        if (!isCounted() || isOnlyPresumed() || (untaught && unit.unasked.custody() == SplitCustody.ARRIVING)) {
             return null;
         }
         boolean loadable = all.mayBeLoaded(unit, listenedSeconds)

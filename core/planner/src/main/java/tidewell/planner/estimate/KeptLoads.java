@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
+import tidewell.protocol.Leaps;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Reverts;
 import tidewell.protocol.Shards;
@@ -33,6 +34,10 @@ public final class KeptLoads {
     private IntToDoubleFunction stuckWatts = _ -> 0;
     private int inheritedSlots;
     private long leap;
+    private PoolSettings settings = PoolSettings.getDefaultInstance();
+
+    /** Those below it have been looked at for {@link #dated} since the last leap. */
+    private int presumedSlots;
 
     private double firstSeconds = Double.POSITIVE_INFINITY;
     private double nowSeconds = Double.NEGATIVE_INFINITY;
@@ -47,10 +52,12 @@ public final class KeptLoads {
 
     /** A log has the part of the pool's unfenced power that it has of the slots. */
     public void settings(PoolSettings settings) {
+        this.settings = settings;
         Shard own = Shards.slotsOf(settings);
         unfencedWatts = Math.floor(Shards.ownedShare(settings) * (double) settings.getUnfencedW());
         if (settings.getLeap() > leap) {
             leap = settings.getLeap();
+            presumedSlots = 0;
             // A lost log is founded anew, and has its units before the restore comes.
             forEach(this::restore);
         }
@@ -82,8 +89,27 @@ public final class KeptLoads {
         }
     }
 
+    /**
+     * An agent may have stated its time only to a log that is lost, and then have died under load. So for a while after a leap, a
+     * unit with no time counts as loaded until it is heard.
+     */
+    public void dated(double wallSeconds, double atSeconds) {
+        double seconds = presumedSlots < units.size() ? Leaps.unknownTimerSeconds(settings, wallSeconds) : 0;
+        for (int slot = presumedSlots; seconds > 0 && slot < units.size(); slot++) {
+            TrackedUnit unit = units.get(slot);
+            boolean hasNoTime = unit.kept == null || unit.kept.isOnlyPresumed();
+            if (hasNoTime && !unit.isRetired() && !unit.isGivenAnew() && !unit.link.everHeardByAnyLeader()) {
+                of(unit).presumeUntil(atSeconds + seconds);
+            }
+        }
+        presumedSlots = units.size();
+    }
+
     /** Only a reading that is believed lets a time become shorter, since the last load is then known. */
     public void heard(TrackedUnit unit, ReportRow report, boolean rebooted) {
+        if (unit.kept != null && unit.kept.isOnlyPresumed()) {
+            drop(unit);
+        }
         if (unit.kept == null && (report.getRevertMs() | report.getCommandDelayMs()) == 0) {
             if (isBelieved(unit)) {
                 unit.readBeforeKeptSeconds = unit.delivery.seconds() - unit.link.fenceSeconds();
@@ -109,11 +135,15 @@ public final class KeptLoads {
                     Reverts.longer(unit.commandDelayMillis(), report.getCommandDelayMs()));
         }
         if (kept.outlastSeconds() == 0) {
-            unit.kept = null;
-            slots.clear(unit.slot);
-            lost.clear(unit.slot);
-            changed.accept(unit.slot);
+            drop(unit);
         }
+    }
+
+    private void drop(TrackedUnit unit) {
+        unit.kept = null;
+        slots.clear(unit.slot);
+        lost.clear(unit.slot);
+        changed.accept(unit.slot);
     }
 
     private static boolean isBelieved(TrackedUnit unit) {
@@ -174,6 +204,10 @@ public final class KeptLoads {
         for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
             TrackedUnit unit = units.get(slot);
             KeptLoad kept = of(unit);
+            if (kept.isOnlyPresumed() && nowSeconds > kept.forgottenSeconds()) {
+                drop(unit);
+                continue;
+            }
             kept.date(nowSeconds);
             lost.set(slot, silentSeconds(unit, listenedSeconds) > LOST_SECONDS);
             boolean changes = unit.isAnswering(listenedSeconds) && kept.allowAsLogged();

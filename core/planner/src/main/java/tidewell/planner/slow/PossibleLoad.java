@@ -147,6 +147,11 @@ final class PossibleLoad {
         }
     }
 
+    /** No time is known for it, and a lost log may have known one. */
+    void mayLastUntil(double seconds) {
+        holdsEndSeconds = foreign ? Math.max(holdsEndSeconds, seconds) : holdsEndSeconds;
+    }
+
     /** Whether the log has this setpoint within its bounds, and will go on having it. */
     boolean allows(int setpointWatts) {
         return setpointWatts == 0

@@ -440,6 +440,13 @@ final class SlowUnit {
         reckonedSeconds = nowSeconds;
     }
 
+    /** After {@link #advance}, while a timer that only a lost log was told may be running. */
+    void mayKeepALoadUntil(double seconds) {
+        if (revertMillis == 0 && !wasEverHeard()) {
+            possible.mayLastUntil(seconds);
+        }
+    }
+
     /** Its row then has the test's load, which is none of this planner's. */
     private boolean isSteeredByATest() {
         return enrolled.getUnderTest() && !possible.isLoggedAsSilent();

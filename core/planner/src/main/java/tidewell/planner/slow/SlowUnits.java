@@ -17,6 +17,7 @@ import tidewell.planner.model.Figures;
 import tidewell.planner.model.InForce;
 import tidewell.planner.model.Troubles;
 import tidewell.protocol.Award;
+import tidewell.protocol.Leaps;
 import tidewell.protocol.Prequalifications;
 import tidewell.protocol.ReportRow;
 import tidewell.protocol.Shards;
@@ -58,6 +59,7 @@ public final class SlowUnits {
     private double heardSeconds = Double.NEGATIVE_INFINITY;
     private double readUntilSeconds = Double.POSITIVE_INFINITY;
     private double wallAheadSeconds;
+    private boolean dated;
     private boolean asked;
     private int aimSign;
     private boolean anyPresumed;
@@ -129,6 +131,7 @@ public final class SlowUnits {
 
     public void dated(double wallSeconds, double nowSeconds) {
         wallAheadSeconds = wallSeconds - nowSeconds;
+        dated = true;
     }
 
     void aimed(int sign) {
@@ -239,6 +242,7 @@ public final class SlowUnits {
             int inheritedSlots = Shards.slotsAmong(
                     Shards.slotsOf(settings), settings.getShard().getInheritedSlots());
             IntFunction<SplitCustody> custody = SplitCustody.under(settings);
+            double unknownSeconds = dated ? Leaps.unknownTimerSeconds(settings, nowSeconds + wallAheadSeconds) : 0;
             for (SlowUnit unit : bySlot.values()) {
                 boolean restored = settings.getLeap() > 0 && !unit.enrolled().getSlotGivenAnew();
                 boolean loadable = settings.getUnfencedW() > 0 || !unit.isUnfenced();
@@ -247,6 +251,9 @@ public final class SlowUnits {
                         custody.apply(unit.slot()),
                         nowSeconds,
                         listenedSeconds);
+                if (restored && unknownSeconds > 0) {
+                    unit.mayKeepALoadUntil(nowSeconds + unknownSeconds);
+                }
                 unit.judgeReadiness(deadlineSeconds(), nowSeconds);
             }
             presume(nowSeconds);

@@ -1,7 +1,7 @@
 package tidewell.planner.survey;
 
-import tidewell.planner.estimate.StatedDoubt;
 import java.util.BitSet;
+import tidewell.planner.estimate.StatedDoubt;
 import tidewell.planner.tuning.SteeringTuning;
 
 /**
