@@ -10,4 +10,4 @@
 
 **Test.** `LoadOfALostLogTest.theLastRowOfAUnitWhoseTimeWasTakenBackHasNone`.
 
-**Cost.** One more entry. A time that was corrected under 0.8.0 stays in the roster, and a backup without the catalog still saves a stated time as the enrolled one.
+**Cost.** One more entry. A time that was corrected under 0.8.0 stays in the roster.

@@ -10,4 +10,4 @@
 
 **Test.** `UncountedEnergyTest.aNewOrRestoredLogHasItFromItsRow` and `aRetiredSlotHasItForAsLongAsItsRow`.
 
-**Cost.** After a restore the bounds have such a unit's whole rating both ways. A period that begins with the very first segment of a new or restored log still lacks the load.
+**Cost.** After a restore the bounds have such a unit's whole rating both ways. A period that begins with a log's first segment was [K401](K401-first-segment-lacked-an-open-load.md).

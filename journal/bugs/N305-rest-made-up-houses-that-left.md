@@ -10,4 +10,4 @@ Found by: the sweep of 0.8.0 (the leads of verdicts and users), and a tester wit
 
 **Tests.** `BaselineHasATimeTest.theRestDoNotMakeUpTheHousesOfUnitsThatLeaveOrJoin` and `norThoseOfAGroupUnderTest`, and two in `HouseForecastTest`.
 
-**Cost.** Those houses are in doubt for the lead and 10 s. A restart within that time is [N308](N308-restart-forgets-houses-that-left.md).
+**Cost.** Those houses are in doubt for the lead and 10 s. A restart within that time was [N308](N308-restart-forgets-houses-that-left.md).

@@ -41,4 +41,4 @@ Where agents die, a quarter of the sound targets get an alarm, since nothing sho
 
 ## What is left
 
-A restored pool knows no time that was first stated after its backup. A shard that is lost once counted only what it last knew to be kept ([P3e](../bugs/P3e-agents-that-die-in-a-lost-shard.md)).
+A restored pool takes a time that was first stated after its backup to be five minutes ([X305](../bugs/X305-timer-stated-after-the-backup.md)). A shard that is lost once counted only what it last knew to be kept ([P3e](../bugs/P3e-agents-that-die-in-a-lost-shard.md)).
