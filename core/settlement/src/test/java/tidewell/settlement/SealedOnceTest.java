@@ -122,6 +122,17 @@ class SealedOnceTest {
         return workers;
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void strainedReplicasDoNotWaitForAFollowerThatIsDown(int down) throws IOException {
+        replicas.members.forEach(node -> replicas.ledger(node).giveWayWhile(() -> true));
+        replicas.ledger(0).hurry(replicas.view(0));
+        replicas.cutOff.add(down);
+        replicas.pass(4_000);
+
+        assertSealedOn(0, 3 - down);
+    }
+
     @Test
     void withoutTheFileEachReplicaMakesItsOwn() throws IOException {
         replicas.wire = (_, message) -> message.hasPiece() ? LedgerMessage.getDefaultInstance() : message;

@@ -45,6 +45,10 @@ final class Holdings {
                 .anyMatch(word -> word.getConfirmed() && word.getCandidate().equals(fileHash));
     }
 
+    boolean isHeard(int node) {
+        return !believed(node).getSalt().isEmpty();
+    }
+
     boolean isAtWork(int node) {
         return believed(node).getAtWork();
     }

@@ -29,8 +29,8 @@ final class Sealer {
     /** About a tenth of what a core makes or confirms. */
     private static final long PATIENCE_BYTES_PER_MILLI = 2_000;
 
-    /** For a peer that is at work, whose disk may hang, and for any while this node is strained and hears late. */
-    private static final long FURTHER_PATIENCE_MILLIS = 20_000;
+    /** For a peer that is at work, whose disk may hang, and for any while this node is strained and hears late. A backup waits out two. */
+    private static final long FURTHER_PATIENCE_MILLIS = 10_000;
 
     private static final long ANSWER_MILLIS = 250;
 
@@ -167,8 +167,11 @@ final class Sealer {
 
     /** The replicas that did not make the file take turns, cut by cut. Strained ones do only if all are. */
     private boolean hasTurnAfter(int maker) {
-        List<Integer> others =
-                log.members().stream().filter(node -> node != maker).sorted().toList();
+        // A strained replica is patient, and would wait long for one that is down.
+        List<Integer> others = log.members().stream()
+                .filter(node -> node != maker && (!strained || node == around.node() || holdings.isHeard(node)))
+                .sorted()
+                .toList();
         List<Integer> free =
                 others.stream().filter(node -> !holdings.givesWay(node)).toList();
         List<Integer> takers = free.isEmpty() ? others : free;
