@@ -6,7 +6,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.UncheckedIOException;
-import java.util.function.BiPredicate;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509ExtendedTrustManager;
 import tidewell.web.identity.Issuers.Issuer;
@@ -23,17 +22,21 @@ record PortTls(KeySet keys, SslContext context) {
     private static final int MAX_CHAIN_BYTES = 32 << 10;
 
     enum Use {
-        LINKS(Trust::mayLink, MAX_LINK_CHAIN_BYTES),
-        WEB((_, _) -> true, MAX_CHAIN_BYTES),
-        PEERS(Trust::isOfTheCluster, MAX_CHAIN_BYTES),
-        DIALLING_PEERS(Trust::isOfTheCluster, MAX_CHAIN_BYTES);
+        LINKS,
+        WEB,
+        PEERS,
+        DIALLING_PEERS;
 
-        private final BiPredicate<Trust, Issuer> mayCertifyTheOtherEnd;
-        private final int maxChainBytes;
+        boolean mayMeetCertificatesOf(Issuer issuer, Trust trust) {
+            return switch (this) {
+                case LINKS -> trust.mayLink(issuer);
+                case WEB -> true;
+                case PEERS, DIALLING_PEERS -> trust.isOfTheCluster(issuer);
+            };
+        }
 
-        Use(BiPredicate<Trust, Issuer> mayCertifyTheOtherEnd, int maxChainBytes) {
-            this.mayCertifyTheOtherEnd = mayCertifyTheOtherEnd;
-            this.maxChainBytes = maxChainBytes;
+        int maxChainBytes() {
+            return this == LINKS ? MAX_LINK_CHAIN_BYTES : MAX_CHAIN_BYTES;
         }
     }
 
@@ -48,7 +51,7 @@ record PortTls(KeySet keys, SslContext context) {
             return new PortTls(
                     keys,
                     side.sslProvider(provider(keys, use))
-                            .trustManager(new CheckedChains(checks, use.maxChainBytes))
+                            .trustManager(new CheckedChains(checks, use.maxChainBytes()))
                             .protocols("TLSv1.3")
                             .build());
         } catch (SSLException unusable) {
@@ -63,7 +66,7 @@ record PortTls(KeySet keys, SslContext context) {
     /** BoringSSL takes no Ed25519, P-521 or RSA-PSS key from the other end, and another's authority may have certified those. */
     private static SslProvider provider(KeySet keys, Use use) {
         boolean anyKey = keys.trust().issuers().all().stream()
-                .anyMatch(it -> !Signer.made(it.certificate()) && use.mayCertifyTheOtherEnd.test(keys.trust(), it));
+                .anyMatch(it -> !Signer.made(it.certificate()) && use.mayMeetCertificatesOf(it, keys.trust()));
         return anyKey ? SslProvider.JDK : SslContext.defaultServerProvider();
     }
 }
