@@ -3,6 +3,7 @@ package tidewell.planner.split;
 import static tidewell.planner.tuning.SteeringTuning.EXCESS_SHARE;
 import static tidewell.planner.tuning.SteeringTuning.FEWEST_MOVED;
 import static tidewell.planner.tuning.SteeringTuning.FEWEST_UNWOUND;
+import static tidewell.planner.tuning.SteeringTuning.HARMLESS_STEP_BANDS;
 import static tidewell.planner.tuning.SteeringTuning.LEAST_MOVE_BANDS;
 import static tidewell.planner.tuning.SteeringTuning.LEVELLING_BANDS;
 import static tidewell.planner.tuning.SteeringTuning.PASSED_ON_BANDS;
@@ -366,7 +367,8 @@ public final class TierSplit {
     private double step(int slot, int sign, double leftWatts, double stepWatts, Limit limit) {
         double strideWatts = strideWatts(slot);
         double roomWatts = roomWatts(slot, sign, limit, strideWatts / 2);
-        if (roomWatts <= 0) {
+        // Past its fair share it has room only for a sliver, which would cost as much as a whole step.
+        if (roomWatts <= 0 || (table.isLarge() && roomWatts(slot, sign, limit, 0) <= 0)) {
             return 0;
         }
         double mostWatts = Math.min(leftWatts, Math.min(strideWatts, roomWatts));
@@ -421,7 +423,8 @@ public final class TierSplit {
     }
 
     private double stepWatts(double moveWatts) {
-        return Math.max(leastMoveWatts(), moveWatts / Math.min(fewestMoved, Math.max(1, tier.count / 2)));
+        double leastWatts = table.isLarge() ? HARMLESS_STEP_BANDS * bandWatts : leastMoveWatts();
+        return Math.max(leastWatts, moveWatts / Math.min(fewestMoved, Math.max(1, tier.count / 2)));
     }
 
     private double leastMoveWatts() {

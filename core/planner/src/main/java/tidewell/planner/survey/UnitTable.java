@@ -9,6 +9,7 @@ import tidewell.planner.estimate.Makers;
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.UnitPrefetch;
 import tidewell.planner.estimate.UnreadTails;
+import tidewell.planner.tuning.PoolSizes;
 import tidewell.protocol.log.Unit;
 
 /**
@@ -227,6 +228,10 @@ public final class UnitTable {
 
     public int rows() {
         return units.size();
+    }
+
+    public boolean isLarge() {
+        return rows() > PoolSizes.LARGE;
     }
 
     public int room() {

@@ -35,5 +35,11 @@ public final class PoolSizes {
     /** Among so many the units' own errors cancel, and what is left fits into the band. */
     public static final int ERRORS_FIT_THE_BAND = 1_000;
 
+    /**
+     * Beyond this no single unit shows in the sums, and their number is what costs. So moves go to few units in whole
+     * steps, and limits that only wander are followed less closely. See journal/decisions/fewer-moves.md.
+     */
+    public static final int LARGE = 1_000;
+
     private PoolSizes() {}
 }

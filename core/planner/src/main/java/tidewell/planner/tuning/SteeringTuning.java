@@ -270,6 +270,9 @@ public final class SteeringTuning {
     /** How far the units of a tier are moved toward their fair shares in one round, in all, as a share of the band. */
     public static final double LEVELLING_BANDS = 0.25;
 
+    /** One unit's errors in a step of this share of the band need not cancel, so a large log takes none smaller. */
+    public static final double HARMLESS_STEP_BANDS = 0.05;
+
     /** Less than this share of the band is not worth a command. */
     public static final double LEAST_MOVE_BANDS = 0.004;
 
