@@ -13,6 +13,9 @@ final class RowWriter {
     /** A setpoint this share of nameplate beyond usable power is taken back at once: the limit may lift again. */
     private static final double OVERCOMMITTED = 0.03;
 
+    /** A settled unit of a large log keeps the limits of its row while its usable power is within this share of them. */
+    private static final double WANDERED_SHARE = 0.02;
+
     /** An idle unit is sent a zero this often, to learn whether and how fast commands get through. */
     private static final double IDLE_CHECK_SECONDS = 15;
 
@@ -62,16 +65,15 @@ final class RowWriter {
         return largestWatts;
     }
 
-    void write(TrackedUnit unit, double nowSeconds) {
-        writeReadings(unit);
+    /**
+     * Writes all but the readings, which come first.
+     *
+     * @param settled the row {@link #isOtherwiseAsWritten}
+     */
+    void writeRest(TrackedUnit unit, boolean settled, double nowSeconds) {
         writeLimits(unit);
-        if (isOtherwiseAsWritten(unit)) {
-            // The report may have confirmed a renewal.
-            writeHold(
-                    unit,
-                    table.value(unit.slot, UnitTable.SETPOINT_WATTS),
-                    unit.commands.newestEndSeconds(),
-                    Double.POSITIVE_INFINITY);
+        if (settled) {
+            writeSettledHold(unit);
         } else {
             writeHardware(unit);
             writeResponse(unit);
@@ -79,12 +81,29 @@ final class RowWriter {
         }
     }
 
+    /** A report may have confirmed a renewal. */
+    void writeSettledHold(TrackedUnit unit) {
+        writeHold(
+                unit,
+                table.value(unit.slot, UnitTable.SETPOINT_WATTS),
+                unit.commands.newestEndSeconds(),
+                Double.POSITIVE_INFINITY);
+    }
+
+    /** Whether its usable power has only wandered with its baseline. Among many units that cancels. */
+    boolean hasLimitsAsWritten(TrackedUnit unit) {
+        double upWatts = table.value(unit.slot, UnitTable.UP_WATTS);
+        double downWatts = table.value(unit.slot, UnitTable.DOWN_WATTS);
+        return Math.abs(unit.usableWatts(1) - upWatts) <= WANDERED_SHARE * upWatts
+                && Math.abs(unit.usableWatts(-1) - downWatts) <= WANDERED_SHARE * downWatts;
+    }
+
     /** Most reports are of a settled unit, and change only its readings and limits. */
-    private boolean isOtherwiseAsWritten(TrackedUnit unit) {
-        int flags = SetpointLeeway.flags(table, unit.slot) | linkFlags(unit);
+    boolean isOtherwiseAsWritten(TrackedUnit unit) {
         return unit.isUnchanged()
                 && !table.isOutdated(unit.slot)
-                && (table.flags(unit.slot) & (LINK_FLAGS | UNDER_WAY_FLAGS)) == flags
+                && (table.flags(unit.slot) & (LINK_FLAGS | UNDER_WAY_FLAGS))
+                        == (SetpointLeeway.flags(table, unit.slot) | linkFlags(unit))
                 && table.seconds(unit.slot, UnitTable.TRUSTED_FROM) == unit.link.trustedFromSeconds()
                 && table.seconds(unit.slot, UnitTable.CHANGE_FROM) == unit.commands.changeFromSeconds();
     }
@@ -177,7 +196,7 @@ final class RowWriter {
         return waitSeconds > 0 ? Math.min(untilSeconds, nowSeconds + waitSeconds) : untilSeconds;
     }
 
-    private void writeReadings(TrackedUnit unit) {
+    void writeReadings(TrackedUnit unit) {
         table.put(unit.slot, UnitTable.BASELINE_WATTS, unit.charge.baselineWatts());
         table.put(unit.slot, UnitTable.METERED_WATTS, unit.watts());
         table.put(unit.slot, UnitTable.ANCHOR_WATTS, unit.delivery.watts());

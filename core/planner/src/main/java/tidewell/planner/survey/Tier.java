@@ -213,16 +213,16 @@ public final class Tier {
         down.take(running, DOWN);
     }
 
-    /** Puts a row into the running sums, or with a sign of -1 takes them out. */
-    void count(UnitTable table, SetpointLeeway leeway, int slot, int sign) {
+    /** See {@link Totals#countReadings}. */
+    void countReadings(UnitTable table, int slot, int sign) {
         double metered = table.value(slot, UnitTable.METERED_WATTS);
         running.add(LEVEL, sign, table.is(slot, UnitTable.WAITING) ? metered : table.value(slot, UnitTable.GOAL_WATTS));
         running.add(METERED, sign, metered);
         running.add(ANCHOR, sign, table.value(slot, UnitTable.ANCHOR_WATTS));
-        countReach(table, leeway, slot, sign);
     }
 
-    private void countReach(UnitTable table, SetpointLeeway leeway, int slot, int sign) {
+    /** See {@link Totals#countReach}. */
+    void countReach(UnitTable table, SetpointLeeway leeway, int slot, int sign) {
         double goalWatts = leeway.isWaiting(slot) ? 0 : table.value(slot, UnitTable.GOAL_WATTS);
         double loadUpWatts = (Math.abs(goalWatts) + goalWatts) / 2;
         double upWatts = leeway.reachWatts(slot, 1);

@@ -105,14 +105,16 @@ public final class Totals {
     }
 
     private void count(int slot, int sign) {
-        sums.add(NAMEPLATE, sign, table.value(slot, UnitTable.NAMEPLATE_WATTS));
-        sums.add(UP_DOUBTED, sign, table.value(slot, UnitTable.UP_DOUBTED_WATTS));
-        sums.add(DOWN_DOUBTED, sign, table.value(slot, UnitTable.DOWN_DOUBTED_WATTS));
+        countReadings(slot, sign);
+        countReach(slot, sign);
+    }
+
+    /** The sums that any report changes. With a sign of -1 it takes the row out of them. */
+    void countReadings(int slot, int sign) {
         sums.add(BASELINE, sign, table.value(slot, UnitTable.BASELINE_WATTS));
-        sums.add(
-                table.value(slot, UnitTable.READ_WATTS) == 0 ? BLANK : TELLING,
-                sign,
-                table.is(slot, UnitTable.IDLE) ? 1 : 0);
+        if (table.is(slot, UnitTable.IDLE)) {
+            sums.add(table.value(slot, UnitTable.READ_WATTS) == 0 ? BLANK : TELLING, sign, 1);
+        }
         sums.add(table.is(slot, UnitTable.STEERED) ? REST : ABSENT_REST, sign, table.value(slot, UnitTable.REST_WATTS));
         sums.add(REST_VARIANCE, sign, table.value(slot, UnitTable.REST_VARIANCE));
         if (!table.is(slot, UnitTable.STEERED)
@@ -123,15 +125,25 @@ public final class Totals {
             sums.add(OWN, sign, table.value(slot, UnitTable.OWN_WATTS));
         }
         if (table.is(slot, UnitTable.STEERED)) {
-            sums.add(UP, sign, table.value(slot, UnitTable.UP_WATTS));
-            sums.add(DOWN, sign, table.value(slot, UnitTable.DOWN_WATTS));
-            sums.add(ALLOCATED, sign, table.value(slot, UnitTable.SETPOINT_WATTS));
             counted.add(sign, table.value(slot, UnitTable.COUNTED_OFF_WATTS));
-            tiers[table.tier(slot)].count(table, leeway, slot, sign);
+            tiers[table.tier(slot)].countReadings(table, slot, sign);
             paths.count(slot, sign);
             if (table.is(slot, UnitTable.WAITING | UnitTable.UNTRIED | UnitTable.EXAMINED)) {
                 countUnready(slot, sign);
             }
+        }
+    }
+
+    /** The others, which rest on no reading: what the unit may be asked for, and how it would follow. */
+    void countReach(int slot, int sign) {
+        sums.add(NAMEPLATE, sign, table.value(slot, UnitTable.NAMEPLATE_WATTS));
+        sums.add(UP_DOUBTED, sign, table.value(slot, UnitTable.UP_DOUBTED_WATTS));
+        sums.add(DOWN_DOUBTED, sign, table.value(slot, UnitTable.DOWN_DOUBTED_WATTS));
+        if (table.is(slot, UnitTable.STEERED)) {
+            sums.add(UP, sign, table.value(slot, UnitTable.UP_WATTS));
+            sums.add(DOWN, sign, table.value(slot, UnitTable.DOWN_WATTS));
+            sums.add(ALLOCATED, sign, table.value(slot, UnitTable.SETPOINT_WATTS));
+            tiers[table.tier(slot)].countReach(table, leeway, slot, sign);
         }
     }
 

@@ -385,10 +385,19 @@ public final class UnitTable {
     }
 
     private void write(TrackedUnit unit, double nowSeconds) {
-        totals.takeOut(unit.slot);
-        writer.write(unit, nowSeconds);
-        placing.place(unit.slot, nowSeconds);
-        totals.putIn(unit.slot);
+        totals.countReadings(unit.slot, -1);
+        writer.writeReadings(unit);
+        boolean settled = writer.isOtherwiseAsWritten(unit);
+        if (settled && isLarge() && writer.hasLimitsAsWritten(unit)) {
+            writer.writeSettledHold(unit);
+            totals.countReadings(unit.slot, 1);
+            placing.retime(unit.slot, nowSeconds);
+        } else {
+            totals.countReach(unit.slot, -1);
+            writer.writeRest(unit, settled, nowSeconds);
+            placing.place(unit.slot, nowSeconds);
+            totals.putIn(unit.slot);
+        }
         tails.write(unit);
     }
 
