@@ -229,7 +229,7 @@ final class Stalls {
     }
 
     /** Whether no reading has yet shown the unit to be past its newest occasion for a pause. */
-    private boolean isOpen() {
+    boolean isOpen() {
         return pause != Pause.NONE && overSeconds == Double.POSITIVE_INFINITY;
     }
 

@@ -121,13 +121,6 @@ public final class UnitPrefetch {
         parts();
     }
 
-    /** What says where their power is going. */
-    void forPaths() {
-        links();
-        drop(i -> unit(i).settledPeriod.hasBegun());
-        parts();
-    }
-
     /** What a renewal needs. It comes first. */
     private void links() {
         double sum = 0;

@@ -128,10 +128,31 @@ final class PowerPaths {
         }
     }
 
+    /** One steered unit's part of the first of the last {@link #watts}, which were of this time. */
+    double wattsOf(int slot, double nowSeconds) {
+        double goal = table.value(slot, UnitTable.GOAL_WATTS);
+        if (!table.is(slot, UnitTable.MOVING)) {
+            double seconds = Math.max(0, nowSeconds - table.seconds(slot, UnitTable.REPORTED));
+            double leftShare = Decay.after(seconds * TAUS_PER_SECOND[table.tauClass(slot)]);
+            return goal + leftShare * (table.value(slot, UnitTable.METERED_WATTS) - goal);
+        }
+        if (age(slot) + 1 >= table.pathSteps(slot)) {
+            return goal;
+        }
+        double before = Float.float16ToFloat(drawn[slot * MOST_STEPS + age(slot)]);
+        double after = Float.float16ToFloat(drawn[slot * MOST_STEPS + age(slot) + 1]);
+        return goal
+                + table.value(slot, UnitTable.NAMEPLATE_WATTS) * (before + pastSteps(nowSeconds) * (after - before));
+    }
+
+    private double pastSteps(double nowSeconds) {
+        return Math.max(0, nowSeconds * (1 / STEP_SECONDS) - (double) newestStep);
+    }
+
     /** At each step of a forecast. */
     double[] watts(double nowSeconds) {
         advanceTo(nowSeconds);
-        double past = Math.max(0, nowSeconds * (1 / STEP_SECONDS) - (double) newestStep);
+        double past = pastSteps(nowSeconds);
         double[] watts = new double[STEPS + 1];
         for (int step = 0; step <= STEPS; step++) {
             watts[step] = goalWatts.get(0) + movingWatts[step] + past * (movingWatts[step + 1] - movingWatts[step]);

@@ -46,6 +46,7 @@ final class RowWriter {
             | UnitTable.UNEXAMINED
             | UnitTable.EXAMINED
             | UnitTable.UNFORESEEN
+            | UnitTable.PAUSING
             | UnitTable.LOADED
             | UnitTable.IDLE;
 
@@ -137,6 +138,7 @@ final class RowWriter {
         boolean lapsing = setpointWatts == 0 && unit.commands.expectedWatts(nowSeconds) != 0;
         int flags = (unit.isWorthTrying(link.reportSeconds()) ? UnitTable.UNTRIED : 0)
                 | (unit.wakesUnforeseen() ? UnitTable.UNFORESEEN : 0)
+                | (unit.hasOpenPause() ? UnitTable.PAUSING : 0)
                 | (lapsing ? UnitTable.LAPSING : 0)
                 | (moving ? UnitTable.MOVING : 0)
                 | (setpointWatts != 0 ? UnitTable.LOADED : 0)

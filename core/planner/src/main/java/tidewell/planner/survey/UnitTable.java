@@ -162,6 +162,9 @@ public final class UnitTable {
     /** It cuts setpoints down to a step. */
     static final int STEPPED = 1 << 26;
 
+    /** No reading has shown it to be past its newest occasion for a sleep or a rest. */
+    static final int PAUSING = 1 << 27;
+
     static final int NO_TIER = -1;
 
     /** Rows from this slot on are never put off, which bounds the work that a new coordinator finds waiting. */

@@ -1,6 +1,8 @@
-package tidewell.planner.estimate;
+package tidewell.planner.survey;
 
-import java.util.List;
+import tidewell.planner.estimate.Makers;
+import tidewell.planner.estimate.TrackedUnit;
+import tidewell.planner.estimate.UnitResponse;
 import tidewell.planner.tuning.PoolSizes;
 
 /**
@@ -20,27 +22,27 @@ public final class EstimateDoubt {
 
     private static final double LEARNING_TIMES = 1.5;
 
-    private final List<TrackedUnit> units;
+    /** A unit that is not on the move stands still if it is within this share of nameplate of its goal. */
+    private static final double STILL_SHARE = 3 * UnitResponse.METER_NOISE;
+
+    private final UnitTable table;
     private final Makers makers;
-    private final UnitPrefetch fetch;
-    private final Trajectory trajectory = new Trajectory();
     private long watts;
     private double countedOffWatts;
 
-    public EstimateDoubt(List<TrackedUnit> units, Makers makers) {
-        this.units = units;
+    public EstimateDoubt(UnitTable table, Makers makers) {
+        this.table = table;
         this.makers = makers;
-        fetch = new UnitPrefetch(units);
     }
 
     /**
-     * Reads every unit of a small pool, and so belongs with each survey.
+     * Reads every row of a small pool, as the survey of this time has left it.
      *
      * @param blind the silent units are steered as if they heard, which is right for all of them or for none
      */
     public void take(double atSeconds, double listenedSeconds, boolean blind) {
-        double ownWatts = units.size() < PoolSizes.ERRORS_FIT_THE_BAND
-                ? Math.max(1, PoolSizes.ERR_TOGETHER / Math.max(PoolSizes.ERR_TOGETHER / 2.0, units.size()))
+        double ownWatts = table.rows() < PoolSizes.ERRORS_FIT_THE_BAND
+                ? Math.max(1, PoolSizes.ERR_TOGETHER / Math.max(PoolSizes.ERR_TOGETHER / 2.0, table.rows()))
                         * Math.sqrt(squares(atSeconds, listenedSeconds))
                 : 0;
         watts = Math.round((atSeconds < LEARNING_SECONDS ? LEARNING_TIMES : 1) * ownWatts
@@ -54,26 +56,23 @@ public final class EstimateDoubt {
 
     /** How much more than is believed the counters showed in all, when the doubt was last taken. */
     public long disputedWatts() {
-        return units.size() < PoolSizes.COUNTERS_AGREE ? Math.round(countedOffWatts) : 0;
+        return table.rows() < PoolSizes.COUNTERS_AGREE ? Math.round(countedOffWatts) : 0;
     }
 
     private double squares(double atSeconds, double listenedSeconds) {
         double[] countedWatts = new double[makers.count()];
         double[] pausedWatts = new double[makers.count()];
         double squares = 0;
-        for (int slot = 0; slot < units.size(); slot++) {
-            if (slot % UnitPrefetch.MOST == 0) {
-                fetchFrom(slot);
-            }
-            TrackedUnit unit = units.get(slot);
-            if (unit.isAnswering(listenedSeconds) && !unit.link.isDeaf()) {
-                double unreadWatts = unreadWatts(unit, atSeconds);
-                squares +=
-                        Math.pow(UNREAD_SHARE * unreadWatts, 2) + Math.pow(COUNTED_TIMES * unit.countedOffWatts(), 2);
-                countedWatts[unit.maker.number] += unit.countedOffWatts();
-                pausedWatts[unit.maker.number] += unreadWatts != 0 && unit.stalls.mayBePaused() ? unreadWatts : 0;
+        for (int slot = 0; slot < table.rows(); slot++) {
+            if (table.isAnswering(slot, listenedSeconds) && !table.is(slot, UnitTable.DEAF)) {
+                double unreadWatts = unreadWatts(slot, atSeconds);
+                double offWatts = table.value(slot, UnitTable.COUNTED_OFF_WATTS);
+                int maker = (int) table.value(slot, UnitTable.MAKER);
+                squares += Math.pow(UNREAD_SHARE * unreadWatts, 2) + Math.pow(COUNTED_TIMES * offWatts, 2);
+                countedWatts[maker] += offWatts;
+                pausedWatts[maker] += unreadWatts != 0 && mayBePaused(slot) ? unreadWatts : 0;
             } else {
-                squares += Math.pow(UNKNOWN_SHARE * toldWatts(unit, listenedSeconds), 2);
+                squares += Math.pow(UNKNOWN_SHARE * toldWatts(table.unit(slot), listenedSeconds), 2);
             }
         }
         countedOffWatts = 0;
@@ -84,19 +83,15 @@ public final class EstimateDoubt {
         return squares;
     }
 
-    private void fetchFrom(int firstSlot) {
-        fetch.clear();
-        for (int slot = firstSlot; slot < Math.min(units.size(), firstSlot + UnitPrefetch.MOST); slot++) {
-            fetch.add(slot);
-        }
-        fetch.forPaths();
+    private boolean mayBePaused(int slot) {
+        return table.is(slot, UnitTable.PAUSING) && table.unit(slot).mayBePaused();
     }
 
     private double blindWatts(double listenedSeconds) {
-        return Math.abs(units.stream()
-                .filter(unit -> !unit.isAnswering(listenedSeconds))
-                .mapToDouble(unit -> unit.commands.newestWatts(listenedSeconds))
-                .sum());
+        double[] sum = {0};
+        table.readAllCommands(unit -> sum[0] +=
+                table.isAnswering(unit.slot, listenedSeconds) ? 0 : unit.commands.newestWatts(listenedSeconds));
+        return Math.abs(sum[0]);
     }
 
     private static double toldWatts(TrackedUnit unit, double listenedSeconds) {
@@ -104,16 +99,12 @@ public final class EstimateDoubt {
         return unit.commands.furthestWatts(1, sinceSeconds) + unit.commands.furthestWatts(-1, sinceSeconds);
     }
 
-    private double unreadWatts(TrackedUnit unit, double atSeconds) {
-        if (unit.isSteady(atSeconds)) {
-            return 0;
-        }
-        double fromSeconds = unit.link.reportSeconds();
-        // The forecast counts on the commands since its last report too.
-        unit.commands.write(trajectory.schedule, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
-        unit.limit(trajectory);
-        trajectory.span(unit.watts(), fromSeconds, Math.max(fromSeconds, atSeconds));
-        trajectory.moving(unit.wattsPerSecond());
-        return unit.response.follow(trajectory) - unit.delivery.watts();
+    /** The forecast counts on the commands since its last report too. */
+    private double unreadWatts(int slot, double atSeconds) {
+        double anchorWatts = table.value(slot, UnitTable.ANCHOR_WATTS);
+        boolean still = !table.is(slot, UnitTable.MOVING)
+                && Math.abs(table.value(slot, UnitTable.GOAL_WATTS) - anchorWatts)
+                        <= STILL_SHARE * table.value(slot, UnitTable.NAMEPLATE_WATTS);
+        return still ? 0 : table.totals.paths.wattsOf(slot, atSeconds) - anchorWatts;
     }
 }
