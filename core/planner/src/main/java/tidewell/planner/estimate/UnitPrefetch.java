@@ -32,14 +32,10 @@ public final class UnitPrefetch {
     /** Fetches these units a few at a time, and passes each on. */
     public void forEach(BitSet wanted, Consumer<TrackedUnit> action) {
         for (int slot = wanted.nextSetBit(0); slot >= 0; ) {
-            for (clear(); slot >= 0 && count < MOST; slot = wanted.nextSetBit(slot + 1)) {
-                add(slot);
-            }
+            slot = take(wanted, slot);
             links();
             parts();
-            for (int i = 0; i < count; i++) {
-                action.accept(unit(i));
-            }
+            passOn(action);
         }
     }
 
@@ -58,30 +54,41 @@ public final class UnitPrefetch {
                 sum += unit.response.touchCovariance() + unit.stalls.touchPauses() + unit.identity.touch();
             }
             touched += sum;
-            for (int i = 0; i < count; i++) {
-                action.accept(unit(i));
-            }
+            passOn(action);
         }
     }
 
-    /** The same for all units, of which only the commands are fetched. */
-    public void forAllCommands(Consumer<TrackedUnit> action) {
-        for (int from = 0; from < units.size(); from += MOST) {
-            int to = Math.min(units.size(), from + MOST);
+    /** The same for these units, of which only the commands are fetched. */
+    public void forTheirCommands(BitSet wanted, Consumer<TrackedUnit> action) {
+        for (int slot = wanted.nextSetBit(0); slot >= 0; ) {
+            slot = take(wanted, slot);
             double sum = 0;
-            for (int slot = from; slot < to; slot++) {
-                sum += units.get(slot).slot;
+            for (int i = 0; i < count; i++) {
+                sum += unit(i).slot;
             }
-            for (int slot = from; slot < to; slot++) {
-                sum += units.get(slot).commands.touch();
+            for (int i = 0; i < count; i++) {
+                sum += unit(i).commands.touch();
             }
-            for (int slot = from; slot < to; slot++) {
-                sum += units.get(slot).commands.touchRows();
+            for (int i = 0; i < count; i++) {
+                sum += unit(i).commands.touchRows();
             }
             touched += sum;
-            for (int slot = from; slot < to; slot++) {
-                action.accept(units.get(slot));
-            }
+            passOn(action);
+        }
+    }
+
+    /** Lists as many of the slots as fit, from this one on, and returns the next. */
+    private int take(BitSet wanted, int firstSlot) {
+        int slot = firstSlot;
+        for (clear(); slot >= 0 && count < MOST; slot = wanted.nextSetBit(slot + 1)) {
+            add(slot);
+        }
+        return slot;
+    }
+
+    private void passOn(Consumer<TrackedUnit> action) {
+        for (int i = 0; i < count; i++) {
+            action.accept(unit(i));
         }
     }
 

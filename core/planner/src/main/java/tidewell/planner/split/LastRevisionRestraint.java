@@ -8,6 +8,7 @@ import static tidewell.planner.tuning.SteeringTuning.STEERED_BAND_SHARE;
 
 import java.util.BitSet;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 import tidewell.planner.estimate.TrackedUnit;
 import tidewell.planner.estimate.UnitResponse;
 import tidewell.planner.survey.Commands;
@@ -105,12 +106,27 @@ public final class LastRevisionRestraint {
             formerUpWatts = new double[table.room()];
             formerDownWatts = new double[table.room()];
         }
-        table.readAllCommands(unit -> {
-            gains[unit.slot] = table.value(unit.slot, UnitTable.GAIN);
-            standingWatts[unit.slot] = table.value(unit.slot, UnitTable.SETPOINT_WATTS);
+        // Most units have only the order that their rows show. The others are fetched.
+        BitSet others = table.among(steered, UnitTable.SOLE_ORDER);
+        survey.unseen.removeFrom(others);
+        others.flip(0, table.rows());
+        for (int slot = 0; slot < table.rows(); slot++) {
+            gains[slot] = table.value(slot, UnitTable.GAIN);
+            standingWatts[slot] = table.value(slot, UnitTable.SETPOINT_WATTS);
+            formerUpWatts[slot] = loadOf(slot, 1, standingWatts[slot]);
+            formerDownWatts[slot] = loadOf(slot, -1, standingWatts[slot]);
+        }
+        table.readCommands(others, unit -> {
             formerUpWatts[unit.slot] = formerLoadWatts(unit, 1);
             formerDownWatts[unit.slot] = formerLoadWatts(unit, -1);
         });
+        assert IntStream.range(0, table.rows()).allMatch(this::isGathered);
+    }
+
+    /** A row that hid an order would let its load be given twice. */
+    private boolean isGathered(int slot) {
+        return formerUpWatts[slot] == formerLoadWatts(table.unit(slot), 1)
+                && formerDownWatts[slot] == formerLoadWatts(table.unit(slot), -1);
     }
 
     /** A command that lowered a load may never have left its holder. No plan counts on it, unless it is sent again. */

@@ -88,10 +88,13 @@ public final class EstimateDoubt {
     }
 
     private double blindWatts(double listenedSeconds) {
-        double[] sum = {0};
-        table.readAllCommands(unit -> sum[0] +=
-                table.isAnswering(unit.slot, listenedSeconds) ? 0 : unit.commands.newestWatts(listenedSeconds));
-        return Math.abs(sum[0]);
+        double watts = 0;
+        for (int slot = 0; slot < table.rows(); slot++) {
+            if (!table.isAnswering(slot, listenedSeconds)) {
+                watts += table.unit(slot).commands.newestWatts(listenedSeconds);
+            }
+        }
+        return Math.abs(watts);
     }
 
     private static double toldWatts(TrackedUnit unit, double listenedSeconds) {

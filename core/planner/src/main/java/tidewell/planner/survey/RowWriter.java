@@ -47,6 +47,7 @@ final class RowWriter {
             | UnitTable.EXAMINED
             | UnitTable.UNFORESEEN
             | UnitTable.PAUSING
+            | UnitTable.SOLE_ORDER
             | UnitTable.LOADED
             | UnitTable.IDLE;
 
@@ -74,7 +75,7 @@ final class RowWriter {
     void writeRest(TrackedUnit unit, boolean settled, double nowSeconds) {
         writeLimits(unit);
         if (settled) {
-            writeSettledHold(unit);
+            writeSettledHold(unit, nowSeconds);
         } else {
             writeHardware(unit);
             writeResponse(unit);
@@ -83,12 +84,12 @@ final class RowWriter {
     }
 
     /** A report may have confirmed a renewal. */
-    void writeSettledHold(TrackedUnit unit) {
-        writeHold(
-                unit,
-                table.value(unit.slot, UnitTable.SETPOINT_WATTS),
-                unit.commands.newestEndSeconds(),
-                Double.POSITIVE_INFINITY);
+    void writeSettledHold(TrackedUnit unit, double nowSeconds) {
+        double setpointWatts = table.value(unit.slot, UnitTable.SETPOINT_WATTS);
+        // An earlier order may still be on its way to an inverter that gets them late.
+        boolean sole = unit.kept == null && unit.commands.newestWatts(nowSeconds) == setpointWatts;
+        table.putFlags(unit.slot, UnitTable.SOLE_ORDER, sole ? UnitTable.SOLE_ORDER : 0);
+        writeHold(unit, setpointWatts, unit.commands.newestEndSeconds(), Double.POSITIVE_INFINITY);
     }
 
     /** Whether its usable power has only wandered with its baseline. Among many units that cancels. */
@@ -162,6 +163,7 @@ final class RowWriter {
         double pathSeconds = table.is(unit.slot, UnitTable.MOVING)
                 ? table.totals.paths.lastsUntilSeconds(unit.slot)
                 : Double.POSITIVE_INFINITY;
+        table.putFlags(unit.slot, unit.isUnchanged() ? 0 : UnitTable.SOLE_ORDER, 0);
         writeHold(unit, setpointWatts, unit.commands.endSeconds(order), pathSeconds);
         return true;
     }

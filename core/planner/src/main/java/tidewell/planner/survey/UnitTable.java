@@ -165,6 +165,9 @@ public final class UnitTable {
     /** No reading has shown it to be past its newest occasion for a sleep or a rest. */
     static final int PAUSING = 1 << 27;
 
+    /** It is settled, so no order but {@link #SETPOINT_WATTS} can be in force, whichever commands got through. */
+    public static final int SOLE_ORDER = 1 << 28;
+
     static final int NO_TIER = -1;
 
     /** Rows from this slot on are never put off, which bounds the work that a new coordinator finds waiting. */
@@ -392,7 +395,7 @@ public final class UnitTable {
         writer.writeReadings(unit);
         boolean settled = writer.isOtherwiseAsWritten(unit);
         if (settled && isLarge() && writer.hasLimitsAsWritten(unit)) {
-            writer.writeSettledHold(unit);
+            writer.writeSettledHold(unit, nowSeconds);
             totals.countReadings(unit.slot, 1);
             placing.retime(unit.slot, nowSeconds);
         } else {
@@ -409,9 +412,9 @@ public final class UnitTable {
         fetch.forEach(slots, action);
     }
 
-    /** Passes on all units, to an action that reads only their commands. */
-    public void readAllCommands(Consumer<TrackedUnit> action) {
-        fetch.forAllCommands(action);
+    /** The same, to an action that reads only their commands. */
+    public void readCommands(BitSet slots, Consumer<TrackedUnit> action) {
+        fetch.forTheirCommands(slots, action);
     }
 
     /** Brings a row up to this time, and to the unit's commands. */

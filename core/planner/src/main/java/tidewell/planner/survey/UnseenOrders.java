@@ -33,6 +33,11 @@ public final class UnseenOrders {
         slots.clear(slot);
     }
 
+    /** Takes its units out of these. */
+    public void removeFrom(BitSet others) {
+        others.andNot(slots);
+    }
+
     /** The setpoint that a unit has if such a command did leave, or 0. */
     public double watts(TrackedUnit unit, double nowSeconds) {
         int slot = unit.slot;
