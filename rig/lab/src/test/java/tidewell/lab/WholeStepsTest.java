@@ -9,7 +9,7 @@ import tidewell.protocol.log.Setpoints;
 /** Each change of setpoint costs a command, a record and seconds of the estimator's long way, however small it is. */
 @Tag("slow")
 class WholeStepsTest {
-    private static final int UNITS = 2_000;
+    private static final int UNITS = 3_000;
 
     /** A twentieth of the smallest nameplate. */
     private static final int SLIVER_WATTS = 250;
@@ -19,7 +19,7 @@ class WholeStepsTest {
         int[] setpoints = new int[UNITS];
         int changes = 0;
         int slivers = 0;
-        for (Capture capture : Capture.ofReplicas("seed: 1, hardware: real, duration_s: 40, units: " + UNITS)) {
+        for (Capture capture : Capture.ofReplicas("seed: 1, hardware: real, duration_s: 30, units: " + UNITS)) {
             for (Capture.Call call : capture.calls) {
                 if (call instanceof Capture.Other other && other.method().getName().equals("commanded")
                         && other.arguments().get(1) instanceof Setpoints sent) {

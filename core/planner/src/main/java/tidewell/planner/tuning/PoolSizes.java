@@ -39,7 +39,7 @@ public final class PoolSizes {
      * Beyond this no single unit shows in the sums, and their number is what costs. So moves go to few units in whole
      * steps, and limits that only wander are followed less closely. See journal/decisions/fewer-moves.md.
      */
-    public static final int LARGE = 1_000;
+    public static final int LARGE = 2_500;
 
     private PoolSizes() {}
 }
