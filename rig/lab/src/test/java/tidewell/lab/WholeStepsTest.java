@@ -21,7 +21,8 @@ class WholeStepsTest {
         int slivers = 0;
         for (Capture capture : Capture.ofReplicas("seed: 1, hardware: real, duration_s: 30, units: " + UNITS)) {
             for (Capture.Call call : capture.calls) {
-                if (call instanceof Capture.Other other && other.method().getName().equals("commanded")
+                if (call instanceof Capture.Other other
+                        && other.method().getName().equals("commanded")
                         && other.arguments().get(1) instanceof Setpoints sent) {
                     for (int i = 0; i < sent.getSlotsCount(); i++) {
                         int movedWatts = Math.abs(sent.getWatts(i) - setpoints[sent.getSlots(i)]);

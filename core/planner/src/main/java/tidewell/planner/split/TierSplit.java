@@ -37,6 +37,9 @@ public final class TierSplit {
     /** A large unit may stop later than its substitutes start. Its load beyond so many bands waits for the next forecast. */
     private static final double UNAWAITED_BANDS = 0.45;
 
+    /** While so many units are in trouble, even a large log takes small steps, which are made a little sooner. */
+    private static final double TROUBLED_SHARE = 0.05;
+
     /** What a revision does besides its move. */
     public enum Upkeep {
         /** It renews only the holds that cannot wait. */
@@ -77,6 +80,7 @@ public final class TierSplit {
     private double strideShare;
     private double bandWatts;
     private double fewestMoved;
+    private boolean inWholeSteps;
     private boolean unwinds;
     private int onlySign;
 
@@ -152,6 +156,7 @@ public final class TierSplit {
         bandWatts = band;
         dismissedWatts = 0;
         unwinds = false;
+        inWholeSteps = table.isLarge() && survey.troubledShare() < TROUBLED_SHARE;
         strideShare = tier.kind == Tier.Kind.RATIONED ? RATIONED_STRIDE : STRIDE;
         fewestMoved = tier.kind == Tier.Kind.RATIONED ? 1 : FEWEST_MOVED;
     }
@@ -368,7 +373,7 @@ public final class TierSplit {
         double strideWatts = strideWatts(slot);
         double roomWatts = roomWatts(slot, sign, limit, strideWatts / 2);
         // Past its fair share it has room only for a sliver, which would cost as much as a whole step.
-        if (roomWatts <= 0 || (table.isLarge() && roomWatts(slot, sign, limit, 0) <= 0)) {
+        if (roomWatts <= 0 || (inWholeSteps && roomWatts(slot, sign, limit, 0) <= 0)) {
             return 0;
         }
         double mostWatts = Math.min(leftWatts, Math.min(strideWatts, roomWatts));
@@ -423,7 +428,7 @@ public final class TierSplit {
     }
 
     private double stepWatts(double moveWatts) {
-        double leastWatts = table.isLarge() ? HARMLESS_STEP_BANDS * bandWatts : leastMoveWatts();
+        double leastWatts = inWholeSteps ? HARMLESS_STEP_BANDS * bandWatts : leastMoveWatts();
         return Math.max(leastWatts, moveWatts / Math.min(fewestMoved, Math.max(1, tier.count / 2)));
     }
 

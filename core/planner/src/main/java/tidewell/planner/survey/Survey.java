@@ -262,6 +262,15 @@ public final class Survey {
                         <= Math.min(SteeringTuning.FEW_QUICK_UNITS, (table.rows() - unreachable.all.count()) / 2);
     }
 
+    /** The share of the units that have lately fallen silent, or are on probation. */
+    public double troubledShare() {
+        int units = unreachable.holding.count() + unreachable.steeredBlind.count();
+        for (int lagClass = 0; lagClass < Tier.CLASSES; lagClass++) {
+            units += tiers[Tier.Kind.PROBATION.rank * Tier.CLASSES + lagClass].count;
+        }
+        return (double) units / table.rows();
+    }
+
     /** Those that have a unit. */
     public List<Tier> usedTiers() {
         return used;
