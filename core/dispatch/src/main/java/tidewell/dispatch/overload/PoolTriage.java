@@ -21,15 +21,17 @@ public final class PoolTriage {
     /** A pool that is served again has its first target after this long. */
     private static final int RETURNING_MILLIS = 3_000;
     /** A target that is committed later moves no unit by the usual deadline. */
-    private static final int USELESS_MILLIS = 3_000;
+    static final int USELESS_MILLIS = 3_000;
     /** A starved node sheds revisions once it commits most targets later than this. A takeover holds up half at most. */
     private static final int LATE_MILLIS = 1_000;
     /** It then tries without after this long. */
     private static final int EXPECTED_LATE_MILLIS = 10_000;
     /** More pools are served while no target and no tick takes this long. */
     private static final int PROMPT_MILLIS = 1_400;
-    /** And all of them, if none takes this long for two rounds. One round may have no commit at all. */
+    /** And far more, if none takes this long for two rounds. One round may have no commit at all. */
     private static final int AT_EASE_MILLIS = 200;
+
+    private static final int EASE_LASTS_MILLIS = 2 * ROUND_MILLIS;
 
     /** A pool that is set aside may wait so many times as long. It must still take orders, but each further cut adds refusals. */
     private static final int SET_ASIDE_PATIENCE = 10;
@@ -41,6 +43,8 @@ public final class PoolTriage {
     private final ServedPools served = new ServedPools();
     private final Set<String> setAside = ConcurrentHashMap.newKeySet();
     private final Set<String> dispensable = ConcurrentHashMap.newKeySet();
+    /** Those that lost their last target. */
+    private final Set<String> failing = ConcurrentHashMap.newKeySet();
     /** The replicas may not know of the last cut yet, since their ticks and summaries wait behind the work before it. */
     private volatile boolean settling;
 
@@ -71,6 +75,10 @@ public final class PoolTriage {
         var _ = may ? dispensable.add(pool) : dispensable.remove(pool);
     }
 
+    void fails(String pool, boolean fails) {
+        var _ = fails ? failing.add(pool) : failing.remove(pool);
+    }
+
     /** For a pool that this node coordinates. */
     boolean hasRoomFor(String pool) {
         return served.has(pool);
@@ -93,7 +101,7 @@ public final class PoolTriage {
         }
     }
 
-    boolean hasSetAnyAside() {
+    public boolean hasSetAnyAside() {
         return !setAside.isEmpty();
     }
 
@@ -104,8 +112,8 @@ public final class PoolTriage {
     public synchronized void ticked(String pool, boolean isSetAside, long lateMillis, long nowMillis) {
         var _ = isSetAside ? setAside.add(pool) : setAside.remove(pool);
         took(isSetAside ? lateMillis / SET_ASIDE_PATIENCE : lateMillis, nowMillis);
-        if (!served.areAll() && nowMillis > uneasyMillis + 2L * ROUND_MILLIS) {
-            serveAll(nowMillis);
+        if (!served.areAll() && nowMillis > uneasyMillis + EASE_LASTS_MILLIS) {
+            takeBack(nowMillis);
         } else if (nowMillis >= roundEndsMillis) {
             endRound(nowMillis);
         }
@@ -115,6 +123,7 @@ public final class PoolTriage {
         served.remove(pool);
         setAside.remove(pool);
         dispensable.remove(pool);
+        failing.remove(pool);
     }
 
     /** A target of a pool that is served was committed, so long after it was due. */
@@ -156,12 +165,12 @@ public final class PoolTriage {
         if (badRounds >= BAD_ROUNDS) {
             cutTo(Math.max(served.weight() / 3, served.weight() * taken / (taken + lost)), nowMillis);
         } else if (cut && !starved) {
-            serveAll(nowMillis);
+            takeBack(nowMillis);
         } else if (cut && badRounds == 0 && slowestMillis > ROUND_MILLIS) {
             // Those that are served are to be served in full.
             cutTo(served.weight() * 3 / 4, nowMillis);
         } else if (cut && badRounds + lost == 0 && slowestMillis < PROMPT_MILLIS) {
-            served.widen(Math.min((double) PROMPT_MILLIS / Math.max(1, slowestMillis), MOST_GROWTH));
+            served.widen(Math.min((double) PROMPT_MILLIS / Math.max(1, slowestMillis), MOST_GROWTH), 0);
             countFrom(nowMillis + RETURNING_MILLIS);
         }
         taken = late = lost = 0;
@@ -169,14 +178,17 @@ public final class PoolTriage {
     }
 
     private void cutTo(long room, long nowMillis) {
-        served.fill(room);
+        served.cut(room, failing);
         countFrom(nowMillis + Math.clamp(slowestMillis, DRAINING_MILLIS, 3L * DRAINING_MILLIS));
         settling = true;
     }
 
-    private void serveAll(long nowMillis) {
-        served.takeAll();
-        countFrom(nowMillis);
+    /** A node is at ease after any deep cut. So it takes all back only once it has been so with half of them. */
+    private void takeBack(long nowMillis) {
+        served.widen(MOST_GROWTH, 1 / MOST_GROWTH);
+        // The ease need only outlast the return of these, whose reports are read from now on.
+        uneasyMillis = nowMillis + RETURNING_MILLIS + AT_EASE_MILLIS - EASE_LASTS_MILLIS;
+        countFrom(nowMillis + RETURNING_MILLIS);
     }
 
     private void countFrom(long settledMillis) {

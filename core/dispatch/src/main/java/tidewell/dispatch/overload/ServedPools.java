@@ -1,5 +1,7 @@
 package tidewell.dispatch.overload;
 
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -19,6 +21,9 @@ final class ServedPools {
     private final NavigableMap<PoolRank, Long> weights = new TreeMap<>();
     private final Map<String, Claim> claims = new ConcurrentHashMap<>();
     private final Set<String> withoutRoom = ConcurrentHashMap.newKeySet();
+    /** They come after the others of their priority. */
+    private final Set<String> last = new HashSet<>();
+
     private volatile long room = UNLIMITED;
 
     /** Any thread may ask this, and the next two. */
@@ -35,6 +40,10 @@ final class ServedPools {
     }
 
     void put(PoolRank rank, long weight) {
+        if (!weights.containsKey(rank)) {
+            // Whoever changes the order wants it followed.
+            last.clear();
+        }
         forget(claims.put(rank.name(), new Claim(rank, weight)));
         weights.put(rank, weight);
         refill();
@@ -66,28 +75,48 @@ final class ServedPools {
                 .sum();
     }
 
-    void widen(double factor) {
-        fill((long) ((double) room * factor) + 1);
+    /** Those that are served stay so. A larger pool that took their place would cost them targets, and may well not fit. */
+    void widen(double factor, double leastShare) {
+        long newRoom = (long) Math.max((double) room * factor, leastShare * (double) weightOfAll()) + 1;
+        room = newRoom >= weightOfAll() ? UNLIMITED : newRoom;
+        var filling = new Filling(room - weight());
+        weights.forEach((rank, weight) -> {
+            if (!has(rank.name()) && filling.takes(rank, weight)) {
+                withoutRoom.remove(rank.name());
+            }
+        });
     }
 
-    void takeAll() {
-        fill(UNLIMITED);
+    private long weightOfAll() {
+        return weights.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** Within a priority, pools that get their targets keep their place. The failing and those set aside before come last. */
+    void cut(long newRoom, Set<String> failing) {
+        last.clear();
+        last.addAll(failing);
+        last.addAll(withoutRoom);
+        fill(newRoom);
     }
 
     /** There is always room for the lightest of the highest priority. */
-    void fill(long newRoom) {
+    private void fill(long newRoom) {
         long least = weights.entrySet().stream()
                 .takeWhile(
                         pool -> pool.getKey().priority() == weights.firstKey().priority())
                 .mapToLong(Map.Entry::getValue)
                 .min()
                 .orElse(UNLIMITED);
-        long all = weights.values().stream().mapToLong(Long::longValue).sum();
-        room = Math.max(newRoom, least) >= all ? UNLIMITED : Math.max(newRoom, least);
+        room = Math.max(newRoom, least) >= weightOfAll() ? UNLIMITED : Math.max(newRoom, least);
         var filling = new Filling(room);
-        weights.forEach((rank, weight) -> {
-            var _ = filling.takes(rank, weight) ? withoutRoom.remove(rank.name()) : withoutRoom.add(rank.name());
-        });
+        weights.keySet().stream()
+                .sorted(Comparator.comparing(PoolRank::priority, Comparator.reverseOrder())
+                        .thenComparing(rank -> last.contains(rank.name())))
+                .forEach(rank -> {
+                    var _ = filling.takes(rank, weights.getOrDefault(rank, 0L))
+                            ? withoutRoom.remove(rank.name())
+                            : withoutRoom.add(rank.name());
+                });
     }
 
     /** Whether the pool would be served if it weighed so much. */

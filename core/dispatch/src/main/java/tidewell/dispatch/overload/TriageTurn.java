@@ -22,6 +22,9 @@ public final class TriageTurn {
     private long setAsideMillis = NEVER;
     private volatile boolean setAside;
     private boolean offersToLead;
+    /** Only then do its targets count. A node would otherwise give up its sound pools for one that another cannot serve. */
+    private boolean leads;
+
     private long takenSeq = NO_SEQ;
     private long awaitedSeq = NO_SEQ;
     private long awaitedMillis;
@@ -35,6 +38,7 @@ public final class TriageTurn {
     /** @param dispensable the pool follows nothing but its operator */
     public void tick(PoolRank rank, int units, boolean leads, boolean dispensable, long plannedMillis, long nowMillis) {
         pool = rank.name();
+        this.leads = leads;
         startedMillis = Math.min(startedMillis, nowMillis + LONGEST_START_MILLIS);
         triage.get().rank(rank, ReplicaCost.of(units, leads));
         triage.get().mayBeSetAside(pool, dispensable);
@@ -45,7 +49,7 @@ public final class TriageTurn {
                 && !leads
                 && rank.priority() > 0
                 && triage.get().wouldHaveRoomFor(rank, ReplicaCost.of(units, true));
-        triage.get().ticked(pool, takesNoTarget(nowMillis), nowMillis - plannedMillis, nowMillis);
+        triage.get().ticked(pool, takesNoTarget(nowMillis), leads ? nowMillis - plannedMillis : 0, nowMillis);
     }
 
     public void stop() {
@@ -86,8 +90,9 @@ public final class TriageTurn {
         if (takesNoTarget(nowMillis)) {
             awaitedSeq = NO_SEQ;
         } else if (seq > Math.max(takenSeq, awaitedSeq)) {
-            if (awaitedSeq > takenSeq && awaitedMillis >= startedMillis) {
+            if (leads && awaitedSeq > takenSeq && awaitedMillis >= startedMillis) {
                 triage.get().lost(awaitedMillis);
+                triage.get().fails(pool, true);
             }
             awaitedSeq = seq;
             awaitedMillis = nowMillis;
@@ -95,10 +100,16 @@ public final class TriageTurn {
     }
 
     public void taken(long seq, long ageMillis, long nowMillis) {
-        if (seq > takenSeq && seq >= awaitedSeq) {
+        boolean newest = seq > takenSeq && seq >= awaitedSeq;
+        if (newest && awaitedSeq != NO_SEQ) {
+            startedMillis = Math.min(startedMillis, nowMillis);
+        }
+        if (newest) {
+            triage.get().fails(pool, leads && ageMillis > PoolTriage.USELESS_MILLIS);
+        }
+        if (leads && newest) {
             triage.get().taken(ageMillis, nowMillis);
-            startedMillis = awaitedSeq == NO_SEQ ? startedMillis : Math.min(startedMillis, nowMillis);
-        } else if (seq > takenSeq) {
+        } else if (leads && seq > takenSeq) {
             triage.get().took(ageMillis, nowMillis);
         }
         takenSeq = seq;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidewell.dispatch.Bench;
@@ -155,6 +156,53 @@ class PoolTriageTest {
         }
 
         assertThat(POOLS.stream().filter(triage::hasRoomFor)).hasSize(33);
+    }
+
+    /** Each is led here, or else followed. Those that fail are offered every target, and commit none. */
+    private void lead(boolean leads, int periods, Set<String> failing) {
+        var turns = POOLS.stream().map(_ -> new TriageTurn(() -> triage)).toList();
+        for (int seq = 1; seq <= periods && triage.servesAll(); seq++) {
+            for (int i = 0; i < POOLS.size(); i++) {
+                turns.get(i).tick(rankOf(POOLS.get(i)), 100, leads, true, nowMillis - 1_500, nowMillis);
+                turns.get(i).offered(seq, nowMillis);
+                if (seq == 1 || !failing.contains(POOLS.get(i))) {
+                    turns.get(i).taken(seq, 500, nowMillis);
+                }
+            }
+            for (long endMillis = nowMillis + PERIOD_MILLIS; nowMillis < endMillis; nowMillis += STEP_MILLIS) {
+                tickLength.strain().ticked(nowMillis - 1_500, nowMillis, 1);
+            }
+        }
+    }
+
+    @Test
+    void poolsThatGetTheirTargetsAreNotSetAsideForThoseThatDoNot() {
+        lead(true, 10, Set.copyOf(POOLS.subList(0, 50)));
+
+        assertThat(POOLS.stream().filter(triage::hasRoomFor)).isEqualTo(POOLS.subList(50, 100));
+    }
+
+    @Test
+    void whatOtherNodesLoseSetsNothingAsideHere() {
+        lead(false, 10, Set.copyOf(POOLS));
+
+        assertThat(triage.servesAll()).isTrue();
+    }
+
+    /** All at once would starve it again, if the ease only comes of the cut. */
+    @Test
+    void aNodeAtEaseTakesPoolsBackInSteps() {
+        loseAllUntilTheCut(3_000);
+
+        assertThat(periods(8, 10_000).stream().map(List::size).distinct()).containsExactly(33, 67, 100);
+    }
+
+    @Test
+    void aLargePoolThatComesBackDisplacesNone() {
+        triage.rank(rankOf(POOLS.getFirst()), 201);
+        loseAllUntilTheCut(3_000);
+
+        assertThat(periods(8, 10_000)).allSatisfy(served -> assertThat(served).containsAll(POOLS.subList(1, 100)));
     }
 
     @Test
