@@ -27,6 +27,11 @@ public interface Loop extends Executor {
     /** While it does, its tasks need many turns, so those go before other loops' turns. Its routine work does not. */
     default void carriesMuch(boolean carriesMuch) {}
 
+    /** Its thread has lately had a small part of a core while it had work. A task that is only long does not count. */
+    default boolean waitsForProcessor() {
+        return false;
+    }
+
     /** As {@link #scheduleRoutine}, with no delay of its own. */
     default void executeRoutine(Runnable task) {
         execute(task);

@@ -211,7 +211,10 @@ public final class HostedPools implements PoolHost, AutoCloseable {
         if (strain.staysStarved(services.clock().nowMillis())) {
             return Poll.Processor.STARVED;
         }
-        return strain.isAtEase() ? Poll.Processor.AT_EASE : Poll.Processor.STRAINED;
+        boolean servesAll = !services.machine().tickLength().triage().hasSetAnyAside();
+        return servesAll && strain.isAtEase(services.clock().nowMillis())
+                ? Poll.Processor.AT_EASE
+                : Poll.Processor.STRAINED;
     }
 
     @Override

@@ -77,6 +77,11 @@ public final class SerialLoop implements OwnedLoop {
     }
 
     @Override
+    public boolean waitsForProcessor() {
+        return THREADS.isCramped();
+    }
+
+    @Override
     public void hurry(long millis) {
         hurriedUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
         if (turnGivesWay.get()) {

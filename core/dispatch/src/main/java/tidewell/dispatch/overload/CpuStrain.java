@@ -58,6 +58,7 @@ public final class CpuStrain {
     private volatile double rememberedLogarithm;
 
     private long tickedMillis;
+    private long heldUpMillis = Long.MIN_VALUE;
     private volatile long lateTargetsUntilMillis = Long.MIN_VALUE;
 
     public CpuStrain() {
@@ -88,6 +89,20 @@ public final class CpuStrain {
         });
     }
 
+    /**
+     * One replica's ticks keep ending so late, for want of processor. Threads share that equally, so a large pool starves
+     * while the small ones beside it are punctual, and it gets more only if they shed work too.
+     */
+    synchronized void heldUp(long byMillis, long nowMillis) {
+        lateMillis = Math.max(lateMillis, STARVED_MILLIS);
+        heldUpMillis = nowMillis;
+        starved.prolong(byMillis, nowMillis);
+        behind.prolong(byMillis, nowMillis);
+        if (byMillis >= Work.REVISIONS.lateMillis || farBehind.holds(nowMillis)) {
+            farBehind.prolong(byMillis, nowMillis);
+        }
+    }
+
     /** Until then the node sheds revisions whenever it is starved. */
     public void expectLateTargets(long untilMillis) {
         lateTargetsUntilMillis = Math.max(lateTargetsUntilMillis, untilMillis);
@@ -105,9 +120,9 @@ public final class CpuStrain {
         return Math.max((int) Math.expm1(rememberedLogarithm), isBehind(nowMillis) ? STARVED_MILLIS : 0);
     }
 
-    /** Its ticks are punctual now, whatever it still sheds. */
-    public boolean isAtEase() {
-        return lateMillis() < Work.REPORTS.lateMillis;
+    /** Its ticks are punctual now, and not only for what a starved node sheds. */
+    public boolean isAtEase(long nowMillis) {
+        return lateMillis() < Work.REPORTS.lateMillis && !isStarved(nowMillis);
     }
 
     /** Most ticks are late, though reports are shed. */
@@ -117,7 +132,7 @@ public final class CpuStrain {
 
     /** And they have not become punctual again, as they have some seconds before it ends. */
     public synchronized boolean staysStarved(long nowMillis) {
-        return starved.goesOn(nowMillis);
+        return starved.goesOn(nowMillis) || nowMillis < heldUpMillis + FIRST_DEEP_RELIEF_MILLIS;
     }
 
     /** They are so late that they take turns with the targets. */

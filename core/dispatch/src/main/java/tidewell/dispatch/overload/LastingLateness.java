@@ -42,6 +42,10 @@ final class LastingLateness {
         }
     }
 
+    void prolong(long lateMillis, long nowMillis) {
+        shedding.prolong(lateMillis, nowMillis);
+    }
+
     /** What is shed for it outlasts this. */
     boolean goesOn(long nowMillis) {
         return holds(nowMillis) && punctual.get() < RECOVERED_SHARE;

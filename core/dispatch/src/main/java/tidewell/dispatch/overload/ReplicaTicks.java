@@ -22,6 +22,12 @@ public final class ReplicaTicks {
     /** A log of so many needs more turns than a busy node has rounds. See journal/decisions/large-logs.md. */
     private static final int MANY_UNITS = 5_000;
 
+    /**
+     * Under strain a large pool's tick is followed by twice as long for reports, up to this. One that outlasts its gap would otherwise
+     * run into the next, with one slice of reports between them.
+     */
+    private static final long LONGEST_PAUSE_MILLIS = 800;
+
     private static final int SPARSE_TICKS_PER_DEADLINE = 4;
 
     /** A successor has waited out the fence by then, and made its first revisions. */
@@ -40,12 +46,16 @@ public final class ReplicaTicks {
     /** It is idle, or has a {@link LongDeadline}. */
     private boolean unhurried;
 
+    private boolean split;
+    private boolean large;
     private boolean sparse;
     private boolean setAside;
     /** Such a tick is prompt on a full machine too, so it says nothing of the strain. */
     private boolean goesFirst;
 
     private long timersSet;
+    private boolean wasHeldUp;
+    private long pauseEndsMillis = Long.MIN_VALUE;
 
     /**
      * @param tick is given the time for which it was planned, and sets the next. It gives way to other work.
@@ -85,13 +95,14 @@ public final class ReplicaTicks {
     /** Takes note of a tick, and says how much longer than usual the next is. */
     public int stretchMillis(long plannedMillis, PoolState pool, boolean leaderHoldsAll) {
         long nowMillis = environment.nowMillis();
-        boolean split = pool.settings().hasShard() || pool.settings().getShardsCount() > 0;
+        split = pool.settings().hasShard() || pool.settings().getShardsCount() > 0;
         boolean failingOver = nowMillis < leaderlessMillis + FAILOVER_MILLIS;
         int units = pool.roster().size();
+        large = units >= TickLength.LARGE_POOL_UNITS;
         // A replay has endless work, and would hold up the takeovers of all small logs.
         environment.loop().carriesMuch(!failingOver && (split || units >= MANY_UNITS));
         // Small pools fail over by the hundred, just when the node has no processor to spare.
-        boolean urgent = units < TickLength.LARGE_POOL_UNITS ? split : failingOver;
+        boolean urgent = large ? failingOver : split;
         int millis = goesFirst ? TickLength.LONGEST_MILLIS : tickLength.ticked(plannedMillis, nowMillis, units, urgent);
         boolean mayBeSparse = leaderHoldsAll
                 && !split
@@ -139,12 +150,7 @@ public final class ReplicaTicks {
                 ? RESTING_TICK_MILLIS - Math.floorMod(nowMillis, RESTING_TICK_MILLIS)
                 : activeGapMillis;
         long timer = ++timersSet;
-        Runnable ring = () -> {
-            if (timer == timersSet) {
-                timersSet++;
-                tick.accept(nowMillis + gapMillis);
-            }
-        };
+        Runnable ring = () -> ring(timer, nowMillis + gapMillis);
         goesFirst = !setAside && !triage().servesAll() && triage().hasSetAnyAside();
         if (goesFirst) {
             environment.loop().schedule(ring, gapMillis);
@@ -154,6 +160,37 @@ public final class ReplicaTicks {
         if (!sparse && strain().sheds(CpuStrain.Work.REPORTS, nowMillis)) {
             standIn(timer, gapMillis + LATE_MILLIS);
         }
+    }
+
+    private void ring(long timer, long plannedMillis) {
+        if (timer != timersSet) {
+            return;
+        }
+        long startMillis = environment.nowMillis();
+        if (startMillis < pauseEndsMillis && strain().sheds(CpuStrain.Work.REPORTS, startMillis)) {
+            environment.loop().scheduleRoutine(() -> ring(timer, plannedMillis), pauseEndsMillis - startMillis);
+            return;
+        }
+        timersSet++;
+        tick.accept(plannedMillis);
+        ran(plannedMillis, startMillis, environment.nowMillis());
+    }
+
+    /** A small log's ticks are short, and as late as all others. */
+    private void ran(long plannedMillis, long startMillis, long endMillis) {
+        if (!large) {
+            return;
+        }
+        // Shards and their pools count their grants from each other's ticks.
+        pauseEndsMillis = endMillis + (split ? 0 : Math.min(2 * (endMillis - startMillis), LONGEST_PAUSE_MILLIS));
+        boolean heldUp = !setAside
+                && endMillis - plannedMillis >= CpuStrain.MOST_LATE_MILLIS
+                && environment.loop().waitsForProcessor();
+        // One stall holds up one tick of each replica.
+        if (heldUp && wasHeldUp) {
+            strain().heldUp(endMillis - plannedMillis, endMillis);
+        }
+        wasHeldUp = heldUp;
     }
 
     private void standIn(long timer, long delayMillis) {
