@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tidewell.dispatch.PoolReplica;
 import tidewell.dispatch.notices.NoticeWatchdog;
 import tidewell.dispatch.overload.CpuStrain;
+import tidewell.dispatch.overload.ReportBacklog;
 import tidewell.dispatch.overload.TickLength;
 import tidewell.node.peer.Message;
 import tidewell.node.runtime.Machine;
@@ -53,6 +54,7 @@ final class ReplicaLife {
             replica = start.apply(loop);
             replica.dispatch().whenReportsAreNeeded(inbox::drain);
             inbox.dropReportsWhile(this::isSetAside);
+            inbox.passFreelyIf(readMillis -> ReportBacklog.isAlwaysStale(readMillis, clock.nowMillis()));
             replica.dispatch().tickBy(tickLength);
             dispatch = replica.dispatch();
             watchdog = replica.dispatch().watchdog();

@@ -70,6 +70,15 @@ class InboxTest implements Loop {
     }
 
     @Test
+    void aStaleBacklogGoesInOneTurn() {
+        inbox.passFreelyIf(_ -> true);
+        int sent = fill(link);
+        tasks.remove().run();
+
+        assertThat(taken).hasSize(sent);
+    }
+
+    @Test
     void aFloodingLinkCrowdsOutOnlyItselfAndAClosingAlwaysGetsIn() {
         int accepted = fill(link);
         assertThat(inbox.offer(new Inbox.Reported(Links.unconnected(), ByteString.EMPTY, 0)))

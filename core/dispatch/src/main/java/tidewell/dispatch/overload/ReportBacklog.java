@@ -30,6 +30,11 @@ public final class ReportBacklog {
         this.merged = merged;
     }
 
+    /** Whatever its queue has been through. */
+    public static boolean isAlwaysStale(long cameMillis, long nowMillis) {
+        return nowMillis - cameMillis > STALE_IF_MERGED_MILLIS;
+    }
+
     /** Asked of each batch as its turn comes. */
     public boolean isStale(long cameMillis, long nowMillis) {
         long waitedMillis = nowMillis - cameMillis;
