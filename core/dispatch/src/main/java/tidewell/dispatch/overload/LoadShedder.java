@@ -108,7 +108,11 @@ public final class LoadShedder {
     /** Once a tick has taken the reports that waited. */
     public Hindrance reportsTaken(long nowMillis) {
         readThrough.tick(sheds(Work.READING, nowMillis), nowMillis);
-        return new Hindrance(readThrough.millis(), sheds(Work.READING, nowMillis), revisionGapMillis(nowMillis));
+        return new Hindrance(
+                readThrough.millis(),
+                sheds(Work.READING, nowMillis),
+                isPoolStarved(nowMillis),
+                revisionGapMillis(nowMillis));
     }
 
     /** Reports have gone unread for so long that nothing may be planned. */

@@ -192,8 +192,10 @@ public final class PoolCensus {
         return bandShare + OverdriveLimit.harmlessShare(bandShare, shardsInPool * steerable, unmeasuredShare);
     }
 
-    public boolean holdsFor(Headcount count, double atSeconds) {
-        return atSeconds < nowSeconds + GOOD_SECONDS && count.isLike(counted);
+    /** @param leastSeconds for so long it does whatever the count */
+    public boolean holdsFor(Headcount count, double atSeconds, double leastSeconds) {
+        return atSeconds < nowSeconds + leastSeconds
+                || (atSeconds < nowSeconds + GOOD_SECONDS && count.isLike(counted));
     }
 
     public Figures figures(

@@ -21,6 +21,13 @@ public final class Survey {
     /** A unit that is out of reach counts as this many others, since each survey goes back to it. */
     private static final int OUT_OF_REACH_COST = 4;
 
+    // A unit costs a starved node so many times as much. A target still needs a correction before the next one comes.
+    private static final int STARVED_COST = 30;
+    private static final double STARVED_GAP_SECONDS = 0.9;
+
+    /** See {@link tidewell.planner.model.Hindrance#starved}. */
+    public boolean starved;
+
     /** A held setpoint counts in a plan if it lasts until the plan's own commands take effect. */
     static final double TAKES_EFFECT_SECONDS = 0.4;
 
@@ -340,7 +347,16 @@ public final class Survey {
 
     /** The least time between two surveys. */
     public double gapSeconds() {
-        return GAP_SECONDS_PER_UNIT * (table.rows() + OUT_OF_REACH_COST * unreachable.all.count());
+        double seconds = GAP_SECONDS_PER_UNIT * (table.rows() + OUT_OF_REACH_COST * unreachable.all.count());
+        return starved ? Math.max(seconds, Math.min(STARVED_COST * seconds, STARVED_GAP_SECONDS)) : seconds;
+    }
+
+    /**
+     * For how long a starved node's verdicts and figures make do with a plan's survey. Each of its surveys would otherwise
+     * have aged by the time that it is done, and so bring the next.
+     */
+    public double sharedSeconds() {
+        return starved ? 2 * gapSeconds() : 0;
     }
 
     /** At each chance of a revision, whether or not a survey follows. */
