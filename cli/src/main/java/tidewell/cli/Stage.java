@@ -18,6 +18,7 @@ import tidewell.drill.support.Tasks;
 import tidewell.node.Node;
 import tidewell.node.NodeConfig;
 import tidewell.node.Rehearsal;
+import tidewell.node.runtime.Squeeze;
 
 /**
  * The nodes of a rehearsal, in this process, on loopback and in a temporary folder. Their {@link Traffic} comes from another
@@ -61,7 +62,8 @@ public final class Stage implements Rehearsal {
             Path folder = Path.of(args[0]).toAbsolutePath();
             var stage = new Stage();
             stage.writeConfigs(folder, true, _ -> false);
-            new Traffic(folder, true, Traffic.Script.BRIEF, node -> stage.toggle(config(folder, node))).play();
+            new Traffic(folder, true, Traffic.Script.BRIEF, node -> stage.toggle(config(folder, node)), () -> {})
+                    .play();
             status = 0;
         } catch (IOException | InterruptedException | RuntimeException failure) {
             System.err.println("The rehearsal failed: " + failure);
@@ -98,11 +100,14 @@ public final class Stage implements Rehearsal {
     private void follow(Process traffic, Path folder, CompletionStage<?> cutShort)
             throws IOException, InterruptedException {
         var _ = cutShort.thenRun(traffic.toHandle()::destroyForcibly);
-        try (var lines = traffic.inputReader()) {
+        try (var lines = traffic.inputReader();
+                var squeeze = new Squeeze()) {
             String last = "";
             for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                 last = line;
-                if (line.startsWith(Traffic.CUE) && traffic.isAlive()) {
+                if (line.equals(Traffic.SQUEEZE)) {
+                    squeeze.start();
+                } else if (line.startsWith(Traffic.CUE) && traffic.isAlive()) {
                     toggle(config(folder, Integer.parseInt(line.substring(Traffic.CUE.length()))));
                 }
             }

@@ -33,10 +33,13 @@ public final class Traffic {
     /** A line of output that has this and a node's number asks for that node's start or stop. */
     static final String CUE = "cue ";
 
+    /** This line asks that the nodes be starved for a while. */
+    static final String SQUEEZE = "squeeze";
+
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration DOWN = Duration.ofMillis(700);
 
-    /** A recipe, and the time before each restart of a node. */
+    /** A recipe, and the time before each restart of a node. A squeeze follows the last. */
     record Script(String recipe, List<Integer> restartGapsMillis) {
         /** Enough to load the classes. */
         static final Script BRIEF = new Script("""
@@ -55,7 +58,7 @@ public final class Traffic {
                 pools: 8
                 hardware: real
                 shape: sharp
-                duration_s: 20
+                duration_s: 28
                 period_s: 0.5
                 direct_share: 0.02
                 drops_per_h: 5
@@ -73,12 +76,14 @@ public final class Traffic {
     private final boolean tls;
     private final Script script;
     private final IntConsumer startOrStop;
+    private final Runnable squeeze;
 
-    Traffic(Path folder, boolean tls, Script script, IntConsumer startOrStop) {
+    Traffic(Path folder, boolean tls, Script script, IntConsumer startOrStop, Runnable squeeze) {
         this.folder = folder;
         this.tls = tls;
         this.script = script;
         this.startOrStop = startOrStop;
+        this.squeeze = squeeze;
         pki = folder.resolve("pki");
     }
 
@@ -89,7 +94,12 @@ public final class Traffic {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> outliveNoStage(folder)));
         int status = 1;
         try {
-            new Traffic(folder, Boolean.parseBoolean(args[1]), Script.THOROUGH, node -> System.out.println(CUE + node))
+            new Traffic(
+                            folder,
+                            Boolean.parseBoolean(args[1]),
+                            Script.THOROUGH,
+                            node -> System.out.println(CUE + node),
+                            () -> System.out.println(SQUEEZE))
                     .play();
             status = 0;
         } catch (IOException | InterruptedException | RuntimeException failure) {
@@ -176,6 +186,7 @@ public final class Traffic {
                 Thread.sleep(DOWN);
                 startOrStop.accept(node);
             }
+            squeeze.run();
             tasks.finish();
             operator.writeHistory(folder);
         }

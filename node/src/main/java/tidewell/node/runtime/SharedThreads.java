@@ -39,7 +39,7 @@ final class SharedThreads {
     /** Well under the silence after which a replica that does not tick is out of reach. */
     private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    private static final int MOST_AT_WORK = Math.max(4, Runtime.getRuntime().availableProcessors());
+    static final int MOST_AT_WORK = Math.max(4, Runtime.getRuntime().availableProcessors());
 
     private static final long UNTIL_WOKEN = Long.MAX_VALUE;
 
