@@ -17,8 +17,11 @@ public final class CheckpointKeeper {
 
     static final int ASK_AGAIN_MILLIS = 500;
 
-    /** A piece of this age is asked for anew. */
+    /** A piece of this age is asked for anew while the replica is young, or if a unit is slow. Its lesson has its commands. */
     static final int RENEWED_MILLIS = 20_000;
+
+    /** Otherwise a piece lasts for as long as the replica had run before it, up to this. See journal/decisions/unread-reports.md. */
+    static final int RENEWED_SELDOM_MILLIS = 60_000;
 
     /** The same for one from before a change of the usable power, as by a sudden loss. The reports that are kept show what came since. */
     static final int RENEWED_SOON_MILLIS = 4_000;
@@ -36,6 +39,8 @@ public final class CheckpointKeeper {
     private final PlannerCheckpoint checkpoint;
     private final AnswerWait wait = new AnswerWait(ASK_AGAIN_MILLIS);
 
+    private final long startedMillis;
+
     private boolean asking;
     private int nextSlot;
     private long askMillis;
@@ -49,7 +54,8 @@ public final class CheckpointKeeper {
         this.roster = roster;
         this.planner = planner;
         this.checkpoint = checkpoint;
-        askMillis = environment.nowMillis();
+        startedMillis = environment.nowMillis();
+        askMillis = startedMillis;
     }
 
     /** Takes the figures that this replica has just worked out or been told. */
@@ -71,8 +77,16 @@ public final class CheckpointKeeper {
 
     /** A piece's age, as a share of that at which it is asked for anew. */
     private double wear(long takenMillis, long nowMillis) {
-        return (double) (nowMillis - takenMillis)
-                / (takenMillis < changedMillis ? RENEWED_SOON_MILLIS : RENEWED_MILLIS);
+        return (double) (nowMillis - takenMillis) / lastsMillis(takenMillis);
+    }
+
+    private int lastsMillis(long takenMillis) {
+        if (takenMillis < changedMillis) {
+            return RENEWED_SOON_MILLIS;
+        }
+        return roster.hasSlowUnits()
+                ? RENEWED_MILLIS
+                : Math.clamp(takenMillis - startedMillis, RENEWED_MILLIS, RENEWED_SELDOM_MILLIS);
     }
 
     /** Asks for the next piece, if it is time to. */

@@ -3,6 +3,7 @@ package tidewell.dispatch.state;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidewell.protocol.Owners;
 import tidewell.protocol.Shards;
+import tidewell.protocol.Slowness;
 import tidewell.protocol.log.Enrolment;
 import tidewell.protocol.log.KeepChange;
 import tidewell.protocol.log.PoolSettings;
@@ -34,6 +36,7 @@ public final class Roster {
 
     private final List<Unit> units = new ArrayList<>();
     private final Map<String, Integer> slotByName = new HashMap<>();
+    private final BitSet slow = new BitSet();
     private PoolSettings settings = PoolSettings.getDefaultInstance();
     private long version = -1;
     private long author;
@@ -77,6 +80,11 @@ public final class Roster {
             units.add(unit.getSlot(), unit);
         }
         slotByName.merge(unit.getName(), unit.getSlot(), Math::max);
+        slow.set(unit.getSlot(), Slowness.isSlow(unit));
+    }
+
+    public boolean hasSlowUnits() {
+        return !slow.isEmpty();
     }
 
     /** Of equal units it keeps the wanted object, which saves a copy and makes the next comparison quick. */

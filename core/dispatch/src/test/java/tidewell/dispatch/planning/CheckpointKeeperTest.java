@@ -32,6 +32,20 @@ class CheckpointKeeperTest {
         assertThat(pupil.plannerIfElected().known.toStringUtf8()).isEqualTo(known);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 3", "300000, 9"})
+    void onceAReplicaHasRunForAWhileRoundsAreRarerUnlessAUnitIsSlow(int readingEveryMillis, int rounds) {
+        var bench = new Bench();
+        var unit = Bench.UNITS.getFirst().toBuilder().setReadingEveryMs(readingEveryMillis);
+        bench.node(0).replica.define(2, Bench.POOL, List.of(unit.build(), Bench.UNITS.getLast()));
+        bench.run(2 * CheckpointKeeper.RENEWED_SELDOM_MILLIS + 10_000);
+        bench.node(1).received.clear();
+
+        bench.run(3 * CheckpointKeeper.RENEWED_SELDOM_MILLIS);
+
+        assertThat(lessonsSentTo(bench.node(1))).isEqualTo(rounds);
+    }
+
     @Test
     void aSuddenLossBringsTheNextRoundForward() {
         var bench = new Bench();
