@@ -3,7 +3,6 @@ package tidewell.mqtt;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.AbstractEventExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
@@ -37,20 +36,22 @@ final class Outbox {
     /** It is dropped if the connection's thread gets to it only at this time or later. */
     void sendBy(byte[] packet, long byMillis) {
         if (add(new Packet(packet, byMillis), true)) {
-            try {
-                call(channel.eventLoop());
-            } catch (RejectedExecutionException stopping) {
-                // The node is closing, and sends nothing more.
-            }
+            unlessClosing(() -> call(channel.eventLoop()));
         }
     }
 
-    /** It leaves when the connection's thread next runs. */
+    /** It leaves with the next write, or else with the next slow round. */
     void sendSoon(byte[] packet) {
-        if (channel.isOpen()
-                && channel.eventLoop() instanceof AbstractEventExecutor thread
-                && add(new Packet(packet, ANY_TIME), false)) {
-            thread.lazyExecute(flushing());
+        if (channel.isOpen() && add(new Packet(packet, ANY_TIME), false)) {
+            unlessClosing(() -> server.slowRoundOf(channel.eventLoop()).join(flushing()));
+        }
+    }
+
+    private static void unlessClosing(Runnable call) {
+        try {
+            call.run();
+        } catch (RejectedExecutionException stopping) {
+            // The node is closing, and sends nothing more.
         }
     }
 

@@ -25,10 +25,7 @@ public interface Outlet {
      */
     boolean sendBy(ByteBuffer message, long byMillis);
 
-    /**
-     * As {@link #send}, but it wakes no thread: the message leaves when the connection's thread next runs, which the
-     * client's next packet brings about at the latest.
-     */
+    /** As {@link #send}, but the message waits up to a tenth of a second for a write that it can share. */
     boolean sendSoon(Downlink message);
 
     /** Charges the client for more memory that is kept until it leaves. False if it has no room left, and is being closed. */

@@ -4,17 +4,18 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import tidewell.protocol.Background;
 
 /** The writes that one thread makes together. While more keep coming it wakes by itself, so nobody has to wake it. */
 final class Round {
-    private final Host host;
+    private final IntSupplier millis;
     private final EventLoop thread;
     private List<Runnable> writes = new ArrayList<>();
     private boolean due;
 
-    Round(EventLoop thread, Host host) {
-        this.host = host;
+    Round(EventLoop thread, IntSupplier millis) {
+        this.millis = millis;
         this.thread = thread;
     }
 
@@ -33,7 +34,7 @@ final class Round {
 
     private void plan() {
         var _ = thread.schedule(
-                Background.task("sending to MQTT clients", this::run), host.roundMillis(), TimeUnit.MILLISECONDS);
+                Background.task("sending to MQTT clients", this::run), millis.getAsInt(), TimeUnit.MILLISECONDS);
     }
 
     private void run() {

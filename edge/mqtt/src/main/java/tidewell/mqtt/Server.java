@@ -19,6 +19,9 @@ public final class Server {
     private static final int HEAP_PER_BUFFER_BYTE = 16;
     private static final int KEPT_PER_BUFFER_BYTE = 2;
 
+    /** Under the shortest period of reports, so that a receipt is there before its records are listed again. */
+    private static final int SLOW_ROUND_MILLIS = 100;
+
     /** A client id is its identity's own, so that no client can push another's session out. */
     record ClientId(Identity identity, String id) {}
 
@@ -28,6 +31,7 @@ public final class Server {
     final Buffers buffers;
     final Accounts accounts;
     private final Map<EventLoop, Round> rounds = new ConcurrentHashMap<>();
+    private final Map<EventLoop, Round> slowRounds = new ConcurrentHashMap<>();
 
     /** The clock must be monotonic. */
     public Server(Host host, LongSupplier clockMillis) {
@@ -56,7 +60,11 @@ public final class Server {
     }
 
     Round roundOf(EventLoop thread) {
-        return rounds.computeIfAbsent(thread, _ -> new Round(thread, host));
+        return rounds.computeIfAbsent(thread, _ -> new Round(thread, host::roundMillis));
+    }
+
+    Round slowRoundOf(EventLoop thread) {
+        return slowRounds.computeIfAbsent(thread, _ -> new Round(thread, () -> SLOW_ROUND_MILLIS));
     }
 
     /** Past the TLS handler, whose goodbye would keep the memory until the client reads it. */

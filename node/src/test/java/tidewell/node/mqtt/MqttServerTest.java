@@ -207,12 +207,11 @@ class MqttServerTest implements Uplink {
     }
 
     @Test
-    void aMessageThatCanWaitLeavesWithTheClientsNextPacketAtTheLatest() throws Exception {
+    void aMessageThatCanWaitLeavesThoughNothingElseIsSent() throws Exception {
         try (var client = new RawClient(port)) {
             client.connect(connecting(""));
             client.send(publishing(REPORTS, new byte[0]).build());
             reports.take().link().sendSoon(welcome("u1"));
-            client.send(publishing(REPORTS, new byte[0]).build());
             assertThat(client.receive().fixedHeader().messageType()).isEqualTo(MqttMessageType.PUBLISH);
         }
     }

@@ -30,7 +30,7 @@ public interface UnitLink {
         send(ZeroCopyParser.trusted(Downlink.parser(), ByteString.copyFrom(encoded)));
     }
 
-    /** For a message that can wait until the client's next packet, and so need not wake a thread. */
+    /** For a message that can wait a tenth of a second, and so share a write. */
     default void sendSoon(Downlink message) {
         send(message);
     }
