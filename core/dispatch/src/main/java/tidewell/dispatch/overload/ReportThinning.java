@@ -1,6 +1,7 @@
 package tidewell.dispatch.overload;
 
 import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
 import tidewell.protocol.ReportRow;
 
 /**
@@ -23,6 +24,15 @@ public final class ReportThinning {
 
     private int[] rows = {};
 
+    public void grow(int units) {
+        rows = Arrays.copyOf(rows, units * COLUMNS);
+    }
+
+    /** @param prefetch is given the rows, and how many columns they have */
+    public void fetch(ObjIntConsumer<int[]> prefetch) {
+        prefetch.accept(rows, COLUMNS);
+    }
+
     /** A report that passes then has the period that the planner should expect. */
     public boolean passes(ReportRow report, int gapMillis) {
         long periodMillis = Math.max(QUICKEST_PERIOD_MILLIS, Integer.toUnsignedLong(report.getPeriodMs()));
@@ -31,7 +41,6 @@ public final class ReportThinning {
             return true;
         }
         int at = report.getSlot() * COLUMNS;
-        rows = at < rows.length ? rows : Arrays.copyOf(rows, 2 * at + COLUMNS);
         int sinceMillis = (int) report.getClockMs() - rows[at + CLOCK_MILLIS];
         long intoTurnMillis = Math.floorMod(report.getClockMs() + SCATTER * report.getSlot(), gapMillis);
         if (sinceMillis > 0

@@ -102,6 +102,7 @@ public final class ReportFeed {
         recent.grow(units);
         openRecords.grow(units);
         boots.grow(units);
+        thinning.grow(units);
     }
 
     public BootChanges boots() {
@@ -168,6 +169,9 @@ public final class ReportFeed {
     private void fetchRows(RowPrefetch mayHaveRecords) {
         ahead.fetch(rows, COLUMNS);
         openRecords.fetch(ahead);
+        if (thins()) {
+            thinning.fetch(ahead::fetch);
+        }
         if (leading) {
             leases.fetch(ahead);
             state.fetch(mayHaveRecords);

@@ -75,6 +75,15 @@ public final class RowPrefetch {
         touched += sum;
     }
 
+    /** For rows that are far shorter than a line. */
+    public void fetch(int[] rows, int columns) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += rows[slots[i] * columns];
+        }
+        touched += sum;
+    }
+
     /** The references, and not what they refer to. */
     public void fetch(@Nullable Object[] bySlot) {
         int sum = 0;
