@@ -90,6 +90,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     private long newestLineup;
     private boolean appliedFloor;
+    private boolean watchesWrite;
     private boolean floorDurable;
     private boolean gathering;
     private boolean proposed;
@@ -599,6 +600,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         noteCurrency();
         if (rollCall.mustAsk() || !reads.idle() || store.lagMillis() > MAX_LAG_MILLIS) {
             ticker.wakeAtNextTick();
+        } else if (engine != null && engine.leads() && !store.idle()) {
+            watchWrite();
         }
         if (!appliedFloor
                 && engine != null
@@ -606,6 +609,14 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 && applier.applied().reaches(engine.elections().floor())) {
             appliedFloor = true;
             store.whenDurable(this::catchUp);
+        }
+    }
+
+    /** A quiet log may take no further step, and its leader would then never find that its disk hangs. */
+    private void watchWrite() {
+        if (!watchesWrite) {
+            watchesWrite = true;
+            steps.schedule(() -> watchesWrite = false, LogStore.HUNG_MILLIS);
         }
     }
 
