@@ -7,6 +7,9 @@
 **Cause.** The lab shows it unit by unit. A handover lets the holds of all its slow units end at once. The guess of their power then falls as a ramp over the whole landing time, while these batteries all follow at its end. Quick units fill a gap that is not there yet.
 The parent also moves load onto slow units that it is about to hand over, here from 83 to 113 kW. The first guess, that `ShardAllocator` is told only of quick units, is not needed to explain it.
 
+A second trace shows that the handover is not the only step that errs. As the heir's share grows, the parent's quick units charge with up to 90 kW against slow load that has yet to come off, and power falls to 108 kW.
+Both logs then move slow load at once, since a schedule stands alone, and each move errs by its guess. So a rule for the released load alone would not pass the test: the split has to wait for a paced unloading, and no log may load slow units until it is over.
+
 **Open.** Two ways were weighed, and neither was built.
 
 | way | why not |

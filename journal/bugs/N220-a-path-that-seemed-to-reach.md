@@ -41,4 +41,4 @@ Promise 3 gives such a miss the pool's alarm once all are read, and they had non
 
 **Tests.** `UnalarmedMissTest.evenIfASilentUnitCouldHaveMadeUpForIt` and `andBehindPromptMetersItDoesNotWaitForCounters`.
 
-**Found by a second reader.** The mend for weak units (5838511a) drops the alarm that rests on readings alone for every overshoot and every target of zero, which is wider than its reason. Those misses then depend on the estimate and the counters, as they did before this page's rule. The 800 runs were not replayed after it. That is [X307](X307-overshoot-has-no-alarm.md), which is mended.
+**Found by a second reader.** The mend for weak units (5838511a) drops the alarm that rests on readings alone for every overshoot and every target of zero, which is wider than its reason. Those misses then depend on the estimate and the counters, as they did before this page's rule. The 800 runs were not replayed after it. That is [X307](X307-overshoot-has-no-alarm.md).
