@@ -2,7 +2,7 @@
 
 Found by: reading the mends of [the load in force](../decisions/load-in-force.md).
 
-**Showed.** Agents died under load, their units were retired, and the pool was restored while their timers ran. It covered that load, and so gave it twice.
+**Showed.** Agents died under load, their units were retired, and the pool was restored while their timers ran. On real processes it gave 234 kW for 200, with 15 of 18 targets `met`. It now gives 173 kW, since it presumes those units' ratings.
 
 **Cause.** A restored log presumes nothing of a retired slot, or it would count every unit that ever left. Only a move marked its slot as an exception.
 

@@ -10,6 +10,6 @@ Found by: a tester.
 
 **Test.** `UncountedEnergyTest.aKeptSetpointDeliversWhatItsHouseLeaves`. That class's other tests expected 1.1 times the setpoint, which is the bug, and now expect the span within 1%.
 
-**Cost.** While such a load is open, the upper bounds of a 10 kW unit that was told 8 kW grow by 20 kW each way, where one grew by 8.8 kW. Pay goes by the figure, not the bounds, and is unchanged.
+**Cost.** While such a load is open, the upper bounds of a 10 kW unit that was told 8 kW grow by 20 kW each way, where one grew by 8.8 kW. In the tester's script, 47 Wh were true, and the bounds are now 8 to 179 Wh. Pay goes by the figure, not the bounds, and is unchanged.
 
 **Left.** The planner still counts a kept load from zero to its setpoint.

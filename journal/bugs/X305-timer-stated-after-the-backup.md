@@ -17,6 +17,6 @@ Found by: the sweep of 0.8.0.
 
 **Tests.** `LoadOfALostLogTest.soDoesATimeThatWasFirstStatedAfterTheBackup`, for quick and slow units, and the two after it. The marked test now gives the planner a real leap and the date.
 
-**Cost.** For five minutes after a restore, a pool gives less by the ratings of its unheard units, with an alarm. Pools with timers paid that already.
+**Cost.** For five minutes after a restore, a pool gives less by the ratings of its unheard units, with an alarm. Pools with timers paid that already. The sweep's script now gives 172 kW for 200, where it gave 230.
 
 **Left.** A time that only the lost log knew, and that outlasts the outage by more than five minutes.
