@@ -9,6 +9,6 @@ The proof also lost the past of the former slow units, unless they had a timer.
 
 **Fix.** A target that was aimed beside slow units is judged as a whole for good, and so is the corridor for two deadlines. `FormerSlowUnits` keeps their bounds in the proof for the 16 s that it reaches back, which also serves a pool with shards.
 
-**Test.** `SlowUnitsMadeQuickTest`.
+**Test.** `SlowUnitsMadeQuickTest`. The tester's script then had no false `met` in 11 targets.
 
 **Cost.** For 16 s after such a change, the load that those units may have had is doubt, and they count in `unheard_kw`.

@@ -11,7 +11,7 @@ The rule of N234 is deleted.
 
 **Not chosen.** Doubting every command between two reports needs no records. But a pool that reports every 5 s would then hardly have a `met` under a moving signal.
 
-**Tests.** `UnconfirmedCommandsTest.norManyUnitsThatAlwaysReportRarelyAndLoseThemTogether` and `butItDoesIfTheyHaveRecordsOfThem`.
+**Tests.** `UnconfirmedCommandsTest.norManyUnitsThatAlwaysReportRarelyAndLoseThemTogether` and `butItDoesIfTheyHaveRecordsOfThem`. The sweep's script then had no false `met` in 38 targets.
 
 **Cost.** None shows in the gate. Against its stored rows, `met` is 97.1 for 96.6% in `each-report-5s`, 94.9 for 95.1% in `polled-cloud`, and the same in `each-report-2s`.
 

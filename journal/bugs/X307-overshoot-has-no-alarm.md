@@ -12,4 +12,7 @@ Meters that may read 6% low move the middle by 3.2% of the target at most. So an
 
 **The other, which is open.** The sweep's script still had 22 of 29 overshoots with no alarm. Its units give 6.2% more than their setpoints. A proof takes that for meters that read high, and keeps its lower bound at the setpoint. So the middle is only half as far off as the readings.
 
+**A fix that is not in yet.** [A patch](../patches/high-readings-at-their-word.patch) takes a unit that meters over 4% beyond its setpoint at its word for an alarm, though not for a proof. The script then has 2 of 27 with no alarm, and passes.
+False alarms stay as they are in `real-calm`, `real-tiny-pools`, `each-meter-gain`, `each-ringing` and `bad-instruments`. It can change the notices of seeded runs, and the rest of those have not been run with it.
+
 **Test.** `UnitsThatGiveTooMuchTest`, marked.

@@ -8,6 +8,6 @@ Found by: the sweep of 0.8.0.
 
 **Fix.** The size and its bounds are moved by the difference of the two targets. A warning with no size keeps none. The pool's alarm still has what the newest target lacks.
 
-**Test.** `BoundsOfTheNamedTargetTest`.
+**Test.** `BoundsOfTheNamedTargetTest`. The sweep's script then had false bounds in none of 927 warnings.
 
 **Cost.** None.
