@@ -185,7 +185,7 @@ final class TickWork {
     private void keepUpWithLeader(RunningParts now, boolean leading, long nowMillis) {
         int leader = now.log().leader();
         if (leader != environment.node() && now.peers().inReach(leader)) {
-            if (now.log().caughtUp() && !shedder.isPoolStarved(nowMillis)) {
+            if (now.log().caughtUp()) {
                 checkpointKeeper.ask(leader, nowMillis);
             }
             notices.retry(notice -> warningSender.send(leader, notice));
