@@ -22,7 +22,7 @@ The limit of 5,000 a second allows 3 s. Certificates that the node had not seen 
 
 ## The choices
 
-- **Only the MQTT port is native.** The others have few clients.
+- **At first only the MQTT port was native,** since the others have few clients. [They followed](#peers-and-http).
 - **netty-tcnative 2.0.85**, which our Netty's own list of versions names. It and BoringSSL are under Apache-2.0. Netty takes the JDK's engine where the library does not load.
 - **Signatures are checked once** (`CheckedChains`). Netty leaves that check to the JDK, where it cost twice as much as the whole native handshake. Dates are checked each time, and any reload forgets all.
 - **Admission follows the queue of handshakes.** A fixed higher rate only filled the lobby, and pushed out handshakes that were half done.
@@ -34,6 +34,16 @@ A wrong guess: that Netty does BoringSSL's arithmetic on the I/O thread, which w
 
 Two libraries of 3 MB. About 7 KB a link lies outside the heap. Memory did not grow over 75,000 reconnections.
 The engines have finalizers, and a storm costs up to 0.2 ms a link in other threads, mostly the collector's. Counting references by hand might save that, and was not tried.
+
+## Peers and HTTP
+
+The JDK's ciphers are quick only once the optimising compiler has reached them, and a restarted node's clients all shake hands at once. So peers and HTTP use BoringSSL too (`PortTls`).
+Each port keeps the JDK's where another's authority may certify the other end. For peers that is an authority of the cluster, and for HTTP any. IEC 104 stays with the JDK, which has its TLS 1.2.
+
+The JDK still checks every chain, with the same check for revoked nodes, and each connection's identity is judged as before. Chains may have 32 KB there, as with the JDK, and not the links' 8 KB.
+
+In [a restarted node's first 15 s](cold-nodes.md), the threads of peers, HTTP's sockets and HTTP's handshakes took 3.9 to 4.7 CPU-seconds of 27 before, in four runs. Afterwards peers took 1.3 to 1.5 for 1.7 to 1.9,
+HTTP's sockets 0.7 or less for about 1, and its handshakes about 0.25 for 1.3 to 1.8. That is about 2 s, or 8%. A change that made requests cheaper came in the same hour, and was not measured apart.
 
 ## A drill whose links do not fit
 

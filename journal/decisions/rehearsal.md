@@ -63,6 +63,26 @@ With one core for each rehearsing node the compiler starves, and nothing is gain
 
 Nearly all targets of the 13 s after that restart were lost, in every row.
 
+## An overload
+
+A starved node's compilers take a fifth to a quarter of its processor. Part of that is optimised code which meets a branch that it has never taken, and is thrown away just when the node can least afford that.
+
+So the rehearsal ends in a squeeze of 8 s (`Squeeze`). Loops that only sleep take turns with the nodes' own, which makes ticks and targets late and costs no processor.
+Busy threads would have starved the compilers too. A slowed `Machine` would have put a second class into the profile of every call on a loop.
+
+Three nodes of one cluster steered 54,000 real units for a minute, and then shared one core for 24 s. Both rehearsals lasted 28 s of targets.
+
+| in the squeeze | optimised methods thrown away | compiled by the first compiler | compilers, CPU s | of the node's CPU |
+| --- | --: | --: | --: | --: |
+| no rehearsal | 199 | 1,056 | 1.9 | 24% |
+| a rehearsal with no squeeze | 170 | 522 | 1.6 | 24% |
+| **with one** | 48 | 384 | 1.1 | 18% |
+
+A second run, at b72ce96dd, threw away 47 and 54 on two nodes with the squeeze, and 171 on one with no rehearsal. Their compilers took 20%, 21% and 31%.
+The 24 s of calm before threw away 25 to 57. What remains is the long tail of lukewarm methods, which a young process has with or without an overload. Delivery was not scored.
+
+A restart's paths were not added to the cache's training: it already has 94% of the classes that a restarted node loads, and loading and linking take under 3% of the first 15 s.
+
 ## Who may warm up
 
 The first rule was that all partners are ready. A drill then killed one node of three, and paused another while the first warmed up. The pool had no majority for 6 s, which it would have had before.
@@ -70,4 +90,4 @@ So after a fault a node warms up only with five replicas. A rested node of three
 
 ## What it costs
 
-About 27 s, or 36 s with TLS on three busy cores, and 40 to 50 s of CPU with the child's. The demo and small fleets skip it.
+Without the squeeze it took about 27 s, or 36 s with TLS on three busy cores, and 40 to 50 s of CPU with the child's. The squeeze adds 8 s: on four busy cores it now takes 43 s. The demo and small fleets skip it.
