@@ -3,6 +3,8 @@ package tidewell.verification.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -156,7 +158,7 @@ public final class HealingStories {
         createPools(pools);
         town.nodes.ids().forEach(node -> town.nodes.computer(node).setBacklog(3_500));
         for (int round = 0; round < 30 && setAsideOn(1) < pools / 2; round++) {
-            IntStream.range(0, pools).forEach(pool -> offer(1, pool));
+            IntStream.range(0, pools).forEach(pool -> offerOnce(1, pool));
             user.sleep(2_000);
         }
         assertThat(setAsideOn(1)).isGreaterThanOrEqualTo(pools / 2);
@@ -204,6 +206,21 @@ public final class HealingStories {
     /** As an operator does, it tries again. */
     private boolean takesATarget(int pool) {
         return user.waitUntil(() -> offer(0, pool), 3_000);
+    }
+
+    /** A client that waited out each refusal would keep the other pools' targets back. */
+    private void offerOnce(int node, int pool) {
+        try (var client = new NodeClient(Nodes.address(node, ""), null)) {
+            String target = "{\"seq\": %d, \"target_kw\": 0}".formatted(++seq);
+            client.send(client.request("/v1/pools/p" + pool + "/targets")
+                            .header("Content-Type", "application/json")
+                            .POST(BodyPublishers.ofString(target))
+                            .build())
+                    .body()
+                    .close();
+        } catch (IOException broken) {
+            throw new UncheckedIOException(broken);
+        }
     }
 
     private boolean offer(int node, int pool) {
