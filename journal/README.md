@@ -142,6 +142,9 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [What a node spends on a unit](decisions/cost-of-a-unit.md)
 - [What a node stands still for](decisions/collecting.md)
 - [When a replica works](decisions/when-a-replica-works.md)
+- [Where a cold node's processor goes](decisions/cold-nodes.md)
+- [What each command and route costs](decisions/each-interface.md)
+- [Followers that leave reports unread](decisions/unread-reports.md)
 
 ## The record and money
 

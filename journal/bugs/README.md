@@ -765,6 +765,11 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 
 ## Bugs of 0.8.0
 
+- [C400: A new cluster's first node ends the others' warm-ups](C400-first-node-ends-the-warm-ups.md)
+- [C401: Cold code is taken for an overload](C401-cold-code-taken-for-an-overload.md)
+- [G400: All small pools were sealed at once, and settled at once](G400-all-pools-sealed-at-once.md)
+- [G401: Starved replicas made the same segment again](G401-a-segment-made-twice.md)
+- [G402: A quiet log stayed on a hung disk](G402-a-quiet-leader-on-a-hung-disk.md)
 - [I300: A restart of the gateway doubled the power](I300-a-restart-took-the-load-for-the-baseline.md)
 - [I301: A release that got a 2xx was never checked](I301-a-confirmed-release-was-never-checked.md)
 - [I302: A release with nothing to delete was repeated for ever](I302-a-release-of-nothing-was-repeated-for-ever.md)
@@ -813,7 +818,12 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [K320: A split emptied a pool whose slow units had never connected](K320-a-split-presumed-uninstalled-units.md)
 - [K321: In a pool that was once restored, enrolling retired units again took their ratings off its power](K321-a-later-move-was-presumed-loaded.md)
 - [K322: Four holes in what is presumed of slow units, and in an agent's word](K322-holes-in-presumption-and-release.md)
-- [K323: Power passes its schedule by half, after all nodes restart during a split (open)](K323-a-spike-after-a-restart-in-a-split.md)
+- [K323: Power passed its schedule by half, after all nodes restarted during a split](K323-a-spike-after-a-restart-in-a-split.md)
+- [K400: An heir with no leader lost its units' stated times](K400-an-heir-with-no-leader.md)
+- [K401: A period that began with a log's first segment lacked an open load](K401-first-segment-lacked-an-open-load.md)
+- [K402: A backup without the catalog saved a stated time as the enrolled one](K402-stated-time-saved-as-enrolled.md)
+- [K403: A restore dropped the load of a slot that had just been retired](K403-restore-dropped-a-retired-slots-load.md)
+- [K404: A move dropped an unread inverter's load](K404-move-dropped-an-unread-load.md)
 - [L300: A restore beside one dead node cut every pool to two replicas](L300-restore-cut-the-replicas.md)
 - [L301: One confirmed table of units ended every node](L301-a-table-ended-every-node.md)
 - [L302: A node whose disk hung left listings and changes unanswered for 110 s](L302-hung-disk-kept-clients-waiting.md)
@@ -850,9 +860,10 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [P306: The gate passed any unasked power that its baseline had](P306-the-gate-excused-unasked-power.md)
 - [P307: A pool of a dozen units passed the bound when one of them was cut off](P307-one-unit-of-a-tiny-pool.md)
 - [P308: After a deep fall during a split, homes swing back past a small target (open)](P308-homes-swing-back-after-a-split.md)
-- [P309: Just above 400 units, reports that are late again and again still pass the bound (open)](P309-late-reports-above-400-units.md)
+- [P309: Above 400 units, reports that were late again and again passed the bound](P309-late-reports-above-400-units.md)
 - [P310: Tiny pools miss more targets in a maker's outage (open)](P310-tiny-pools-wait-for-silent-loads.md)
 - [P390: A stopped pool with a long deadline went on sending zeros](P390-stop-under-a-long-deadline.md)
+- [P400: Open targets were `met` once a table made the slow units quick](P400-slow-units-made-quick-were-met.md)
 - [R300: A lost shard gave receipts for records that were never paid](R300-lost-shard-gave-receipts.md)
 - [R301: The hourly backup shipped a damaged copy, and a killed run stopped the later ones](R301-damaged-backup-shipped.md)
 - [R302: A backlog of late records had no budget](R302-backlog-in-one-segment.md)
@@ -874,16 +885,16 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [S313: Slow load stayed on beside silent units that already filled the target](S313-load-stayed-on-beside-silent-units.md)
 - [S314: A withdrawn schedule came back in full](S314-a-withdrawn-schedule-came-back.md)
 - [S315: True power of a pool with shards can pass its award (open)](S315-shards-pass-the-award.md)
-- [X300: A house that changes under a kept setpoint puts energy outside the bounds of pay (open)](X300-kept-setpoint-and-a-moving-house.md)
+- [X300: A house that changes under a kept setpoint puts energy outside the bounds of pay](X300-kept-setpoint-and-a-moving-house.md)
 - [X301: A seller's proof names the buyer (open)](X301-sellers-proof-names-the-buyer.md)
-- [X302: A slow TLS handshake backdates a later target (open)](X302-slow-handshake-backdates-a-target.md)
-- [X303: The swing of an inverter that outlives its agent is in no bound (open)](X303-swing-of-an-orphaned-inverter.md)
-- [X304: Rare reports hide commands that many units lose together (open)](X304-rare-reports-hide-lost-commands.md)
-- [X305: A restored pool knows no timer that was first stated after its backup (open)](X305-timer-stated-after-the-backup.md)
+- [X302: A slow TLS handshake backdates a later target](X302-slow-handshake-backdates-a-target.md)
+- [X303: The swing of an inverter that outlives its agent is in no bound](X303-swing-of-an-orphaned-inverter.md)
+- [X304: Rare reports hid commands that many units lost together](X304-rare-reports-hide-lost-commands.md)
+- [X305: A restored pool knows no timer that was first stated after its backup](X305-timer-stated-after-the-backup.md)
 - [X306: A kept setpoint that nobody states is delivered twice (open)](X306-timer-that-nobody-states.md)
 - [X307: A plain overshoot behind late meters has no alarm of its own (open)](X307-overshoot-has-no-alarm.md)
-- [X308: A warning names one target, and has the size of the next (open)](X308-warning-has-the-next-targets-size.md)
-- [X309: With a guessed baseline, a plain miss has no alarm (open)](X309-guessed-baseline-hides-a-miss.md)
+- [X308: A warning named one target, and had the size of the next](X308-warning-has-the-next-targets-size.md)
+- [X309: With a guessed baseline, a plain miss has no alarm](X309-guessed-baseline-hides-a-miss.md)
 - [X310: Promised test loads never come in a pool that is small or at rest (open)](X310-test-loads-that-never-come.md)
 - [X311: The drill's checker leaves out the energy of falls](X311-checker-leaves-out-falls.md)
 - [X312: The desk can issue owners' statements from an export (open)](X312-desk-issues-statements.md)
@@ -902,4 +913,4 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [X325: The dashboard shows an apostrophe before some notes](X325-note-gets-an-apostrophe.md)
 - [X326: A drill's report blames a miss on the latest fault](X326-report-blames-the-latest-fault.md)
 - [X327: A resume calls a sending operator silent (open)](X327-resume-calls-the-operator-silent.md)
-- [X328: The rest make up for units that leave while as many join (open)](X328-exchanged-units-are-made-up.md)
+- [X328: The rest make up for units that leave while as many join](X328-exchanged-units-are-made-up.md)
