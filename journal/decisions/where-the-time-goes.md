@@ -299,3 +299,8 @@ The runs of this page's last two sections, and those with direct links, took 202
 
 **The question.** Do the units or the logs take most of a node at full size, now that the bound on unasked power has changed the planner? A fit of small runs says units, and the profile above says logs.
 Only the nine nodes have the real mix. One run of `whole-target` is made, with twelve simulators.
+
+## A quarter of an hour at full size
+
+**The question.** What does the faster code deliver and cost at full size, and does it hold through sealing and the settling of a quarter-hour? No run of this size has lasted long enough to meet either.
+One run is made on the same kind of machines. Its first 200 s are `whole-target`, and it goes on to 900 s with two more activations and no more faults.
