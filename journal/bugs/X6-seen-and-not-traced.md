@@ -193,3 +193,12 @@ Of 31 tables, each was loaded whole or refused with its cause. `limits withdraw`
 | seed | commit | what broke | what is known |
 | --- | --- | --- | --- |
 | 1000000014 | 64e9b15c4 | A target of a pool of about ten units was missed by 12%, with only a marked notice. | Five units had tripped 1.4 s before it was due, so it looks like the rest of [N220](N220-a-path-that-seemed-to-reach.md). Later steering gives the seed another course, which mends nothing. |
+
+## Two seeds of the whole nodes, after 0.8.0
+
+Both broke a check on one build between releases, and later changes drew other runs from those seeds. No mend of either is known.
+
+| seed | what it showed |
+| --- | --- |
+| 47 | An owner's unit charged 18.617 Wh, and its upper bound was 18.545. It had tripped once, and its agent was later stopped and started for another pool. The run first appeared with [K400](K400-an-heir-with-no-leader.md) or [X328](X328-exchanged-units-are-made-up.md), whose messages shift a run and which touch no statement. |
+| 61 | A `short` bounded the lack by 8,641 W, where 9,097 W lacked. It came 11 s after the target was due, while replicas moved and a shard's leader stood still. It failed before those two changes as well. |
