@@ -49,7 +49,7 @@ Three nodes with 2,400 units in 12 pools are killed, and restart on one core. Th
 The runs of one kind differ as much as the kinds do, and the first two of the bold row had no other kind beside them. In the two rounds that ran side by side, triage lost: 152 against 23 and 51, and 100 against 75 and 88.
 Once a pool is set aside it refuses for 14 s or more. Without that, the refusals end when the code is warm.
 
-**What is left is a plain lack of processor.** The unchanged script had the last pool wait 19.7 s, beside 27.9 s at a9617d78c, and it allows 6. From 10 to 20 s after the kill the interpreter has 48% of the core and the compilers 20%.
+**What is left is a plain lack of processor.** The unchanged script had the last pool wait 19.7 and 16.7 s, against 27.9 and 21.2 s at a9617d78c, and it allows 6. With four cores all waited 1.3 s. From 10 to 20 s after the kill the interpreter has 48% of the core and the compilers 20%.
 The samples are spread over 1,200 methods, of which none has 0.2% of the core. By reading, a target then waits at each hop for a round of cold ticks. When ticks gave way, targets were refused because reports lay unread instead.
 
 These changes of the compilers did not help, in one run each, and several were worse:
