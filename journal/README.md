@@ -145,6 +145,11 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [Where a cold node's processor goes](decisions/cold-nodes.md)
 - [What each command and route costs](decisions/each-interface.md)
 - [Followers that leave reports unread](decisions/unread-reports.md)
+- [What a request costs a starved node](decisions/cheap-requests.md)
+- [What a command and its record cost](decisions/cost-of-a-record.md)
+- [Fewer moves, and no estimate by kind](decisions/fewer-moves.md)
+- [Sealing and settling in turns](decisions/sealing-in-turns.md)
+- [Workers, turns, and a small pool's fixed cost](decisions/workers-and-turns.md)
 
 ## The record and money
 
