@@ -96,7 +96,7 @@ class SimulatorOverMqttTest {
                 .satisfiesExactly(
                         row -> assertThat(row).matches("u,p,10,101,3,1000,\\d{16},\\d{16},applied,-1,0"),
                         row -> assertThat(row).matches("u,p,9,101,4,-1000,\\d{16},\\d{16},stale_token,-1,0"));
-        assertThat(rows("reports")).singleElement().asString().matches("u,p,101,3,\\d{3},1000");
+        assertThat(rows("reports")).singleElement().asString().matches("u,p,101,3,\\d{3},1000,0,0");
         List<Long> ticks = rows("power").stream()
                 .map(row -> Long.parseLong(row.substring(0, 16)))
                 .toList();
