@@ -192,7 +192,7 @@ Of 31 tables, each was loaded whole or refused with its cause. `limits withdraw`
 
 | seed | commit | what broke | what is known |
 | --- | --- | --- | --- |
-| 1000000014 | 64e9b15c4 | A target of a pool of about ten units was missed by 12%, with only a marked notice. | Five units had tripped 1.4 s before it was due, so it looks like the rest of [N220](N220-a-path-that-seemed-to-reach.md). Later steering gives the seed another course, which mends nothing. |
+| 1000000014 | 64e9b15c4 | A target of a pool of about ten units was missed by 12%, with only a marked notice. | Five units had tripped 1.4 s before it was due, and it is traced as [O404](O404-reached-by-held-power.md). |
 
 ## Two seeds of the whole nodes, after 0.8.0
 
