@@ -139,7 +139,9 @@ public final class LogLineage {
         LogEnd theirEnd = envelope.getLogEnd();
         boolean earlier = line.descendsFrom(theirs.mark);
         boolean mayJoin = !earlier && (end.getIndex() == 0 || theirs.takes(group.self(), line.mark, end));
-        if (mayJoin && theirs.mark != line.mark && (theirs.descendsFrom(line.mark) || Envelopes.isRequest(envelope))) {
+        // An empty replica may borrow its first entries from one that does not lead.
+        boolean bringsLog = Envelopes.isRequest(envelope) || (end.getIndex() == 0 && envelope.getEntriesCount() > 0);
+        if (mayJoin && theirs.mark != line.mark && (theirs.descendsFrom(line.mark) || bringsLog)) {
             adopt(theirs);
         } else if (theirs.mark == line.mark && line.ancestors.isEmpty() && !theirs.ancestors.isEmpty()) {
             // It got the mark from, or while it ran, a release that keeps no ancestors.
