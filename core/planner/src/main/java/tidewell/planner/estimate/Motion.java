@@ -114,35 +114,26 @@ final class Motion {
         double share = 2 / (1 + radians * (2 * damping + radians));
         double kept = share - 1;
         double pull = share * radians * radiansPerSecond;
-        // Both new values come from the old ones, so that neither waits for the other.
-        double keptGap = 1 - half * pull;
-        double carried = half * share;
         double ramp = rampWattsPerSecond;
         double power = watts;
-        double gap = power - goalWatts;
         double speed = wattsPerSecond;
         double sum = 0;
-        // Positive numbers are in the order of their bits, and the larger of two is found far sooner that way.
-        long topBits = Double.doubleToRawLongBits(topWattsPerSecond);
+        double top = topWattsPerSecond;
         int sample = first;
         for (int left = slices; sample < first + count; ) {
-            double nextSpeed = kept * speed - pull * gap;
-            double nextGap = keptGap * gap + carried * speed;
-            topBits = Math.max(topBits, Double.doubleToRawLongBits(Math.abs(nextSpeed)));
+            double nextSpeed = kept * speed + pull * (goalWatts - power);
+            top = Math.max(top, Math.abs(nextSpeed));
             if (Math.abs(nextSpeed) > ramp) {
                 nextSpeed = Math.copySign(ramp, nextSpeed);
-                nextGap = gap + half * (speed + nextSpeed);
             }
-            double next = goalWatts + nextGap;
-            boolean stopped = stops && nextGap * gap <= 0;
+            double next = power + half * (speed + nextSpeed);
+            boolean stopped = stops && (next - goalWatts) * (power - goalWatts) <= 0;
             if (stopped || next > upWatts || next < -downWatts) {
                 next = stopped ? goalWatts : limited(next);
-                nextGap = next - goalWatts;
                 nextSpeed = 0;
             }
             sum += power + next;
             speed = nextSpeed;
-            gap = nextGap;
             power = next;
             if (--left == 0) {
                 samples[sample++] = power;
@@ -151,7 +142,7 @@ final class Motion {
         }
         watts = power;
         wattsPerSecond = speed;
-        topWattsPerSecond = Double.longBitsToDouble(topBits);
+        topWattsPerSecond = top;
         return half * sum;
     }
 
