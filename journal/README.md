@@ -150,6 +150,7 @@ figures of their time. The [docs](../docs/README.md) describe today. [Bugs](bugs
 - [Fewer moves, and no estimate by kind](decisions/fewer-moves.md)
 - [Sealing and settling in turns](decisions/sealing-in-turns.md)
 - [Workers, turns, and a small pool's fixed cost](decisions/workers-and-turns.md)
+- [A starved node should slow down in proportion](decisions/the-cliff.md)
 
 ## The record and money
 

@@ -851,6 +851,11 @@ A page for each: how it showed, its cause, the fix, what failed, the test and th
 - [N306: Houses that moved during a failover were taken for those of silent units](N306-houses-move-in-a-failover.md)
 - [N307: An outage left the houses out of a statement's bounds](N307-outage-hides-houses-from-bounds.md)
 - [N308: A restart within the lead forgets that units have left or joined](N308-restart-forgets-houses-that-left.md)
+- [O400: A large pool starved, and its node shed nothing](O400-a-large-pool-starved-unseen.md)
+- [O401: Stale reports were dropped no faster than they could be read](O401-stale-reports-dropped-slowly.md)
+- [O402: Pools that got their targets were set aside for those that did not](O402-sound-pools-set-aside.md)
+- [O403: A node took all pools back because the cut had put it at ease](O403-all-pools-taken-back-at-once.md)
+- [O404: A target that only tripped units would have reached has no alarm](O404-reached-by-held-power.md)
 - [P300: Busy nodes gave up to 17% of the sold power unasked](P300-queued-reports-and-no-hard-bound.md)
 - [P301: A successor took a third of its pool's load for lost, and gave it again](P301-a-successor-took-unrelayed-load-for-lost.md)
 - [P302: Substitutes came on top of units that only seemed silent](P302-silent-units-that-hear.md)

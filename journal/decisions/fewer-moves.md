@@ -96,3 +96,5 @@ A report costs about 2 µs with its rows, against a [floor](one-row.md#the-roofl
 Only fewer reports and renewals would halve that. Two thirds of the units carry some load at any time, so a low target on fewer units is the next thing to try. It would change readiness and wear.
 
 **Tests.** `WholeStepsTest` and `SettledRowsTest`. An assertion in `LastRevisionRestraint` compares every row with its unit's orders.
+
+The swing that is stepped side by side was taken back (fe845a8c5). Its other rounding drew a run of `CountedEnergyTest` whose bounds were 1.02% apart, which is [M200](../bugs/M200-bounds-a-little-wider.md) again. So that test holds only on its own draw.

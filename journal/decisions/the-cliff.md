@@ -59,3 +59,17 @@ A commit of 5,000 units then took over 2 s, presumably a period for each step be
 - Let a pool that is set aside skip its surveys, which are still most of its cost.
 - Slow the pace of idle units, and move fewer units by larger steps while revisions are shed.
 - Squeeze nodes that have run for ten minutes. Their compilers are nearly idle, which these recipes never are.
+
+## Against 0.8.0, on a machine that ran nothing but such drills
+
+Each cell is the share delivered in the fault, in three runs on 4 vCPU. The first two columns ran in turn, and so did the last two.
+
+| | a9617d78c | e48efd315, before the changes of triage and strain | 0.8.0 | f079366a0 |
+| --- | --- | --- | --- | --- |
+| `overload` at three quarters | 75, 54, 74 | 66, 61, 85 | 80, 67, 55 | 92, 95, 81 |
+| at half | 40, 20, 61 | 32, 25, 55 | 53, 55, 45 | 26, 33, 52 |
+| `overload-small-pools` at three quarters | 78, 90, 39 | 96, 88, 49 | 57, 85, 88 | 71, 86, 81 |
+| at half | 24, 25, 19 | 35, 30, 25 | 18, 29, 28 | 14, 19, 14 |
+
+Only large pools at three quarters plainly gained. **Small pools at half lost about half of what they had at e48efd315.** The new triage is the likeliest cause, but no run took it out by itself.
+False alarms in `overload` rose too: from 1 to 9% in 0.8.0, to 4 to 28%. 0.8.0 gave up to 25% unasked there, and the last column none.

@@ -300,7 +300,50 @@ The runs of this page's last two sections, and those with direct links, took 202
 **The question.** Do the units or the logs take most of a node at full size, now that the bound on unasked power has changed the planner? A fit of small runs says units, and the profile above says logs.
 Only the nine nodes have the real mix. One run of `whole-target` is made, with twelve simulators.
 
+Of the samples in warm calm, ticks took 25%, reading reports 22%, receiving and applying the log 9%, HTTP's sockets 6%, writes to units 5% and sealing 5%. No function of ours had over 2.2% by itself.
+So the units take most, but in many places. The profile does not part large logs from small ones, and `counts.patch` was not run. Followers' reading of reports is [about 6%](unread-reports.md), and not the 40% that was hoped for.
+The run also showed that [a new cluster's first node ended the others' warm-ups](../bugs/C400-first-node-ends-the-warm-ups.md). Its figures are in the next table.
+
 ## A quarter of an hour at full size
 
 **The question.** What does the faster code deliver and cost at full size, and does it hold through sealing and the settling of a quarter-hour? No run of this size has lasted long enough to meet either.
 One run is made on the same kind of machines. Its first 200 s are `whole-target`, and it goes on to 900 s with two more activations and no more faults.
+
+All five promises held in both runs, and no miss was silent.
+
+| | a9617d78c, 200 s | f079366a0, 900 s | limit or aim |
+| --- | --- | --- | --- |
+| Delivered in the first 200 s, % | 96.7 | 94.2 | 98.5 |
+| From 240 s on | | 99.6 | |
+| Misses in the first 40 s, in the maker's outage, and from the kill to 200 s | 1,040, 1,190, 670 | 640, 1,200, 3,440 | 1,425 in all |
+| Dispatch: the median, and p99 away from faults, ms | 105, 1,547 | 96, 554 | 57; 300 |
+| Unasked power in the worst pool, % | 4.2 | 7.2 | 3 |
+| Misses with no alarm | 1 of 1,254 | 6 of 3,841 | 0 |
+| Busy cores from 122 to 160 s | 23.9 | 21.8 | 2.6 |
+| Units for a warm core, over the whole run | 49,500 | 63,600 | 580,000 |
+
+**The last row overstates the gain,** since the long run is mostly calm and fully compiled. The row above it compares like with like, on different hosts, and gives 9%.
+
+The long run's phases, in ms from the due time, and what its median node did:
+
+| period | delivered, % | proposed: half, 90%, 99% | answered | last command at its unit | computing, tunnel and kernel, kept back, idle, cores | threads that wait |
+| --- | --- | --- | --- | --- | --- | --- |
+| calm, 10 to 60 s | 97.2 | 28, 61, 463 | 78, 126, 1,008 | 89, 136, 1,026 | 2.6, 1.3, 0.3, 3.6 | 0.9 |
+| a maker is silent | 88.1 | 29, 51, 62 | 77, 97, 123 | 83, 107, 129 | 2.9, 1.2, 0.2, 3.7 | 1.1 |
+| a site is paused | 99.8 | 50, 153, 318 | 158, 389, 596 | 173, 346, 557 | 4.0, 1.2, 0.1, 2.6 | 2.3 |
+| calm, 122 to 160 s | 99.4 | 30, 60, 83 | 80, 112, 141 | 92, 123, 157 | 2.6, 1.1, 0.2, 3.8 | 0.8 |
+| a site is dead | 91.9 | 40, 138, 404 | 138, 407, 871 | 137, 504, 1,869 | 3.1, 1.1, 0.2, 3.3 | 1.4 |
+| 10 s after its restart | 84.0 | 43, 160, never | 114, 1,190, never | 127, 2,586, never | 3.8, 0.8, 0.2, 2.4 | 1.8 |
+| 185 to 900 s | 98.7 | 31, 53, 131 | 83, 112, 415 | 96, 131, 552 | 2.5, 1.0, 0.4, 3.8 | 1.0 |
+
+Its disk was busy for 6 to 11% of the time, and it sent 180 to 400 Mbit/s. Half of the takeovers were done after 1.3 s, and the last after 3.3 s.
+Sealing took about one core of all nodes in every minute, with no burst. Settling the quarter-hour took two to three more, from 720 s to the end, and misses stayed under 1.3% in each 20 s of that time.
+
+**Why the last ones were last.** From 175 to 215 s node 3's host kept back 3.1 of its cores, and a simulator's 5.1, while the third site was catching up. 363 pools missed targets then, which is about as many as a node has replicas of.
+No pool was set aside. Most refusals said that no coordinator or majority could be reached. Whether the earlier code would have done better on those hosts is not known.
+
+| aim | what stands in the way |
+| --- | --- |
+| 98.5% delivered | The maker's outage alone costs small pools 1,200 of the 1,425 misses that the aim allows. That is the price of the [bound on unasked power](power-if-heard.md), and more processor does not change it. |
+| 100,000 units for a core | In calm, dispatch takes 3.6 cores, planning 3.5 and the estimator 3.1, and no other stage over 1.3. Both large designs were measured, and have ceilings of [4 to 6%](unread-reports.md) and [a tenth of the planner](fewer-moves.md). |
+| p99 of 300 ms | Calm stretches give 150 to 160 ms. The start, a restart and hosts that keep cores back give the rest. |
