@@ -347,3 +347,16 @@ No pool was set aside. Most refusals said that no coordinator or majority could 
 | 98.5% delivered | The maker's outage alone costs small pools 1,200 of the 1,425 misses that the aim allows. That is the price of the [bound on unasked power](power-if-heard.md), and more processor does not change it. |
 | 100,000 units for a core | In calm, dispatch takes 3.6 cores, planning 3.5 and the estimator 3.1, and no other stage over 1.3. Both large designs were measured, and have ceilings of [4 to 6%](unread-reports.md) and [a tenth of the planner](fewer-moves.md). |
 | p99 of 300 ms | Calm stretches give 150 to 160 ms. The start, a restart and hosts that keep cores back give the rest. |
+
+## One machine: `large-fleet`
+
+0.8.0 and 3d86da2c3 ran in turn, three times each, on 32 vCPU that ran nothing else. All five promises held, and no miss was silent. The host kept much back in the first run of 0.8.0.
+
+| | 0.8.0 | 3d86da2c3 | aim |
+| --- | --- | --- | --- |
+| Delivered, % | 36.0, 74.9, 89.5 | 95.5, 89.1, 92.7 | 97 |
+| Unasked power, % | 2.2, 11.2, 1.9 | 0, 0.01, 0 | 3 |
+| Stray power, % | 0.3, 4.8, 2.3 | 1.9, 0.9, 3.03 | 3 |
+| False alarms, % | 48, 26, 19 | 8, 19, 10 | |
+| Median dispatch, ms | 1,268, 282, 140 | 87, 185, 107 | |
+| Thousand units for a warm core | 104, 88, 89 | 108, 102, 105 | 160 |
